@@ -1,0 +1,29 @@
+package dev.keelson.client;
+
+/**
+ * What a client has done since it connected.
+ *
+ * @param commits transactions committed, read-only ones included
+ * @param retries runs of a body that were thrown away
+ * @param hits object reads served from the cache
+ * @param misses object reads that waited for a server
+ * @param requests requests sent, heartbeats aside
+ * @param reservationWaitNanos time that retries waited for their turn
+ * @param reconnects sessions opened after the first
+ */
+public record ClientStats(
+    long commits,
+    long retries,
+    long hits,
+    long misses,
+    long requests,
+    long bytesSent,
+    long bytesReceived,
+    long cachedBytes,
+    long reservationWaitNanos,
+    long reconnects) {
+  /** The share of reads that the cache served, from 0 to 1. */
+  public double hitRate() {
+    return hits + misses == 0 ? 1 : (double) hits / (hits + misses);
+  }
+}

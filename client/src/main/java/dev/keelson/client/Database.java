@@ -1,0 +1,75 @@
+package dev.keelson.client;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to a Keelson cluster, with one cache that all threads share.
+ *
+ * <p>The bodies given to {@link #read}, {@link #update} and {@link #write} may run more than once,
+ * and a run that is thrown away may have seen an old (but consistent) picture. They should have no
+ * effects outside the transaction. An exception from a body aborts it and reaches the caller only
+ * if that run saw every commit acknowledged before the call.
+ */
+public interface Database extends AutoCloseable {
+  /** Connects with default options to the cluster of these {@code host:port} nodes. */
+  static Database connect(String... addresses) {
+    return connect(ClientOptions.of(addresses));
+  }
+
+  /** Connects, or throws {@link UnavailableException} if no node answers within the timeout. */
+  @SuppressWarnings("DoNotCallSuggester")
+  static Database connect(ClientOptions options) {
+    throw new UnsupportedOperationException("not built yet");
+  }
+
+  /** Runs a read-only transaction. It never conflicts; a stale first run is repeated once. */
+  <T extends @Nullable Object> T read(Function<View, T> body);
+
+  /** Runs a transaction, again after each conflict, until it commits or the timeout passes. */
+  <T extends @Nullable Object> T update(Function<Transaction, T> body);
+
+  /** Like {@link #update} for a body without a result. Returns the commit number. */
+  long write(Consumer<Transaction> body);
+
+  /** Begins a transaction that the caller commits or aborts. It is not retried. */
+  OpenTransaction begin();
+
+  /** Pins a picture of the whole database, with every commit acknowledged so far, until closed. */
+  Snapshot snapshot();
+
+  /**
+   * A consistent, possibly old picture of the cache that needs no server and has no commit. Reading
+   * what is not cached throws {@link UnavailableException}.
+   */
+  View offline();
+
+  /**
+   * Checks objects out, all or none, so that no other client can change them.
+   *
+   * @throws LockedException if another client holds one of them
+   */
+  Checkout lock(long... ids);
+
+  /** The name of the client that has this object checked out, if any. */
+  Optional<String> lockHolder(long id);
+
+  /**
+   * Tells the listener of each change to these objects after this call, coalesced and in commit
+   * order, also across reconnections. The listener runs on a thread of the watch.
+   */
+  Watch watch(long[] ids, Consumer<List<Watch.Change>> listener);
+
+  /** Settles a commit that ended in {@link InDoubtException}, from this process or another. */
+  Outcome resolve(String transactionId);
+
+  /** Counters since this client connected. */
+  ClientStats stats();
+
+  /** Releases locks, saves the cache file if there is one, and disconnects. */
+  @Override
+  void close();
+}

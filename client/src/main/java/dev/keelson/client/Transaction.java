@@ -1,0 +1,40 @@
+package dev.keelson.client;
+
+/** A view that can also write. It sees its own writes; others see all of them or none. */
+public interface Transaction extends View {
+  /** Creates an object and returns its id, which can be used at once. An id is never 0. */
+  long create(byte[] value);
+
+  /** Creates an object on the same page as {@code near} if there is room, so both ship together. */
+  long create(byte[] value, long near);
+
+  /** Creates an object on a page of its own, as the first of a group that is created near it. */
+  long createApart(byte[] value);
+
+  /**
+   * Replaces an object. This counts as reading it.
+   *
+   * @throws NoSuchObjectException if it does not exist
+   */
+  void put(long id, byte[] value);
+
+  /**
+   * Replaces an object blindly: the last writer wins, and only a deletion conflicts.
+   *
+   * @throws NoSuchObjectException if it does not exist
+   */
+  void overwrite(long id, byte[] value);
+
+  /**
+   * Deletes an object. Its id is never used again.
+   *
+   * @throws NoSuchObjectException if it does not exist
+   */
+  void delete(long id);
+
+  /** Gives a name to an object, in place of whatever had that name. */
+  void setRoot(String name, long id);
+
+  /** Removes a name, if it is there. The object stays. */
+  void removeRoot(String name);
+}

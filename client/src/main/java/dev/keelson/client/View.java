@@ -1,0 +1,43 @@
+package dev.keelson.client;
+
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Reads from one consistent picture of the database. For one thread at a time. */
+public interface View {
+  /** A copy of the object's bytes, or null if it was deleted or never existed. */
+  byte @Nullable [] get(long id);
+
+  /**
+   * Copies the object to the start of {@code into}, without allocating if it is cached.
+   *
+   * @return the object's length, or -1 if it does not exist. Bytes that do not fit are left out.
+   */
+  int read(long id, byte[] into);
+
+  /**
+   * The object as the decoder makes it, or null if it does not exist. The result is cached with
+   * this version of the object and shared between threads, so it must be immutable.
+   */
+  <T> @Nullable T get(long id, Decoder<T> decoder);
+
+  /** Like {@link #get(long)} for each id, with what is not cached fetched in batches. */
+  List<byte @Nullable []> getMany(long... ids);
+
+  /** Brings these objects into the cache in batches. They do not count as read. */
+  void prefetch(long... ids);
+
+  /** The commit number of the object's last change, its deletion included; 0 if it had none. */
+  long version(long id);
+
+  /** The object that has this name, if any. */
+  OptionalLong root(String name);
+
+  /** All named roots, sorted by name. */
+  Map<String, Long> roots();
+
+  /** The commit number of the picture being read. */
+  long commitNumber();
+}

@@ -1,0 +1,22 @@
+package dev.keelson.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's message to a client. Calls are answered in any order, but the client must apply
+ * answers in the order in which they arrive, each one's changes before its reply.
+ *
+ * @param id the call's number, or 0 for changes that are pushed unasked
+ * @param changes null only in the answer to a heartbeat, and before the session is open
+ */
+public record Answer(long id, @Nullable Changes changes, Reply reply) {
+  /**
+   * Moves a cache forward. For each object of a tracked page that changed after the previous
+   * answer's {@code through} and up to this one's, it holds the newest version. So an older copy of
+   * such an object is known to be current up to the previous {@code through}, and no further.
+   *
+   * @param epoch names the history in which {@code through} lies
+   */
+  public record Changes(long epoch, long through, List<Version> versions) {}
+}

@@ -1,0 +1,62 @@
+package dev.keelson.protocol;
+
+import java.util.Objects;
+
+/**
+ * The binary form of a message type, derived from its declaration so that no message has encoding
+ * code of its own. See {@link Codecs} for the rules.
+ */
+public final class Codec<T> {
+  private final Class<T> type;
+  private final Codecs.Form form;
+
+  private Codec(Class<T> type) {
+    this.type = type;
+    this.form = Codecs.of(type);
+  }
+
+  /** The codec of a public record, or of a sealed interface of tagged records. Keep it. */
+  public static <T> Codec<T> of(Class<T> type) {
+    return new Codec<>(type);
+  }
+
+  public void write(T value, Output out) {
+    form.writer().write(value, out);
+  }
+
+  /** Writes a frame: four bytes of length, big-endian, then the value. */
+  public void writeFrame(T value, Output out) {
+    int start = out.reserveInt();
+    write(value, out);
+    out.setInt(start, out.size() - start - Integer.BYTES);
+  }
+
+  public byte[] encode(T value) {
+    Output out = new Output();
+    write(value, out);
+    return out.toArray();
+  }
+
+  public T decode(byte[] bytes) {
+    return decode(bytes, 0, bytes.length);
+  }
+
+  /**
+   * Decodes exactly these bytes. The result shares nothing with them.
+   *
+   * @throws MalformedException if they are not one whole value
+   */
+  public T decode(byte[] bytes, int offset, int length) {
+    Input in = new Input(bytes, offset, length);
+    Object value = form.reader().read(in);
+    if (in.remaining() != 0) {
+      throw new MalformedException(in.remaining() + " bytes follow the message");
+    }
+    return type.cast(Objects.requireNonNull(value));
+  }
+
+  /** The layout as text. Tests pin it, so that no format changes without its version. */
+  public String layout() {
+    return form.layout();
+  }
+}

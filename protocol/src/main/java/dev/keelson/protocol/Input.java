@@ -1,0 +1,77 @@
+package dev.keelson.protocol;
+
+import java.util.Arrays;
+
+/** Reads what {@link Output} wrote. Any other input ends in {@link MalformedException}. */
+public final class Input {
+  private static final byte[] EMPTY = {};
+
+  private final byte[] bytes;
+  private final int end;
+  private int position;
+
+  /** Bounds the memory that a frame of tiny elements can make a reader allocate. */
+  private int elementsLeft = 8_000_000;
+
+  public Input(byte[] bytes, int offset, int length) {
+    this.bytes = bytes;
+    this.position = offset;
+    this.end = offset + length;
+  }
+
+  public int remaining() {
+    return end - position;
+  }
+
+  public int readByte() {
+    need(1);
+    return bytes[position++] & 0xFF;
+  }
+
+  public long readVarLong() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int next = readByte();
+      value |= (next & 0x7FL) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new MalformedException("a number is longer than 64 bits");
+  }
+
+  public long readFixedLong() {
+    need(Long.BYTES);
+    position += Long.BYTES;
+    return (long) Output.LONG.get(bytes, position - Long.BYTES);
+  }
+
+  /** A number from 0 up to, but not including, the bound. */
+  public int readBelow(long bound) {
+    long value = readVarLong();
+    if (value < 0 || value >= bound) {
+      throw new MalformedException(value + " is out of range");
+    }
+    return (int) value;
+  }
+
+  /** The number of elements that follow, each of at least one byte. */
+  public int readCount() {
+    int count = readBelow(Math.min(remaining(), elementsLeft + 1L));
+    elementsLeft -= count;
+    return count;
+  }
+
+  public byte[] readBytes() {
+    int length = readBelow(Integer.MAX_VALUE);
+    need(length);
+    position += length;
+    return length == 0 ? EMPTY : Arrays.copyOfRange(bytes, position - length, position);
+  }
+
+  private void need(int count) {
+    if (count > remaining()) {
+      throw new MalformedException("the message ends early");
+    }
+  }
+}

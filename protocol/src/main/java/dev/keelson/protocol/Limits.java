@@ -1,0 +1,47 @@
+package dev.keelson.protocol;
+
+/** The limits and leases that clients and servers agree on. */
+public final class Limits {
+  public static final int OBJECT_BYTES = 16 << 20;
+  public static final int TRANSACTION_BYTES = 64 << 20;
+  public static final int TRANSACTION_WRITES = 100_000;
+  public static final int TRANSACTION_READS = 2_000_000;
+
+  /** Room for the largest commit with the most scattered read set. */
+  public static final int FRAME_BYTES = 96 << 20;
+
+  /** Larger objects ship only when they are asked for alone. */
+  public static final int SMALL_OBJECT_BYTES = 8 << 10;
+
+  /** A page takes no more new objects once it holds this much. */
+  public static final int PAGE_FILL_BYTES = 64 << 10;
+
+  public static final int FETCH_PAGES = 256;
+
+  /** Once a reply holds this much in values, the rest are withheld. */
+  public static final int FETCH_BYTES = 8 << 20;
+
+  public static final int ALLOCATION_PAGES = 4096;
+  public static final int LOCKED_OBJECTS = 100_000;
+  public static final int WATCHED_OBJECTS = 100_000;
+  public static final int NAME_CHARS = 256;
+
+  /** The most commits that one client has in flight or in doubt. */
+  public static final int LANES = 1024;
+
+  /** The most calls that one session has unanswered. */
+  public static final int CALLS_IN_FLIGHT = 4096;
+
+  /** The most pins and the most reservations that one heartbeat keeps alive. */
+  public static final int HEARTBEAT_ITEMS = 1024;
+
+  public static final long SESSION_LEASE_MILLIS = 10_000;
+
+  /** Leaves room for a sequencer fail-over within the promised 10 seconds. */
+  public static final long LOCK_LEASE_MILLIS = 7_000;
+
+  public static final long RESERVATION_LEASE_MILLIS = 1_000;
+  public static final long RESERVATION_LIFE_MILLIS = 10_000;
+
+  private Limits() {}
+}

@@ -1,0 +1,112 @@
+package dev.keelson.protocol;
+
+import java.util.Arrays;
+import java.util.function.LongConsumer;
+import java.util.function.LongUnaryOperator;
+
+/** An immutable set of object ids, held as ascending pages with a non-empty slot mask each. */
+public final class ObjectSet {
+  public static final ObjectSet EMPTY = new ObjectSet(new long[0], new long[0]);
+
+  private final long[] pages;
+  private final long[] masks;
+
+  private ObjectSet(long[] pages, long[] masks) {
+    this.pages = pages;
+    this.masks = masks;
+  }
+
+  /** The set of these distinct pages, in any order, with the masks given. Keeps the array. */
+  public static ObjectSet ofPages(long[] pages, LongUnaryOperator maskOfPage) {
+    Arrays.sort(pages);
+    long[] masks = new long[pages.length];
+    Arrays.setAll(masks, i -> maskOfPage.applyAsLong(pages[i]));
+    return new ObjectSet(pages, masks);
+  }
+
+  /** The set of these ids, in any order and with any repeats. */
+  public static ObjectSet of(long... ids) {
+    long[] sorted = ids.clone();
+    Arrays.sort(sorted);
+    long[] masks = new long[sorted.length];
+    int count = 0;
+    for (long id : sorted) {
+      if (count == 0 || sorted[count - 1] != Ids.page(id)) {
+        sorted[count++] = Ids.page(id);
+      }
+      masks[count - 1] |= Ids.bit(id);
+    }
+    return new ObjectSet(Arrays.copyOf(sorted, count), Arrays.copyOf(masks, count));
+  }
+
+  public int pageCount() {
+    return pages.length;
+  }
+
+  public long page(int index) {
+    return pages[index];
+  }
+
+  public long mask(int index) {
+    return masks[index];
+  }
+
+  /** The slots of this page that are in the set. */
+  public long maskOf(long page) {
+    int index = Arrays.binarySearch(pages, page);
+    return index < 0 ? 0 : masks[index];
+  }
+
+  public boolean contains(long id) {
+    return (maskOf(Ids.page(id)) & Ids.bit(id)) != 0;
+  }
+
+  public int size() {
+    int size = 0;
+    for (long mask : masks) {
+      size += Long.bitCount(mask);
+    }
+    return size;
+  }
+
+  /** Visits the ids in ascending order. */
+  public void forEach(LongConsumer visitor) {
+    for (int i = 0; i < pages.length; i++) {
+      for (long rest = masks[i]; rest != 0; rest &= rest - 1) {
+        visitor.accept(Ids.of(pages[i], Long.numberOfTrailingZeros(rest)));
+      }
+    }
+  }
+
+  /** Each page is its distance from the last, then one byte for a single slot or else the mask. */
+  void write(Output out) {
+    out.writeVarLong(pages.length);
+    long previous = -1;
+    for (int i = 0; i < pages.length; i++) {
+      boolean single = Long.bitCount(masks[i]) == 1;
+      out.writeVarLong((pages[i] - previous) << 1 | (single ? 1 : 0));
+      if (single) {
+        out.writeByte(Long.numberOfTrailingZeros(masks[i]));
+      } else {
+        out.writeFixedLong(masks[i]);
+      }
+      previous = pages[i];
+    }
+  }
+
+  static ObjectSet read(Input in) {
+    long[] pages = new long[in.readCount()];
+    long[] masks = new long[pages.length];
+    long previous = -1;
+    for (int i = 0; i < pages.length; i++) {
+      long head = in.readVarLong();
+      pages[i] = previous + (head >>> 1);
+      masks[i] = (head & 1) == 1 ? 1L << in.readBelow(Ids.SLOTS) : in.readFixedLong();
+      if (pages[i] <= previous || !Ids.isValidPage(pages[i]) || masks[i] == 0) {
+        throw new MalformedException("a set of objects is out of order or out of range");
+      }
+      previous = pages[i];
+    }
+    return new ObjectSet(pages, masks);
+  }
+}

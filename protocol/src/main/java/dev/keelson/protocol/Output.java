@@ -1,0 +1,86 @@
+package dev.keelson.protocol;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** A growing buffer to encode into. */
+public final class Output {
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final int FIRST_BYTES = 256;
+  private static final int KEPT_BYTES = 1 << 20;
+
+  private byte[] bytes = new byte[FIRST_BYTES];
+  private int size;
+
+  /** The backing array, whose first {@link #size} bytes are in use. */
+  public byte[] array() {
+    return bytes;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Empties the buffer, and lets go of its array if that has grown large. */
+  public void clear() {
+    size = 0;
+    if (bytes.length > KEPT_BYTES) {
+      bytes = new byte[FIRST_BYTES];
+    }
+  }
+
+  public byte[] toArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  public void writeByte(int value) {
+    ensure(1);
+    bytes[size++] = (byte) value;
+  }
+
+  /** Seven bits a byte, lowest first. */
+  public void writeVarLong(long value) {
+    ensure(10);
+    while ((value & ~0x7FL) != 0) {
+      bytes[size++] = (byte) (value | 0x80);
+      value >>>= 7;
+    }
+    bytes[size++] = (byte) value;
+  }
+
+  public void writeFixedLong(long value) {
+    ensure(Long.BYTES);
+    LONG.set(bytes, size, value);
+    size += Long.BYTES;
+  }
+
+  /** Leaves room for four bytes that {@link #setInt} fills in later, and returns their offset. */
+  public int reserveInt() {
+    ensure(Integer.BYTES);
+    size += Integer.BYTES;
+    return size - Integer.BYTES;
+  }
+
+  public void setInt(int offset, int value) {
+    INT.set(bytes, offset, value);
+  }
+
+  /** The length, then the bytes. */
+  public void writeBytes(byte[] source, int offset, int length) {
+    writeVarLong(length);
+    ensure(length);
+    System.arraycopy(source, offset, bytes, size, length);
+    size += length;
+  }
+
+  private void ensure(int more) {
+    if (more > bytes.length - size) {
+      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), bytes.length * 2));
+    }
+  }
+}

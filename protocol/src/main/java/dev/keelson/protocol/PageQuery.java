@@ -1,0 +1,11 @@
+package dev.keelson.protocol;
+
+/**
+ * Asks for the versions of a page's objects at a snapshot.
+ *
+ * @param mask the slots wanted. A large value is sent only if it is the one slot wanted.
+ * @param since leaves out versions up to this number, which the client has; 0 asks for all. With
+ *     one slot wanted, the value may come as a delta from the version with exactly this number.
+ * @param track whether to tell the session of the page's changes from now on
+ */
+public record PageQuery(long page, long mask, long since, boolean track) {}

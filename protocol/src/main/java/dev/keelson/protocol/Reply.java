@@ -1,0 +1,82 @@
+package dev.keelson.protocol;
+
+import java.util.List;
+
+/** The result of a {@link Request}. */
+public sealed interface Reply {
+  Done DONE = new Done();
+
+  @Tag(1)
+  record Done() implements Reply {}
+
+  /**
+   * The session is open.
+   *
+   * @param trusted whether the cache's place lies in this database's history. If not, the cache,
+   *     open transactions, the incarnation and allocated pages are all void.
+   * @param gateways every node's address
+   */
+  @Tag(2)
+  record Welcome(long identity, boolean trusted, List<String> gateways) implements Reply {}
+
+  /** Holds those wanted objects that were at hand, as of the answer's {@code through}. */
+  @Tag(3)
+  record Synced(List<Version> wanted) implements Reply {}
+
+  @Tag(4)
+  record Pages(List<PageImage> pages) implements Reply {}
+
+  /** Some objects with their values, and the id to go on from, which is 0 at the end. */
+  @Tag(5)
+  record Scanned(List<Version> versions, long nextId) implements Reply {}
+
+  @Tag(6)
+  record Committed(long number) implements Reply {}
+
+  /** Names, without values, some of the newer versions that replaced what was read. */
+  @Tag(7)
+  record Conflict(List<Version> newer) implements Reply {}
+
+  /** The transaction has not committed and never will. */
+  @Tag(8)
+  record Fenced() implements Reply {}
+
+  /** The transaction's outcome is not remembered. */
+  @Tag(9)
+  record Unknown() implements Reply {}
+
+  @Tag(10)
+  record Registered(long client) implements Reply {}
+
+  @Tag(11)
+  record Allocated(long firstPage, int pages) implements Reply {}
+
+  @Tag(12)
+  record Holder(long client, long lock, String name) implements Reply {}
+
+  @Tag(13)
+  record Status(NodeStatus status) implements Reply {}
+
+  /** The request was not carried out. The message is for people. */
+  @Tag(14)
+  record Refused(Reason reason, String message) implements Reply {}
+
+  /** Why a request was refused. */
+  enum Reason {
+    /** A leader changed or a shard did not answer. Try again soon, through the same gateway. */
+    UNAVAILABLE,
+    /** A queue or a disk is full. Try again after backing off. */
+    OVERLOADED,
+    /** The snapshot's versions or changes are gone. Move to a newer one. */
+    TOO_OLD,
+    /** The sequencer has forgotten this incarnation. Register again. */
+    UNKNOWN_CLIENT,
+    /** Another client has locked an object. */
+    LOCKED,
+    /** A lock that the commit relied on has lapsed. */
+    LOCK_LOST,
+    LIMIT,
+    DENIED,
+    INVALID
+  }
+}

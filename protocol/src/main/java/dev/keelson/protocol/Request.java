@@ -1,0 +1,153 @@
+package dev.keelson.protocol;
+
+import java.util.List;
+
+/** What a client asks of its gateway. Any request may also be answered {@link Reply.Refused}. */
+public sealed interface Request {
+  /**
+   * Opens the session, with no page tracked. Answered {@link Reply.Welcome} after a quorum read.
+   * Only heartbeats and {@link Admin.Local} requests may come before that answer.
+   *
+   * @param identity with the epoch and number, the last place that the cache reached; 0 if none
+   */
+  @Tag(1)
+  record Open(long identity, long epoch, long number) implements Request {}
+
+  /**
+   * Keeps the session, and what is named here, alive. Answered {@link Reply.Done} at once.
+   *
+   * @param lockingClient the incarnation whose locks to renew, or 0
+   * @param reservations those held or waited for
+   * @param pins the snapshots whose versions the servers should keep
+   */
+  @Tag(2)
+  record Heartbeat(long lockingClient, long[] reservations, long[] pins) implements Request {}
+
+  /**
+   * Asks for the present: the answer's changes cover every commit acknowledged before this arrived.
+   * Answered {@link Reply.Synced}.
+   *
+   * @param wanted a few objects whose newest values should come along if they are at hand
+   */
+  @Tag(3)
+  record Sync(List<Held> wanted) implements Request {}
+
+  /** An object, and the number of the version whose value the client has, or 0. */
+  record Held(long id, long number) {}
+
+  /** Reads at a number that the client has been told. Answered {@link Reply.Pages}, in order. */
+  @Tag(4)
+  record Fetch(long snapshot, List<PageQuery> queries) implements Request {}
+
+  /** Stops tracking pages. Not answered. Never sent for a page with a fetch in flight. */
+  @Tag(5)
+  record Forget(long[] pages) implements Request {}
+
+  /**
+   * Replaces the set of objects whose changes are pushed, at a bounded rate, if their pages are
+   * tracked. Answered {@link Reply.Done}.
+   */
+  @Tag(6)
+  record Watch(ObjectSet objects) implements Request {}
+
+  /** Lists live objects from an id upwards, across shards. Answered {@link Reply.Scanned}. */
+  @Tag(7)
+  record Scan(long snapshot, long fromId) implements Request {}
+
+  /**
+   * Commits, and ends the reservation whatever the outcome. Sent at most once for an id. Answered
+   * {@link Reply.Committed}, with this commit's own values withheld from the changes, or {@link
+   * Reply.Conflict}. After a conflict or a refusal it can never commit; after {@link Reply.Unknown}
+   * it is in doubt.
+   *
+   * @param snapshot the number up to which the reads are known to be current
+   * @param writes in ascending order of id, at least one
+   * @param reservation the one that this attempt holds, or 0
+   * @param locks the client's locks that cover something read or written, which must still stand
+   */
+  @Tag(8)
+  record Commit(
+      TxId id, long snapshot, ObjectSet reads, List<Write> writes, long reservation, long[] locks)
+      implements Request {}
+
+  /** Gives up a reservation that no commit will end. Not answered. */
+  @Tag(9)
+  record Release(long reservation) implements Request {}
+
+  /** A request that the gateway passes to the sequencer. Each may safely be sent again. */
+  sealed interface Sequenced extends Request
+      permits Register, Allocate, Resolve, Reserve, Lock, Unlock, Inspect, Admin.Change {}
+
+  /** Asks for a client incarnation. Answered {@link Reply.Registered}. */
+  @Tag(10)
+  record Register() implements Sequenced {}
+
+  /**
+   * Asks for pages that nobody has used. Answered {@link Reply.Allocated}.
+   *
+   * @param near an object on whose shard they should be if it has room, or 0
+   */
+  @Tag(11)
+  record Allocate(long near, int pages) implements Sequenced {}
+
+  /**
+   * Finds a commit's outcome, or makes sure that it never commits. Answered {@link
+   * Reply.Committed}, {@link Reply.Fenced} or {@link Reply.Unknown}.
+   */
+  @Tag(12)
+  record Resolve(TxId id) implements Sequenced {}
+
+  /**
+   * Waits for a turn at these objects. Answered {@link Reply.Done} with changes that reach the
+   * grant. That is no quorum read, so the transaction still needs a commit or a sync to end.
+   *
+   * @param reservation a random positive number
+   */
+  @Tag(13)
+  record Reserve(long reservation, ObjectSet shared, ObjectSet exclusive) implements Sequenced {}
+
+  /** Takes a lock, numbered by its client. Answered {@link Reply.Done}. */
+  @Tag(14)
+  record Lock(long client, long lock, ObjectSet objects) implements Sequenced {}
+
+  /** Answered {@link Reply.Done}. */
+  @Tag(15)
+  record Unlock(long client, long lock) implements Sequenced {}
+
+  /** Asks who has locked an object. Answered {@link Reply.Holder} or, for nobody, Done. */
+  @Tag(16)
+  record Inspect(long id) implements Sequenced {}
+
+  /** What operators ask. Answered {@link Reply.Done} unless it says otherwise. */
+  sealed interface Admin extends Request {
+    /** Answered by the node alone, so it works without a quorum. */
+    sealed interface Local extends Admin {}
+
+    /** A logged change to the cluster. */
+    sealed interface Change extends Admin, Sequenced {}
+
+    /** Answered {@link Reply.Status}. */
+    @Tag(30)
+    record Status() implements Local {}
+
+    /** Declares this node's disk to be its newest, so that it votes without catching up. */
+    @Tag(31)
+    record Vouch() implements Local {}
+
+    /** Adds a node, or changes its address or zone and ends its draining. */
+    @Tag(32)
+    record AddNode(int node, String address, String zone) implements Change {}
+
+    /** Moves everything off a node, alive or dead, and then drops it from the cluster. */
+    @Tag(33)
+    record DrainNode(int node) implements Change {}
+
+    /** Shuts out every certificate with this name. */
+    @Tag(34)
+    record Revoke(String name) implements Change {}
+
+    /** Opens shards up to this one and marks its pages below this number as used, for a restore. */
+    @Tag(35)
+    record Provision(int shard, long nextPage) implements Change {}
+  }
+}

@@ -1,0 +1,25 @@
+package dev.keelson.server.host;
+
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Call;
+
+/** A client's connection. Answers arrive in order, or the connection ends. */
+public interface ClientLink {
+  /** Hears from one client. Nothing follows {@link #onClosed}. */
+  interface Listener {
+    void onCall(Call call);
+
+    /** Part of a large call has arrived, so the client is not silent. */
+    void onProgress();
+
+    void onClosed();
+  }
+
+  Principal principal();
+
+  /** Queues an answer. A client that lets too many bytes pile up is disconnected. */
+  void send(Answer answer);
+
+  /** Ends the connection, after what was sent if that can be done at once. */
+  void close();
+}

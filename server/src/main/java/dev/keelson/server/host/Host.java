@@ -1,0 +1,51 @@
+package dev.keelson.server.host;
+
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.WalRecord;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** What a node's logic may do to the world. Every call comes from its one thread and is quick. */
+public interface Host {
+  /** Monotonic time. It decides when to stop waiting, never what is right. */
+  long nowMicros();
+
+  RandomGenerator random();
+
+  /**
+   * Queues a message to another node, to leave after the current {@link NodeLogic#step}. It may be
+   * lost, when the link is down or too far behind, but is never duplicated. Messages on the same
+   * lane (bulk or not) keep their order.
+   */
+  void send(int node, PeerMessage message);
+
+  /** Says where a node is. Without that, the host calls back the address in the node's hello. */
+  void locate(int node, String address);
+
+  /**
+   * Appends to the write-ahead log, and returns the record's ticket. Tickets rise from 1 in each
+   * run. {@link NodeLogic#onDurable} follows once the record and all before it are fsynced.
+   */
+  long append(WalRecord record);
+
+  /** Bytes appended and not yet durable. */
+  long logBacklogBytes();
+
+  /**
+   * Starts a checkpoint, of which there is one at a time. The log is cut at this call. After the
+   * end of this step, and once every record appended in this step is durable, the host stores the
+   * checkpoint atomically and durably, discards the log before the cut, and passes a picture of the
+   * store to {@code done} on the logic's thread. If the disk is full it keeps trying.
+   */
+  void checkpoint(Checkpoint checkpoint, Consumer<StoredObjects> done);
+
+  /** Runs a read of {@link StoredObjects} on another thread, then its sequel on the logic's. */
+  <T> void read(Supplier<T> work, Consumer<T> then);
+
+  /** Whether so little disk is left that new writes must be refused. */
+  boolean diskIsFull();
+
+  /** An estimate of the stored bytes of a shard. */
+  long storedBytes(int shard);
+}

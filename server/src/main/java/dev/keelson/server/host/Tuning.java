@@ -1,0 +1,45 @@
+package dev.keelson.server.host;
+
+import dev.keelson.protocol.Limits;
+
+/**
+ * The sizes and periods of a node's logic. The simulation shrinks them to reach rare paths.
+ *
+ * @param checkpointBytes applied or logged bytes that start a checkpoint
+ * @param checkpointMicros the longest time between checkpoints while anything changes
+ * @param historyBytes the memory for old versions; pinned ones may take as much again
+ * @param historyMicros how long old versions are kept unless pinned
+ * @param rememberedChanges how many changed ids the gateway remembers, a power of two
+ * @param retainedLogBytes how much of the sequencer's log is kept for nodes that lag
+ * @param stagedBytes the most that waits for a decision on this node
+ * @param valueCacheBytes the gateway's memory for the values of hot objects
+ * @param shardBytes a shard's soft size cap
+ * @param deadNodeMicros the silence after which a node's replicas are rebuilt on others
+ */
+public record Tuning(
+    long checkpointBytes,
+    long checkpointMicros,
+    long historyBytes,
+    long historyMicros,
+    int rememberedChanges,
+    long retainedLogBytes,
+    long stagedBytes,
+    long valueCacheBytes,
+    long shardBytes,
+    long deadNodeMicros) {
+
+  /** The defaults for a node with this much heap. */
+  public static Tuning forHeap(long heapBytes) {
+    return new Tuning(
+        Math.min(256L << 20, heapBytes / 24),
+        30_000_000,
+        heapBytes / 6,
+        300_000_000,
+        (int) Long.highestOneBit(Math.min(1 << 23, heapBytes / 512)),
+        Math.min(32L << 20, heapBytes / 64),
+        Math.max(3L * Limits.TRANSACTION_BYTES, heapBytes / 12),
+        heapBytes / 32,
+        8L << 30,
+        300_000_000);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.keelson.server.wire;
+
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Tag;
+import dev.keelson.protocol.TxId;
+
+/** A decision of the sequencer. Every node applies the same ones in the same order. */
+public sealed interface Command {
+  /** Commits a transaction with the next commit number. Both id arrays ascend. */
+  @Tag(1)
+  record Commit(TxId id, long[] written, long[] deleted) implements Command {}
+
+  /** This transaction, and those before it in its lane, will never commit. */
+  @Tag(2)
+  record Fence(TxId id) implements Command {}
+
+  @Tag(3)
+  record Register(long client, String name) implements Command {}
+
+  /** Opens a leader's term with a random name for the history that follows. */
+  @Tag(4)
+  record Epoch(long epoch) implements Command {}
+
+  /** The shard's pages below this number are in use. */
+  @Tag(5)
+  record Allocate(int shard, long nextPage) implements Command {}
+
+  @Tag(6)
+  record Lock(long client, long lock, ObjectSet objects) implements Command {}
+
+  @Tag(7)
+  record Unlock(long client, long lock) implements Command {}
+
+  /** These clients were heard from, so their locks stand. */
+  @Tag(8)
+  record Renew(long[] clients) implements Command {}
+
+  /** By shard, a number up to which a majority has checkpointed, and its size. */
+  @Tag(9)
+  record Settle(long[] floors, long[] bytes) implements Command {}
+
+  @Tag(10)
+  record Rearrange(Topology topology) implements Command {}
+
+  @Tag(11)
+  record Revoke(String name) implements Command {}
+}

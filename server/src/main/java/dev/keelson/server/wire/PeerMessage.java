@@ -1,0 +1,221 @@
+package dev.keelson.server.wire;
+
+import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.PageQuery;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Tag;
+import dev.keelson.protocol.TxId;
+import dev.keelson.protocol.Version;
+import dev.keelson.server.host.Principal;
+import java.util.List;
+
+/** A message from one node to another. */
+public sealed interface PeerMessage {
+  Codec<PeerMessage> CODEC = Codec.of(PeerMessage.class);
+
+  /** Whether it may be large, and so must not hold up heartbeats and commits. */
+  default boolean bulk() {
+    return false;
+  }
+
+  /** For the sequencer's log. An identity of 0 is that of a node with an empty disk. */
+  sealed interface ToLog extends PeerMessage {
+    long identity();
+
+    long term();
+  }
+
+  /** Asks for a vote in a term, or in a trial only whether it would be given. */
+  @Tag(1)
+  record AskVote(long identity, long term, boolean trial, long lastIndex, long lastTerm)
+      implements ToLog {}
+
+  /**
+   * Answers {@link AskVote}.
+   *
+   * @param term the term asked for if granted, else the voter's own
+   * @param boot names this run of the voter
+   * @param rejoining whether the vote counts only if every voter gives one
+   */
+  @Tag(2)
+  record Vote(
+      long identity, long term, boolean trial, boolean granted, long boot, boolean rejoining)
+      implements ToLog {}
+
+  /**
+   * Entries, or a heartbeat.
+   *
+   * @param admitBoot the run of the receiver that counts once it holds {@code admitIndex} committed
+   */
+  @Tag(3)
+  record Append(
+      long identity,
+      long term,
+      long previousIndex,
+      long previousTerm,
+      List<LogEntry> entries,
+      long commitIndex,
+      long admitBoot,
+      long admitIndex)
+      implements ToLog {}
+
+  /**
+   * Answers {@link Append} and {@link Install}.
+   *
+   * @param index how far the log matches on disk or, if not accepted, where it might match
+   */
+  @Tag(4)
+  record Appended(
+      long identity, long term, boolean accepted, long index, long boot, boolean rejoining)
+      implements ToLog {}
+
+  @Tag(5)
+  record Install(long identity, long term, LogSnapshot snapshot) implements ToLog {
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
+  /** For a node's quorum reads. */
+  sealed interface ToQuorumRead extends PeerMessage {}
+
+  @Tag(6)
+  record AskPresent(long round) implements ToQuorumRead {}
+
+  /**
+   * A voter's term when it was asked.
+   *
+   * @param counts false while it is rejoining
+   * @param commitIndex from a leader that has committed in its term, with its voters; otherwise 0
+   */
+  @Tag(7)
+  record Present(
+      long identity, long round, long term, boolean counts, long commitIndex, List<Integer> voters)
+      implements ToQuorumRead {}
+
+  /** For the sequencer's leader. */
+  sealed interface ToSequencer extends PeerMessage {}
+
+  /**
+   * Asks for a decision on a transaction whose writes are staged. Sent at most once.
+   *
+   * @param checkedThrough the commit number up to which the gateway found no conflict
+   * @param blind written objects that conflict only with a deletion
+   * @param placements the sum of the placement versions of the shards written, as staged
+   */
+  @Tag(10)
+  record Decide(
+      long call,
+      String name,
+      Command.Commit commit,
+      long checkedThrough,
+      ObjectSet reads,
+      ObjectSet blind,
+      long expiryMillis,
+      long placements,
+      long reservation,
+      long[] locks)
+      implements ToSequencer {
+    @Override
+    public boolean bulk() {
+      return reads.pageCount() > 20_000;
+    }
+  }
+
+  @Tag(11)
+  record Forward(long call, Principal principal, Request.Sequenced request)
+      implements ToSequencer {}
+
+  /** Passes on a client's heartbeat. */
+  @Tag(12)
+  record Renew(String name, long lockingClient, long[] reservations) implements ToSequencer {}
+
+  @Tag(13)
+  record Release(String name, long reservation) implements ToSequencer {}
+
+  /** A node's periodic word on its replicas. */
+  @Tag(14)
+  record Report(long identity, boolean diskIsFull, List<ReplicaReport> replicas)
+      implements ToSequencer {}
+
+  /** One replica: whether it has caught up, and up to what number it has checkpointed. */
+  record ReplicaReport(int shard, boolean ready, long checkpointed, long bytes) {}
+
+  /** For a node's shard replicas. Nothing is done for a node of another database. */
+  sealed interface ToShards extends PeerMessage {}
+
+  /** Asks for writes to be made durable. Answered {@link StageResult}. May be sent again. */
+  @Tag(20)
+  record Stage(long identity, long call, Staged staged) implements ToShards {
+    @Override
+    public boolean bulk() {
+      return staged.weight() > 256 << 10;
+    }
+  }
+
+  /** These staged writes will never commit. */
+  @Tag(21)
+  record Unstage(long identity, TxId id, int shard) implements ToShards {}
+
+  /** The snapshots that this node's clients are using. */
+  @Tag(22)
+  record Pins(long[] snapshots) implements ToShards {}
+
+  /** Answered {@link ReadResult}. */
+  @Tag(23)
+  record Read(long identity, long call, int shard, Query query) implements ToShards {}
+
+  /** What a {@link Read} asks of a replica. */
+  sealed interface Query {}
+
+  /** The versions that the queries ask for, page after page. */
+  @Tag(1)
+  record PagesAt(long snapshot, List<PageQuery> queries) implements Query {}
+
+  /** Versions newer than {@code since}, deletions too, from an id upwards, as many as fit. */
+  @Tag(2)
+  record RangeAt(long snapshot, long fromId, long since) implements Query {}
+
+  /**
+   * Exact versions, in order and as many as fit or are known. One that has been replaced and
+   * collected is answered with the number of a later one, withheld.
+   */
+  @Tag(3)
+  record Exactly(long[] ids, long[] numbers) implements Query {}
+
+  /** An answer to a call that this node made. */
+  sealed interface Result extends PeerMessage {
+    long call();
+  }
+
+  /** How a replica answered. */
+  enum Status {
+    OK,
+    /** It does not have the shard, or is catching up. */
+    NOT_READY,
+    TOO_OLD,
+    BUSY,
+    DISK_FULL
+  }
+
+  @Tag(30)
+  record StageResult(long call, int shard, Status status) implements Result {}
+
+  /** For a range, {@code nextId} is where to go on, or 0 at the shard's end. */
+  @Tag(31)
+  record ReadResult(long call, Status status, List<Version> versions, long nextId)
+      implements Result {
+    @Override
+    public boolean bulk() {
+      return versions.size() > 256
+          || versions.stream().mapToLong(version -> version.bytes().length).sum() > 256 << 10;
+    }
+  }
+
+  /** The sequencer's reply, to be passed on once the log is applied up to the index. */
+  @Tag(32)
+  record Verdict(long call, long index, Reply reply) implements Result {}
+}

@@ -1,0 +1,71 @@
+package dev.keelson.server.wire;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Which nodes there are and where each shard lives. A shard's number is its place in the list. */
+public record Topology(List<Node> nodes, List<Placement> shards, int replication) {
+  /** A node, numbered from 1. An empty zone is a zone of its own. */
+  public record Node(int id, String address, String zone, boolean draining) {}
+
+  /**
+   * Where a shard lives. A move goes from joining to leaving to neither.
+   *
+   * @param version rises with each change of replicas; a commit staged under another is refused
+   * @param replicas the nodes whose majority makes a write durable
+   * @param joining a node that is copying the shard and does not count yet, or 0
+   * @param leaving a former replica that keeps its copy until the others cover it, or 0
+   * @param changedAt the commit number at which the replicas last changed
+   */
+  public record Placement(
+      int version, List<Integer> replicas, int joining, int leaving, long changedAt) {
+    public int majority() {
+      return replicas.size() / 2 + 1;
+    }
+
+    /** Whether that node keeps a copy, counted or not. */
+    public boolean isOn(int node) {
+      return replicas.contains(node) || joining == node || leaving == node;
+    }
+
+    /** The replicas, and one more node if it is not 0. */
+    public List<Integer> replicasAnd(int node) {
+      return node == 0 ? replicas : Stream.concat(replicas.stream(), Stream.of(node)).toList();
+    }
+  }
+
+  public Optional<Node> node(int id) {
+    return nodes.stream().filter(node -> node.id == id).findFirst();
+  }
+
+  public boolean hasShard(int shard) {
+    return shard >= 0 && shard < shards.size();
+  }
+
+  /** This topology with a shard placed anew, or opened if it is the next. */
+  public Topology with(int shard, Placement placement) {
+    List<Placement> changed = new ArrayList<>(shards);
+    if (shard == shards.size()) {
+      changed.add(placement);
+    } else {
+      changed.set(shard, placement);
+    }
+    return new Topology(nodes, changed, replication);
+  }
+
+  /** This topology with a node added or changed. */
+  public Topology with(Node node) {
+    List<Node> changed = new ArrayList<>(without(node.id).nodes);
+    changed.add(node);
+    changed.sort(Comparator.comparingInt(Node::id));
+    return new Topology(changed, shards, replication);
+  }
+
+  public Topology without(int node) {
+    return new Topology(
+        nodes.stream().filter(other -> other.id != node).toList(), shards, replication);
+  }
+}

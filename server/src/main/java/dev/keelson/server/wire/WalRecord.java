@@ -1,0 +1,25 @@
+package dev.keelson.server.wire;
+
+import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.Tag;
+import java.util.List;
+
+/** A record of a node's one write-ahead log, which its shards and its sequencer replica share. */
+public sealed interface WalRecord {
+  Codec<WalRecord> CODEC = Codec.of(WalRecord.class);
+
+  /** The node has seen this term, and so will not vote in it again. */
+  @Tag(1)
+  record Term(long term) implements WalRecord {}
+
+  /** Log entries from an index on, which replace any there and after. */
+  @Tag(2)
+  record Entries(long firstIndex, List<LogEntry> entries) implements WalRecord {}
+
+  /** A snapshot that replaces the whole log. */
+  @Tag(3)
+  record Snapshot(LogSnapshot snapshot) implements WalRecord {}
+
+  @Tag(4)
+  record Stage(Staged staged) implements WalRecord {}
+}

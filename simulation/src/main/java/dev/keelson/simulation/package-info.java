@@ -1,0 +1,5 @@
+/** Seeded simulation of a whole cluster. */
+@NullMarked
+package dev.keelson.simulation;
+
+import org.jspecify.annotations.NullMarked;
