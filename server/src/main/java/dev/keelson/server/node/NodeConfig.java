@@ -1,0 +1,193 @@
+package dev.keelson.server.node;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import dev.keelson.server.node.net.Addresses;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's settings, as its TOML file gives them.
+ *
+ * @param node its number, from 1
+ * @param listen the {@code host:port} that it binds
+ * @param advertise the {@code host:port} at which others reach it
+ * @param data its data folder
+ * @param credentials the folder with its certificate, or null for plain TCP on loopback
+ * @param diskLimitBytes the size of the data folder past which writes are refused
+ * @param database the identity of the database that it belongs to, or 0 if that is not given
+ */
+public record NodeConfig(
+    int node,
+    String listen,
+    String advertise,
+    Path data,
+    @Nullable Path credentials,
+    long diskLimitBytes,
+    long database) {
+  public static final String DEFAULT_LISTEN = "127.0.0.1:7400";
+  public static final long NO_DISK_LIMIT = Long.MAX_VALUE;
+
+  private static final List<String> KEYS =
+      List.of("node", "listen", "advertise", "data", "credentials", "disk_limit_bytes", "database");
+
+  public NodeConfig {
+    if (node < 1) {
+      throw mistake("node", "must be 1 or more");
+    }
+    if (diskLimitBytes < 1) {
+      throw mistake("disk_limit_bytes", "must be 1 or more");
+    }
+    checkAddress("listen", listen);
+    checkAddress("advertise", advertise);
+    if (Addresses.isWildcard(advertise)) {
+      throw mistake("advertise", "must be an address that others can call, not " + advertise);
+    }
+  }
+
+  /** A node without TLS or a disk limit, which advertises the address that it listens on. */
+  public static NodeConfig of(int node, String listen, Path data) {
+    return new NodeConfig(node, listen, listen, data, null, NO_DISK_LIMIT, 0);
+  }
+
+  public NodeConfig withAdvertise(String advertise) {
+    return new NodeConfig(node, listen, advertise, data, credentials, diskLimitBytes, database);
+  }
+
+  public NodeConfig withCredentials(@Nullable Path credentials) {
+    return new NodeConfig(node, listen, advertise, data, credentials, diskLimitBytes, database);
+  }
+
+  public NodeConfig withDiskLimitBytes(long diskLimitBytes) {
+    return new NodeConfig(node, listen, advertise, data, credentials, diskLimitBytes, database);
+  }
+
+  public NodeConfig withDatabase(long database) {
+    return new NodeConfig(node, listen, advertise, data, credentials, diskLimitBytes, database);
+  }
+
+  /**
+   * Reads a TOML file. Relative paths start from the file's folder.
+   *
+   * @throws StartupException naming the file and the key, if anything is wrong
+   */
+  public static NodeConfig read(Path file) {
+    try {
+      JsonNode table = new TomlMapper().readTree(Files.readString(file));
+      return parse(table, file.toAbsolutePath());
+    } catch (NoSuchFileException e) {
+      throw new StartupException(file + ": no such file", e);
+    } catch (JacksonException e) {
+      String line = e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
+      throw new StartupException(file + ": not TOML" + line + ": " + e.getOriginalMessage(), e);
+    } catch (IOException e) {
+      throw new StartupException(file + ": cannot be read: " + e, e);
+    } catch (IllegalArgumentException e) {
+      throw new StartupException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** The text of a file that {@link #read} turns into these settings. */
+  public String toToml() {
+    TomlMapper mapper = new TomlMapper();
+    ObjectNode table = mapper.createObjectNode().put("node", node).put("listen", listen);
+    if (!advertise.equals(listen)) {
+      table.put("advertise", advertise);
+    }
+    table.put("data", data.toString());
+    if (credentials != null) {
+      table.put("credentials", credentials.toString());
+    }
+    if (diskLimitBytes != NO_DISK_LIMIT) {
+      table.put("disk_limit_bytes", diskLimitBytes);
+    }
+    if (database != 0) {
+      table.put("database", HexFormat.of().toHexDigits(database));
+    }
+    try {
+      return mapper.writeValueAsString(table);
+    } catch (JacksonException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static NodeConfig parse(JsonNode table, Path file) {
+    for (Map.Entry<String, JsonNode> entry : table.properties()) {
+      if (!KEYS.contains(entry.getKey())) {
+        throw mistake(entry.getKey(), "is not a key. The keys are " + String.join(", ", KEYS));
+      }
+    }
+    long node = number(table, "node");
+    if (node != (int) node) {
+      throw mistake("node", "is out of range");
+    }
+    String listen = table.has("listen") ? text(table, "listen") : DEFAULT_LISTEN;
+    return new NodeConfig(
+        (int) node,
+        listen,
+        table.has("advertise") ? text(table, "advertise") : listen,
+        path(table, "data", file),
+        table.has("credentials") ? path(table, "credentials", file) : null,
+        table.has("disk_limit_bytes") ? number(table, "disk_limit_bytes") : NO_DISK_LIMIT,
+        table.has("database") ? identity(text(table, "database")) : 0);
+  }
+
+  private static JsonNode value(JsonNode table, String key) {
+    if (!table.has(key)) {
+      throw mistake(key, "is missing");
+    }
+    return table.get(key);
+  }
+
+  private static long number(JsonNode table, String key) {
+    JsonNode value = value(table, key);
+    if (!value.isIntegralNumber() || !value.canConvertToLong()) {
+      throw mistake(key, "must be a whole number, not " + value);
+    }
+    return value.longValue();
+  }
+
+  private static String text(JsonNode table, String key) {
+    JsonNode value = value(table, key);
+    if (!value.isTextual() || value.textValue().isBlank()) {
+      throw mistake(key, "must be text in quotes, not " + value);
+    }
+    return value.textValue();
+  }
+
+  private static Path path(JsonNode table, String key, Path file) {
+    try {
+      return file.resolveSibling(text(table, key)).normalize();
+    } catch (InvalidPathException e) {
+      throw mistake(key, "is not a path: " + e.getReason());
+    }
+  }
+
+  private static long identity(String text) {
+    if (!text.matches("\\p{XDigit}{1,16}")) {
+      throw mistake("database", "must be up to 16 hexadecimal digits, not \"" + text + '"');
+    }
+    return HexFormat.fromHexDigitsToLong(text);
+  }
+
+  private static void checkAddress(String key, String address) {
+    try {
+      Addresses.parse(address);
+    } catch (IllegalArgumentException e) {
+      throw mistake(key, "must be host:port, not \"" + address + '"');
+    }
+  }
+
+  private static IllegalArgumentException mistake(String key, String problem) {
+    return new IllegalArgumentException("`" + key + "` " + problem);
+  }
+}
