@@ -1,0 +1,59 @@
+package dev.keelson.client;
+
+import dev.keelson.protocol.NodeStatus;
+import java.util.Iterator;
+
+/** What operators do to a cluster. All but {@link #status} need the admin role. */
+public interface Admin extends AutoCloseable {
+  /** Makes no connection until one is needed, so it also serves a cluster without a quorum. */
+  @SuppressWarnings("DoNotCallSuggester")
+  static Admin connect(ClientOptions options) {
+    throw new UnsupportedOperationException("not built yet");
+  }
+
+  /** An object to restore. */
+  record Entry(long id, byte[] value) {}
+
+  /**
+   * Asks one node about itself, once. It needs no quorum.
+   *
+   * @throws UnavailableException at once if nothing listens there, or else after the timeout
+   */
+  NodeStatus status(String address);
+
+  /** Declares one node's disk to be its newest, so that it votes without catching up. */
+  void vouch(String address);
+
+  /** Adds a node, or changes its address or zone and ends its draining. */
+  void addNode(int node, String address, String zone);
+
+  /** Starts moving everything off a node, alive or dead. It then leaves the cluster. */
+  void drainNode(int node);
+
+  /** Shuts out every certificate with this name. */
+  void revoke(String name);
+
+  /** Opens shards up to this one, and marks its pages below this number as used. */
+  void provision(int shard, long nextPage);
+
+  /**
+   * Takes consecutive pages that nobody has used, and returns the first one's page id.
+   *
+   * @param pages at most {@link Limits#ALLOCATION_PAGES}
+   */
+  long allocate(int pages);
+
+  /**
+   * Creates objects under their own ids, in many transactions, provisioning their pages first.
+   * Nobody else may create objects meanwhile, except in pages from {@link #allocate}. Roots are not
+   * objects: set them afterwards.
+   *
+   * @param objects in ascending order of id
+   * @return how many there were
+   * @throws KeelsonException if an id is or was in use. Earlier objects stay.
+   */
+  long restore(Iterator<Entry> objects);
+
+  @Override
+  void close();
+}
