@@ -9,6 +9,11 @@
   <artifactId>keelson-cli</artifactId>
   <description>The keelson command</description>
 
+  <properties>
+    <!-- picocli fills in the fields that it annotates. -->
+    <errorprone.options>-Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec</errorprone.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.keelson</groupId>

@@ -1,0 +1,63 @@
+package dev.keelson.cli;
+
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.Database;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of every command that talks to a cluster. Use it as a picocli {@code @Mixin}. */
+public final class ConnectionOptions {
+  @Option(
+      names = "--cluster",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      defaultValue = "${env:KEELSON_CLUSTER}",
+      description = "Any few nodes. Default: KEELSON_CLUSTER, or else the local cluster.")
+  private @Nullable List<String> addresses;
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "FOLDER",
+      defaultValue = "${env:KEELSON_CREDENTIALS}",
+      description = "The folder with your certificate. Default: KEELSON_CREDENTIALS.")
+  private @Nullable Path credentials;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description = "How long a call to the cluster may take, such as 90s or 5m. Default: 30s.")
+  private Duration timeout = Duration.ofSeconds(30);
+
+  /** Whether a cluster was named. If not, the local one is meant. */
+  public boolean isClusterGiven() {
+    return addresses != null && !addresses.isEmpty();
+  }
+
+  public ClientOptions clientOptions() {
+    ClientOptions options =
+        addresses == null || addresses.isEmpty()
+            ? runningLocalCluster().clientOptions()
+            : ClientOptions.of(addresses.toArray(String[]::new));
+    return (credentials == null ? options : options.withCredentials(credentials))
+        .withTimeout(timeout);
+  }
+
+  public Database connect() {
+    return Database.connect(clientOptions());
+  }
+
+  static LocalCluster runningLocalCluster() {
+    if (LocalCluster.exists(LocalCommand.folder())) {
+      LocalCluster cluster = LocalCluster.open(LocalCommand.folder());
+      if (cluster.nodes().stream().anyMatch(cluster::isRunning)) {
+        return cluster;
+      }
+    }
+    throw new CommandException(
+        "No local cluster is running. Run `keelson local start`, or give --cluster HOST:PORT.");
+  }
+}

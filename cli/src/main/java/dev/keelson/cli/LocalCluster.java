@@ -1,0 +1,414 @@
+package dev.keelson.cli;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.cli.deploy.FoundingTicket;
+import dev.keelson.cli.deploy.PrivateFiles;
+import dev.keelson.cli.health.Health;
+import dev.keelson.client.Admin;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.server.node.NodeConfig;
+import dev.keelson.server.wire.Topology;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster of real node processes on loopback, numbered from 1. Unless it is lasting, they end
+ * when this process does. Its files stay until {@link #delete}. Any thread may use it.
+ */
+public final class LocalCluster implements AutoCloseable {
+  /** Below the range from which the system numbers outgoing connections, which would take them. */
+  private static final int LOWEST_PORT = 12_000;
+
+  private static final int HIGHEST_PORT = 32_000;
+
+  /** What to run. Start from {@link #of} and change what differs; each change gives a copy. */
+  public static final class Spec {
+    final int nodes;
+    int shards;
+    int replication;
+    boolean tls;
+    int heapMegabytes;
+    List<String> jvmOptions;
+    @Nullable String cpus;
+    long diskLimitBytes;
+    UnaryOperator<String> advertise;
+    int firstPort;
+    boolean lasting;
+
+    /** No TLS, and heaps of up to 8 GiB that take at most half of the memory between them. */
+    public static Spec of(int nodes) {
+      if (nodes < 1) {
+        throw new IllegalArgumentException("A cluster needs at least one node");
+      }
+      return new Spec(nodes);
+    }
+
+    private Spec(int nodes) {
+      long memory =
+          ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+      this.nodes = nodes;
+      shards = 4 * nodes;
+      replication = FoundingTicket.defaultReplication(nodes);
+      heapMegabytes = Math.clamp((memory >> 20) / 2 / nodes, 512, 8192);
+      jvmOptions = List.of();
+      diskLimitBytes = NodeConfig.NO_DISK_LIMIT;
+      advertise = UnaryOperator.identity();
+    }
+
+    private Spec(Spec other) {
+      nodes = other.nodes;
+      shards = other.shards;
+      replication = other.replication;
+      tls = other.tls;
+      heapMegabytes = other.heapMegabytes;
+      jvmOptions = other.jvmOptions;
+      cpus = other.cpus;
+      diskLimitBytes = other.diskLimitBytes;
+      advertise = other.advertise;
+      firstPort = other.firstPort;
+      lasting = other.lasting;
+    }
+
+    /** How many to start with. */
+    public Spec withShards(int shards) {
+      Spec changed = new Spec(this);
+      changed.shards = shards;
+      return changed;
+    }
+
+    public Spec withReplication(int replication) {
+      Spec changed = new Spec(this);
+      changed.replication = replication;
+      return changed;
+    }
+
+    public Spec withTls(boolean tls) {
+      Spec changed = new Spec(this);
+      changed.tls = tls;
+      return changed;
+    }
+
+    public Spec withHeapMegabytes(int heapMegabytes) {
+      Spec changed = new Spec(this);
+      changed.heapMegabytes = heapMegabytes;
+      return changed;
+    }
+
+    public Spec withJvmOptions(List<String> jvmOptions) {
+      Spec changed = new Spec(this);
+      changed.jvmOptions = List.copyOf(jvmOptions);
+      return changed;
+    }
+
+    /** A list for {@code taskset}, such as {@code 0-3}, or null for all. */
+    public Spec withCpus(@Nullable String cpus) {
+      Spec changed = new Spec(this);
+      changed.cpus = cpus;
+      return changed;
+    }
+
+    public Spec withDiskLimitBytes(long diskLimitBytes) {
+      Spec changed = new Spec(this);
+      changed.diskLimitBytes = diskLimitBytes;
+      return changed;
+    }
+
+    /**
+     * From the address that a node listens on to the one that others call, so that a proxy can sit
+     * in front. It is called once for each node, in order.
+     */
+    public Spec withAdvertise(UnaryOperator<String> advertise) {
+      Spec changed = new Spec(this);
+      changed.advertise = advertise;
+      return changed;
+    }
+
+    /** Node 1's port, which the others follow, in place of any free ports. */
+    public Spec withFirstPort(int firstPort) {
+      Spec changed = new Spec(this);
+      changed.firstPort = firstPort;
+      return changed;
+    }
+
+    /** Whether the nodes outlive this process. */
+    public Spec withLasting(boolean lasting) {
+      Spec changed = new Spec(this);
+      changed.lasting = lasting;
+      return changed;
+    }
+  }
+
+  private final ClusterFolder folder;
+  private final Spec spec;
+  private final NavigableMap<Integer, NodeProcess> processes = new ConcurrentSkipListMap<>();
+
+  private LocalCluster(Path path, Spec spec) throws IOException {
+    this.folder = new ClusterFolder(path.toRealPath());
+    this.spec = spec;
+    for (int node : folder.nodes()) {
+      processes.put(node, new NodeProcess(folder.nodeFolder(node)));
+    }
+  }
+
+  /** Writes a new cluster's files into a folder that holds none. Starts nothing. */
+  public static LocalCluster create(Path path, Spec spec) {
+    if (exists(path)) {
+      throw new CommandException(path + " already holds a cluster");
+    }
+    long identity = ClusterFolder.newIdentity();
+    List<NodeConfig> configs = new ArrayList<>();
+    while (configs.size() < spec.nodes) {
+      configs.add(newConfig(spec, configs).withDatabase(identity));
+    }
+    FoundingTicket ticket =
+        FoundingTicket.of(
+            configs.stream()
+                .map(config -> new Topology.Node(config.node(), config.advertise(), "", false))
+                .toList(),
+            spec.shards,
+            spec.replication);
+    try {
+      ClusterFolder folder = new ClusterFolder(path);
+      if (!Files.isDirectory(path)) {
+        PrivateFiles.newFolder(path);
+      }
+      if (spec.tls) {
+        folder.secure();
+      }
+      for (NodeConfig config : configs) {
+        folder.addNode(config);
+      }
+      folder.addTicket(ticket);
+      return new LocalCluster(path, spec);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static boolean exists(Path path) {
+    return !new ClusterFolder(path).nodes().isEmpty();
+  }
+
+  /** The lasting cluster that an earlier command made in this folder. */
+  static LocalCluster open(Path path) {
+    List<Integer> nodes = new ClusterFolder(path).nodes();
+    if (nodes.isEmpty()) {
+      throw new CommandException(
+          "There is no local cluster in " + path + ". Make one with `keelson local start`.");
+    }
+    try {
+      return new LocalCluster(path, Spec.of(nodes.size()).withLasting(true));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static NodeConfig newConfig(Spec spec, List<NodeConfig> others) {
+    int node = others.isEmpty() ? 1 : others.getLast().node() + 1;
+    Set<String> taken = others.stream().map(NodeConfig::listen).collect(Collectors.toSet());
+    int port = spec.firstPort + node - 1;
+    if (spec.firstPort == 0) {
+      do {
+        port = ThreadLocalRandom.current().nextInt(LOWEST_PORT, HIGHEST_PORT);
+      } while (taken.contains(loopback(port)) || !isFree(port));
+    } else if (!isFree(port)) {
+      throw new CommandException("Port " + port + " is not free. Choose others with --port.");
+    }
+    return NodeConfig.of(node, loopback(port), Path.of("data"))
+        .withAdvertise(spec.advertise.apply(loopback(port)))
+        .withDiskLimitBytes(spec.diskLimitBytes);
+  }
+
+  private static String loopback(int port) {
+    return "127.0.0.1:" + port;
+  }
+
+  private static boolean isFree(int port) {
+    try {
+      new ServerSocket(port, 1, InetAddress.ofLiteral("127.0.0.1")).close();
+      return true;
+    } catch (IOException inUse) {
+      return false;
+    }
+  }
+
+  /** Starts every node that is not running, without waiting for it. */
+  public void start() {
+    nodes().forEach(this::start);
+  }
+
+  /** Starts a node unless it is running, without waiting for it. */
+  public void start(int node) {
+    try {
+      process(node).start(spec);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Waits until every group counts every member.
+   *
+   * @throws CommandException saying what is missing, if the time is up or a started node has ended
+   */
+  public void awaitReady(Duration timeout) {
+    awaitReady(timeout, Progress.silent());
+  }
+
+  Health awaitReady(Duration timeout, Progress progress) {
+    Health health =
+        progress.await(
+            clientOptions(),
+            timeout,
+            now -> {
+              processes.forEach(LocalCluster::checkAlive);
+              return now.isHealthy();
+            });
+    if (!health.isHealthy()) {
+      throw new CommandException(
+          "The cluster is not ready after %d s. %s"
+              .formatted(timeout.toSeconds(), health.summary()));
+    }
+    return health;
+  }
+
+  private static void checkAlive(int node, NodeProcess process) {
+    if (process.hasEndedUnasked()) {
+      throw new CommandException(
+          "Node %d ended (see %s): %s".formatted(node, process.log(), process.lastWords()));
+    }
+  }
+
+  /** Starts one more node and makes it a member, without waiting for shards. Returns its number. */
+  public int addNode() {
+    int node = prepareNode();
+    start(node);
+    try (Admin admin = Admin.connect(clientOptions())) {
+      admin.addNode(node, address(node), "");
+    }
+    return node;
+  }
+
+  /** Writes the files of one more node, with the next number. It is not yet a member. */
+  synchronized int prepareNode() {
+    List<NodeConfig> configs = folder.nodes().stream().map(folder::config).toList();
+    NodeConfig config = newConfig(spec, configs).withDatabase(configs.getFirst().database());
+    try {
+      folder.addNode(config);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    processes.put(config.node(), new NodeProcess(folder.nodeFolder(config.node())));
+    return config.node();
+  }
+
+  /** Kills a node at once, as {@code kill -9} does, and waits until it is gone. */
+  public void kill(int node) {
+    process(node).kill();
+  }
+
+  /** Shuts a node down in good order, and waits until it is gone. */
+  public void stop(int node) {
+    process(node).signal();
+    process(node).awaitEnd();
+  }
+
+  /** Shuts all nodes down in good order, and waits until they are gone. */
+  public void stop() {
+    processes.values().forEach(NodeProcess::signal);
+    processes.values().forEach(NodeProcess::awaitEnd);
+  }
+
+  /** Kills all nodes. */
+  @Override
+  public void close() {
+    processes.values().forEach(NodeProcess::kill);
+  }
+
+  /** Kills all nodes, and deletes the cluster's files with all its data. */
+  public void delete() {
+    close();
+    try {
+      folder.delete();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public List<Integer> nodes() {
+    return List.copyOf(processes.keySet());
+  }
+
+  public boolean isRunning(int node) {
+    return process(node).running().isPresent();
+  }
+
+  /** The process id of a running node. */
+  public long pid(int node) {
+    return process(node)
+        .running()
+        .orElseThrow(() -> new IllegalStateException("Node " + node + " is not running"))
+        .pid();
+  }
+
+  public ClusterFolder folder() {
+    return folder;
+  }
+
+  public Path dataFolder(int node) {
+    return folder.config(node).data();
+  }
+
+  public Path logFile(int node) {
+    return process(node).log();
+  }
+
+  /** Where the node itself listens, behind any proxy. */
+  public String listenAddress(int node) {
+    return folder.config(node).listen();
+  }
+
+  /** The address that the node advertises. */
+  public String address(int node) {
+    return folder.config(node).advertise();
+  }
+
+  /** The advertised addresses, in the order of the nodes. */
+  public List<String> addresses() {
+    return nodes().stream().map(this::address).toList();
+  }
+
+  /** An admin's credentials, or null without TLS. */
+  public @Nullable Path credentials() {
+    return folder.isSecured() ? folder.admin() : null;
+  }
+
+  /** What connects to this cluster, with an admin's rights. */
+  public ClientOptions clientOptions() {
+    return ClientOptions.of(addresses().toArray(String[]::new)).withCredentials(credentials());
+  }
+
+  private NodeProcess process(int node) {
+    NodeProcess process = processes.get(node);
+    if (process == null) {
+      throw new IllegalArgumentException("The local cluster has no node " + node);
+    }
+    return process;
+  }
+}

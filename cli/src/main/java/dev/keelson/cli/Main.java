@@ -1,0 +1,88 @@
+package dev.keelson.cli;
+
+import dev.keelson.client.KeelsonException;
+import dev.keelson.server.node.StartupException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+
+/**
+ * The {@code keelson} command. It exits with 0, with 1 if it failed, or with 2 if it was misused. A
+ * subcommand fails by throwing an exception whose message is meant for people.
+ */
+@Command(
+    name = "keelson",
+    description = "A transactional object database with large client caches.",
+    subcommands = {
+      LocalCommand.class,
+      NodeCommand.class,
+      StatusCommand.class,
+    },
+    footer = "%nIn a checkout also: demo, bench, torture, build, test, format, package.")
+public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(commandLine().execute(arguments));
+  }
+
+  /** The whole command, to which a test can give its own output streams. */
+  public static CommandLine commandLine() {
+    return new CommandLine(new Main())
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setUsageHelpWidth(100)
+        .setParameterExceptionHandler((e, arguments) -> misused(e))
+        .setExecutionExceptionHandler((e, command, parsed) -> failed(e, command));
+  }
+
+  private static int misused(ParameterException e) {
+    CommandLine command = e.getCommandLine();
+    if (e.getMessage() != null && e.getMessage().contains("required subcommand")) {
+      command.usage(command.getErr());
+    } else {
+      String name = command.getCommandSpec().qualifiedName();
+      command.getErr().printf("keelson: %s. See `%s --help`.%n", e.getMessage(), name);
+    }
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  private static int failed(Exception e, CommandLine command) {
+    command.getErr().println("keelson: " + describe(e).replaceAll("\\s*\\R\\s*", " "));
+    if (System.getenv("KEELSON_TRACE") != null) {
+      e.printStackTrace(command.getErr());
+    }
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  private static String describe(Exception failure) {
+    return switch (failure) {
+      case UncheckedIOException e when e.getCause() != null -> describe(e.getCause());
+      case NoSuchFileException e -> e.getFile() + ": no such file or folder";
+      case FileAlreadyExistsException e -> e.getFile() + " already exists";
+      case AccessDeniedException e -> e.getFile() + ": permission denied";
+      case CommandException _,
+          KeelsonException _,
+          StartupException _,
+          IOException _,
+          IllegalArgumentException _ ->
+          Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+      default -> "Unexpected " + failure + ". Set KEELSON_TRACE=1 to see where.";
+    };
+  }
+}

@@ -1,0 +1,56 @@
+package dev.keelson.cli;
+
+import dev.keelson.cli.health.Health;
+import dev.keelson.cli.health.Survey;
+import dev.keelson.client.ClientOptions;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.time.Duration;
+import java.util.function.Predicate;
+
+/** Tells a waiting person how things stand: only what is new, and not too often. */
+final class Progress {
+  private static final Duration GAP = Duration.ofSeconds(2);
+
+  private final PrintWriter out;
+  private long saidAtNanos = System.nanoTime();
+  private String said = "";
+
+  Progress(PrintWriter out) {
+    this.out = out;
+  }
+
+  static Progress silent() {
+    return new Progress(new PrintWriter(Writer.nullWriter()));
+  }
+
+  /** Whether a line would be shown now, for callers that would rather not make one in vain. */
+  boolean isDue() {
+    return System.nanoTime() - saidAtNanos >= GAP.toNanos();
+  }
+
+  void say(String line) {
+    if (isDue() && !line.isEmpty() && !line.equals(said)) {
+      out.println(line);
+      out.flush();
+      said = line;
+      saidAtNanos = System.nanoTime();
+    }
+  }
+
+  /** Surveys the cluster until the goal is met or the time is up, and returns the last result. */
+  Health await(ClientOptions cluster, Duration limit, Predicate<Health> goal) {
+    try (Survey survey = new Survey(cluster)) {
+      return Waiting.poll(
+          limit,
+          survey::take,
+          health -> {
+            boolean met = goal.test(health);
+            if (!met) {
+              say(health.summary());
+            }
+            return met;
+          });
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package dev.keelson.cli;
+
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.cfg.EnumFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.keelson.cli.health.Health;
+import dev.keelson.protocol.NodeStatus;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "status",
+    description = "Say what is healthy, what is waiting and why.",
+    footer = "%nExit code: 0 healthy, 3 degraded, 4 unavailable.")
+final class StatusCommand extends Subcommand {
+  @Mixin ConnectionOptions connection;
+
+  @Option(names = "--json", description = "Print one JSON object.")
+  boolean json;
+
+  @Option(
+      names = "--wait",
+      arity = "0..1",
+      fallbackValue = "10m",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description = "First wait, for up to 10m or TIME, until every group counts every node.")
+  Duration wait = Duration.ZERO;
+
+  @Override
+  public Integer call() throws IOException {
+    Health health = progress().await(connection.clientOptions(), wait, Health::isHealthy);
+    if (json) {
+      out().println(toJson(health));
+    } else {
+      print(health, out());
+    }
+    return exitCode(health);
+  }
+
+  static int exitCode(Health health) {
+    return switch (health.state()) {
+      case HEALTHY -> 0;
+      case DEGRADED -> 3;
+      case UNAVAILABLE -> 4;
+    };
+  }
+
+  private static String toJson(Health health) throws IOException {
+    return JsonMapper.builder()
+        .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+        .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+        .build()
+        .writeValueAsString(health);
+  }
+
+  static void print(Health health, PrintWriter out) {
+    out.println(
+        switch (health.state()) {
+          case HEALTHY -> "Healthy: every group counts every node.";
+          case DEGRADED -> "Degraded: the cluster serves, but do not stop another node.";
+          case UNAVAILABLE -> "Unavailable: some or all transactions cannot commit.";
+        });
+    health.problems().forEach(line -> out.println("  " + line));
+    health.activity().forEach(line -> out.println("  " + line));
+    if (health.nodes().isEmpty()) {
+      return;
+    }
+    out.printf(
+        "%nDatabase %s at commit %d: %d shards, about %s before replication.%n%n",
+        health.database(),
+        health.commitNumber(),
+        health.shards().size(),
+        Units.bytes(health.shards().stream().mapToLong(NodeStatus.Shard::bytes).sum()));
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("NODE", "ADDRESS", "ZONE", "SEQUENCER", "REPLICAS", "STATE"));
+    for (Health.Member member : health.nodes()) {
+      rows.add(
+          List.of(
+              String.valueOf(member.node()),
+              member.address(),
+              member.zone().isEmpty() ? "-" : member.zone(),
+              member.node() == health.leader() ? "leader" : member.voter() ? "voter" : "learner",
+              String.valueOf(member.replicas()),
+              (!member.up() ? "down" : member.waiting().isEmpty() ? "up" : "waiting")
+                  + (member.draining() ? ", draining" : "")));
+    }
+    printTable(rows, out);
+  }
+
+  private static void printTable(List<List<String>> rows, PrintWriter out) {
+    String format =
+        IntStream.range(0, rows.getFirst().size())
+            .map(column -> rows.stream().mapToInt(row -> row.get(column).length()).max().orElse(1))
+            .mapToObj(width -> "%-" + width + "s")
+            .collect(Collectors.joining("  "));
+    rows.forEach(row -> out.println(format.formatted(row.toArray()).stripTrailing()));
+  }
+}

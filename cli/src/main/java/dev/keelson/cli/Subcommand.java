@@ -1,0 +1,22 @@
+package dev.keelson.cli;
+
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/**
+ * A command, which returns its exit code. Results go to standard output, progress to standard
+ * error.
+ */
+abstract class Subcommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  final PrintWriter out() {
+    return spec.commandLine().getOut();
+  }
+
+  final Progress progress() {
+    return new Progress(spec.commandLine().getErr());
+  }
+}

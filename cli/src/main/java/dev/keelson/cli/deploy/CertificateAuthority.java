@@ -1,0 +1,263 @@
+package dev.keelson.cli.deploy;
+
+import dev.keelson.protocol.Limits;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.Reader;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.HexFormat;
+import java.util.Locale;
+import org.bouncycastle.asn1.DERUTF8String;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.X500NameBuilder;
+import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
+
+/** A cluster's own certificate authority. Whoever can read its folder can become anyone. */
+public final class CertificateAuthority {
+  /** The authority's life, and the longest of any certificate. */
+  public static final Duration LIFE = Duration.ofDays(7305);
+
+  /** Certificates are dated back, so that a machine whose clock is slow accepts them. */
+  private static final Duration CLOCK_SKEW = Duration.ofDays(1);
+
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** What a workstation may do. Each role includes those before it. */
+  public enum Role {
+    READER,
+    WRITER,
+    ADMIN
+  }
+
+  /** A certificate with its private key. */
+  public record Issued(X509Certificate authority, X509Certificate certificate, PrivateKey key) {
+    /** Writes a credentials folder, which must not exist yet, and returns it. */
+    public Path writeTo(Path folder) throws IOException {
+      PrivateFiles.newFolder(folder);
+      PrivateFiles.write(folder.resolve("ca.pem"), pem(authority));
+      PrivateFiles.write(folder.resolve("cert.pem"), pem(certificate));
+      PrivateFiles.write(folder.resolve("key.pem"), pem("PRIVATE KEY", key.getEncoded()));
+      return folder;
+    }
+
+    /** Writes the form that browsers import. */
+    public void writePkcs12(Path file, String password) throws IOException {
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      try {
+        KeyStore store = KeyStore.getInstance("PKCS12");
+        store.load(null, null);
+        store.setKeyEntry(
+            "keelson", key, password.toCharArray(), new Certificate[] {certificate, authority});
+        store.store(bytes, password.toCharArray());
+      } catch (GeneralSecurityException e) {
+        throw new IOException("Cannot make " + file + ": " + e.getMessage(), e);
+      }
+      PrivateFiles.write(file, bytes.toByteArray());
+    }
+  }
+
+  private final X509Certificate certificate;
+  private final PrivateKey key;
+
+  private CertificateAuthority(X509Certificate certificate, PrivateKey key) {
+    this.certificate = certificate;
+    this.key = key;
+  }
+
+  /** Makes a new authority in a folder that does not exist yet. */
+  public static CertificateAuthority create(Path folder) throws IOException {
+    KeyPair keys = newKeys();
+    X500Name name =
+        new X500Name("CN=Keelson authority " + HexFormat.of().toHexDigits(RANDOM.nextInt()));
+    X509v3CertificateBuilder draft =
+        draft(name, name, keys.getPublic(), LIFE)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+    CertificateAuthority authority =
+        new CertificateAuthority(
+            sign(draft, keys.getPublic(), keys.getPublic(), keys.getPrivate()), keys.getPrivate());
+    authority.writeTo(folder);
+    return authority;
+  }
+
+  /** Reads the folder that {@link #create} wrote. */
+  public static CertificateAuthority read(Path folder) throws IOException {
+    try (InputStream certificate = Files.newInputStream(folder.resolve("ca.pem"));
+        Reader key = Files.newBufferedReader(folder.resolve("ca-key.pem"))) {
+      if (!(new PEMParser(key).readObject() instanceof PrivateKeyInfo keyInfo)) {
+        throw new IOException(folder.resolve("ca-key.pem") + " holds no private key");
+      }
+      return new CertificateAuthority(
+          (X509Certificate)
+              CertificateFactory.getInstance("X.509").generateCertificate(certificate),
+          new JcaPEMKeyConverter()
+              .setAlgorithmMapping(keyInfo.getPrivateKeyAlgorithm().getAlgorithm(), "EC")
+              .getPrivateKey(keyInfo));
+    } catch (GeneralSecurityException e) {
+      throw new IOException(folder.resolve("ca.pem") + " holds no certificate", e);
+    }
+  }
+
+  void writeTo(Path folder) throws IOException {
+    PrivateFiles.newFolder(folder);
+    PrivateFiles.write(folder.resolve("ca.pem"), pem(certificate));
+    PrivateFiles.write(folder.resolve("ca-key.pem"), pem("PRIVATE KEY", key.getEncoded()));
+  }
+
+  /** The name in a node's certificate. */
+  public static String nodeName(int node) {
+    return "node-" + node;
+  }
+
+  /** Certifies a workstation or a person. */
+  public Issued issue(String name, Role role, Duration life) throws IOException {
+    if (name.isBlank()
+        || name.length() > Limits.NAME_CHARS
+        || !name.equals(name.strip())
+        || name.chars().anyMatch(Character::isISOControl)) {
+      throw new IllegalArgumentException(
+          "A name has 1 to %d printable characters, and no space at either end"
+              .formatted(Limits.NAME_CHARS));
+    } else if (name.matches("node-\\d+")) {
+      throw new IllegalArgumentException("Names such as " + name + " are kept for nodes");
+    }
+    KeyPair keys = newKeys();
+    String unit = role.name().toLowerCase(Locale.ROOT);
+    return finish(draftLeaf(name, unit, keys, life, KeyPurposeId.id_kp_clientAuth), keys);
+  }
+
+  /** Certifies a node. Only browsers and metrics scrapers check the host. */
+  public Issued issueNode(int node, String host) throws IOException {
+    KeyPair keys = newKeys();
+    int kind = IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName;
+    X509v3CertificateBuilder draft =
+        draftLeaf(
+                nodeName(node),
+                "node",
+                keys,
+                LIFE,
+                KeyPurposeId.id_kp_serverAuth,
+                KeyPurposeId.id_kp_clientAuth)
+            .addExtension(
+                Extension.subjectAlternativeName,
+                false,
+                new GeneralNames(new GeneralName(kind, host)));
+    return finish(draft, keys);
+  }
+
+  private X509v3CertificateBuilder draftLeaf(
+      String name, String unit, KeyPair keys, Duration life, KeyPurposeId... purposes)
+      throws IOException {
+    // As an encoded value, so that no character of the name is taken for syntax.
+    X500Name subject =
+        new X500NameBuilder()
+            .addRDN(BCStyle.OU, unit)
+            .addRDN(BCStyle.CN, new DERUTF8String(name))
+            .build();
+    X500Name issuer = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
+    return draft(issuer, subject, keys.getPublic(), life)
+        .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+        .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+        .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
+  }
+
+  private Issued finish(X509v3CertificateBuilder draft, KeyPair keys) throws IOException {
+    return new Issued(
+        certificate,
+        sign(draft, keys.getPublic(), certificate.getPublicKey(), key),
+        keys.getPrivate());
+  }
+
+  private static X509v3CertificateBuilder draft(
+      X500Name issuer, X500Name subject, PublicKey key, Duration life) {
+    Instant now = Instant.now();
+    return new JcaX509v3CertificateBuilder(
+        issuer,
+        new BigInteger(127, RANDOM),
+        Date.from(now.minus(CLOCK_SKEW)),
+        Date.from(now.plus(life)),
+        subject,
+        key);
+  }
+
+  private static X509Certificate sign(
+      X509v3CertificateBuilder draft, PublicKey subject, PublicKey issuer, PrivateKey issuerKey)
+      throws IOException {
+    try {
+      JcaX509ExtensionUtils ids = new JcaX509ExtensionUtils();
+      draft
+          .addExtension(
+              Extension.subjectKeyIdentifier, false, ids.createSubjectKeyIdentifier(subject))
+          .addExtension(
+              Extension.authorityKeyIdentifier, false, ids.createAuthorityKeyIdentifier(issuer));
+      return new JcaX509CertificateConverter()
+          .getCertificate(
+              draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey)));
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IOException("Cannot sign a certificate: " + e.getMessage(), e);
+    }
+  }
+
+  private static KeyPair newKeys() {
+    try {
+      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+      generator.initialize(new ECGenParameterSpec("secp256r1"), RANDOM);
+      return generator.generateKeyPair();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("Every JDK has P-256", e);
+    }
+  }
+
+  private static String pem(X509Certificate certificate) throws IOException {
+    try {
+      return pem("CERTIFICATE", certificate.getEncoded());
+    } catch (GeneralSecurityException e) {
+      throw new IOException(e);
+    }
+  }
+
+  private static String pem(String label, byte[] der) throws IOException {
+    StringWriter text = new StringWriter();
+    try (PemWriter writer = new PemWriter(text)) {
+      writer.writeObject(new PemObject(label, der));
+    }
+    return text.toString();
+  }
+}

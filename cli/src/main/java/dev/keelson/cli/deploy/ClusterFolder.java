@@ -1,0 +1,167 @@
+package dev.keelson.cli.deploy;
+
+import dev.keelson.server.node.NodeConfig;
+import dev.keelson.server.node.net.Addresses;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The folder from which a cluster is set up.
+ *
+ * <pre>
+ * authority/   the certificate authority, and the names that were revoked
+ * admin/       the first operator's credentials
+ * node-N/      all that node N needs: keelson.toml, credentials/, and for node 1 the ticket
+ * </pre>
+ *
+ * A cluster without TLS has only the nodes' folders.
+ */
+public record ClusterFolder(Path path) {
+  public static final String CONFIG = "keelson.toml";
+
+  /** A random identity for a new database. */
+  public static long newIdentity() {
+    return new SecureRandom().nextLong(1, Long.MAX_VALUE);
+  }
+
+  /** Makes an authority and the first operator's credentials. */
+  public void secure() throws IOException {
+    issueAdmin(CertificateAuthority.create(authorityFolder()));
+  }
+
+  /** Takes over an earlier cluster's authority, so that workstations keep their credentials. */
+  public void secureLike(ClusterFolder earlier) throws IOException {
+    earlier.authority().writeTo(authorityFolder());
+    for (String name : earlier.revoked()) {
+      noteRevoked(name);
+    }
+    issueAdmin(authority());
+  }
+
+  private void issueAdmin(CertificateAuthority authority) throws IOException {
+    authority
+        .issue("admin", CertificateAuthority.Role.ADMIN, CertificateAuthority.LIFE)
+        .writeTo(admin());
+  }
+
+  public boolean isSecured() {
+    return Files.isDirectory(authorityFolder());
+  }
+
+  public CertificateAuthority authority() throws IOException {
+    if (!isSecured()) {
+      throw new IllegalArgumentException(
+          path + " holds no certificate authority. Give the folder that `keelson init` made.");
+    }
+    return CertificateAuthority.read(authorityFolder());
+  }
+
+  public Path admin() {
+    return path.resolve("admin");
+  }
+
+  public Path nodeFolder(int node) {
+    return path.resolve(CertificateAuthority.nodeName(node));
+  }
+
+  public Path configFile(int node) {
+    return nodeFolder(node).resolve(CONFIG);
+  }
+
+  public NodeConfig config(int node) {
+    return NodeConfig.read(configFile(node));
+  }
+
+  /** The nodes that have a folder here, in order. */
+  public List<Integer> nodes() {
+    if (!Files.isDirectory(path)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(path)) {
+      return files
+          .filter(folder -> Files.exists(folder.resolve(CONFIG)))
+          .map(folder -> String.valueOf(folder.getFileName()))
+          .filter(name -> name.matches("node-\\d{1,9}"))
+          .map(name -> Integer.valueOf(name.substring("node-".length())))
+          .sorted()
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Writes a new node's folder, with a certificate if the cluster is secured. */
+  public void addNode(NodeConfig config) throws IOException {
+    Path folder = PrivateFiles.newFolder(nodeFolder(config.node()));
+    if (isSecured()) {
+      Path credentials = Path.of("credentials");
+      String host = Addresses.parse(config.advertise()).getHostString();
+      authority().issueNode(config.node(), host).writeTo(folder.resolve(credentials));
+      config = config.withCredentials(credentials);
+    }
+    PrivateFiles.write(configFile(config.node()), config.toToml());
+  }
+
+  /** Gives the ticket to its first node. */
+  public void addTicket(FoundingTicket ticket) throws IOException {
+    ticket.writeBeside(configFile(ticket.nodes().getFirst().id()));
+  }
+
+  /** The names that were revoked from this folder. The cluster holds the list that counts. */
+  public List<String> revoked() throws IOException {
+    return Files.exists(revokedFile()) ? Files.readAllLines(revokedFile()) : List.of();
+  }
+
+  public void noteRevoked(String name) throws IOException {
+    if (!Files.exists(revokedFile())) {
+      PrivateFiles.newFile(revokedFile()).close();
+    }
+    if (!revoked().contains(name)) {
+      Files.write(revokedFile(), List.of(name), StandardOpenOption.APPEND);
+    }
+  }
+
+  /** Deletes a node's folder, with any data in it. */
+  public void deleteNode(int node) throws IOException {
+    deleteTree(nodeFolder(node));
+  }
+
+  /** Deletes all that belongs to the cluster, and the folder too unless something else is in it. */
+  public void delete() throws IOException {
+    for (int node : nodes()) {
+      deleteNode(node);
+    }
+    if (isSecured()) {
+      deleteTree(admin());
+      deleteTree(authorityFolder());
+    }
+    try (Stream<Path> rest = Files.list(path)) {
+      if (rest.findAny().isEmpty()) {
+        Files.delete(path);
+      }
+    }
+  }
+
+  private static void deleteTree(Path root) throws IOException {
+    try (Stream<Path> files = Files.walk(root)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  private Path revokedFile() {
+    return authorityFolder().resolve("revoked");
+  }
+
+  private Path authorityFolder() {
+    return path.resolve("authority");
+  }
+}

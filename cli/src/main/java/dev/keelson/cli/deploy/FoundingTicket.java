@@ -1,0 +1,121 @@
+package dev.keelson.cli.deploy;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.keelson.protocol.Ids;
+import dev.keelson.server.node.Node;
+import dev.keelson.server.node.NodeConfig;
+import dev.keelson.server.node.StartupException;
+import dev.keelson.server.wire.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leave to found a database, once. It lies beside one node's settings, and that node's first
+ * start uses it up, so a cluster whose disks are wiped waits instead of starting again empty. It
+ * also expires, so that a stray copy, deployed with the settings months later, founds nothing.
+ *
+ * @param expires an instant in ISO 8601 form
+ */
+public record FoundingTicket(
+    int format, String expires, List<Topology.Node> nodes, int shards, int replication) {
+  public static final String FILE = "found-once.json";
+
+  private static final Logger LOG = LoggerFactory.getLogger(FoundingTicket.class);
+  private static final int FORMAT = 1;
+  private static final Duration LIFE = Duration.ofDays(1);
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .enable(SerializationFeature.INDENT_OUTPUT)
+          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .build();
+
+  public FoundingTicket {
+    if (format != FORMAT) {
+      throw new IllegalArgumentException("This version does not know format " + format);
+    } else if (shards < 1 || shards > Ids.MAX_SHARDS) {
+      throw new IllegalArgumentException("Shards must number from 1 to " + Ids.MAX_SHARDS);
+    } else if (replication < 1 || replication > 5) {
+      throw new IllegalArgumentException("Replication must be from 1 to 5");
+    } else if (replication > nodes.size()) {
+      throw new IllegalArgumentException(
+          "%d replicas of each shard need at least as many nodes".formatted(replication));
+    } else if (nodes.stream().map(Topology.Node::address).distinct().count() < nodes.size()) {
+      throw new IllegalArgumentException("Two nodes have the same address");
+    }
+  }
+
+  public static FoundingTicket of(List<Topology.Node> nodes, int shards, int replication) {
+    Instant expires = Instant.now().plus(LIFE).truncatedTo(ChronoUnit.SECONDS);
+    return new FoundingTicket(FORMAT, expires.toString(), nodes, shards, replication);
+  }
+
+  /** Three replicas, or as many as there are nodes. */
+  public static int defaultReplication(int nodes) {
+    return Math.min(3, nodes);
+  }
+
+  void writeBeside(Path configFile) throws IOException {
+    PrivateFiles.write(configFile.resolveSibling(FILE), JSON.writeValueAsString(this) + "\n");
+  }
+
+  /** Founds the database if a valid ticket lies beside these settings and the node is unused. */
+  public static void redeem(Path configFile, NodeConfig config, Instant now) throws IOException {
+    Path file = configFile.resolveSibling(FILE);
+    if (!Files.exists(file)) {
+      return;
+    }
+    FoundingTicket ticket;
+    Instant expires;
+    try {
+      ticket = JSON.readValue(file.toFile(), FoundingTicket.class);
+      expires = Instant.parse(ticket.expires);
+    } catch (JacksonException e) {
+      throw new StartupException(file + ": " + e.getOriginalMessage(), e);
+    } catch (DateTimeParseException e) {
+      throw new StartupException(file + ": `expires` is not a time", e);
+    }
+    if (now.isAfter(expires)) {
+      LOG.warn(
+          "{} expired at {} and founds nothing. If this cluster has never run, move its `expires`"
+              + " forward, empty {} and restart. Otherwise delete the file.",
+          file,
+          expires,
+          config.data());
+      return;
+    } else if (!Files.isWritable(file.toAbsolutePath().resolveSibling("."))) {
+      throw new StartupException(
+          file + " must be deleted as it is used, but this user cannot write to its folder");
+    }
+    if (isUsed(config.data())) {
+      LOG.warn("Deleting {} unused, since {} already holds a node's data", file, config.data());
+    } else {
+      long identity = Node.found(config, ticket.nodes, ticket.shards, ticket.replication);
+      LOG.info("Founded a new, empty database {}", HexFormat.of().toHexDigits(identity));
+    }
+    Files.delete(file);
+    PrivateFiles.syncFolderOf(file);
+  }
+
+  private static boolean isUsed(Path data) throws IOException {
+    if (!Files.isDirectory(data)) {
+      return false;
+    }
+    try (Stream<Path> files = Files.list(data)) {
+      return files.anyMatch(file -> !file.endsWith("lost+found"));
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package dev.keelson.cli.health;
+
+import dev.keelson.protocol.NodeStatus;
+
+/** What came back from one address. */
+public sealed interface Answer {
+  String address();
+
+  record Given(String address, NodeStatus status) implements Answer {}
+
+  record None(String address, String reason) implements Answer {}
+}

@@ -1,0 +1,227 @@
+package dev.keelson.cli.health;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import dev.keelson.protocol.NodeStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What the nodes' answers say about the cluster. This is also the form of {@code status --json}.
+ *
+ * @param database its identity in hexadecimal, or empty if no node that answered has joined one
+ * @param leader the sequencer's leader, or 0 if none answered
+ * @param problems in plain words, what keeps it from being healthy
+ * @param activity in plain words, the changes under way that need nobody's help
+ */
+public record Health(
+    State state,
+    String database,
+    int leader,
+    long commitNumber,
+    List<Member> nodes,
+    List<NodeStatus.Shard> shards,
+    List<String> problems,
+    List<String> activity) {
+
+  public enum State {
+    /** Every group counts every node, so any one may be stopped. */
+    HEALTHY,
+    /** Everything is served, with less to spare than there should be. */
+    DEGRADED,
+    /** The sequencer or a shard lacks a majority. */
+    UNAVAILABLE
+  }
+
+  /**
+   * One node of the cluster.
+   *
+   * @param replicas how many shards it holds
+   * @param waiting what it is waiting for
+   */
+  public record Member(
+      int node,
+      String address,
+      String zone,
+      boolean voter,
+      boolean draining,
+      int replicas,
+      boolean up,
+      List<String> waiting,
+      Map<String, Long> measures) {}
+
+  public Optional<Member> node(int id) {
+    return nodes.stream().filter(member -> member.node == id).findFirst();
+  }
+
+  @JsonIgnore
+  public boolean isHealthy() {
+    return state == State.HEALTHY;
+  }
+
+  /** The problems, or else the activity, in one line. */
+  public String summary() {
+    return String.join(" ", problems.isEmpty() ? activity : problems);
+  }
+
+  public static Health of(List<Answer> answers) {
+    return newestView(answers).map(view -> of(view, answers)).orElseGet(() -> unformed(answers));
+  }
+
+  /** The most advanced picture of the database that most nodes belong to. */
+  static Optional<NodeStatus> newestView(List<Answer> answers) {
+    List<NodeStatus> joined =
+        statuses(answers).filter(one -> one.identity() != 0 && !one.members().isEmpty()).toList();
+    Map<Long, Long> following =
+        joined.stream().collect(Collectors.groupingBy(NodeStatus::identity, Collectors.counting()));
+    return joined.stream()
+        .max(
+            Comparator.<NodeStatus>comparingLong(one -> following.getOrDefault(one.identity(), 0L))
+                .thenComparingLong(NodeStatus::term)
+                .thenComparing(one -> one.leader() == one.node())
+                .thenComparingLong(NodeStatus::commitNumber));
+  }
+
+  private static Stream<NodeStatus> statuses(List<Answer> answers) {
+    return answers.stream()
+        .flatMap(
+            one -> one instanceof Answer.Given given ? Stream.of(given.status()) : Stream.of());
+  }
+
+  private static Health unformed(List<Answer> answers) {
+    List<String> problems = new ArrayList<>();
+    for (Answer answer : answers) {
+      problems.add(
+          switch (answer) {
+            case Answer.None none ->
+                sentence(none.address() + " does not answer: " + none.reason());
+            case Answer.Given(String address, NodeStatus status) ->
+                sentence(
+                    "Node %d at %s has not joined a database. %s"
+                        .formatted(status.node(), address, String.join("; ", status.waiting())));
+          });
+    }
+    return new Health(State.UNAVAILABLE, "", 0, 0, List.of(), List.of(), problems, List.of());
+  }
+
+  private static Health of(NodeStatus view, List<Answer> answers) {
+    List<String> problems = new ArrayList<>();
+    List<Member> nodes = new ArrayList<>();
+    for (NodeStatus.Member member : view.members()) {
+      nodes.add(examine(member, view, answers, problems));
+    }
+    Set<Integer> up =
+        nodes.stream().filter(Member::up).map(Member::node).collect(Collectors.toSet());
+    List<Integer> voters = nodes.stream().filter(Member::voter).map(Member::node).toList();
+    boolean led = view.leader() == view.node() && hasMajority(voters, up);
+    List<Integer> stranded =
+        view.shards().stream()
+            .filter(shard -> !hasMajority(shard.replicas(), up))
+            .map(NodeStatus.Shard::shard)
+            .toList();
+    if (!stranded.isEmpty()) {
+      problems.addFirst(
+          "Too few replicas answer for %s, so writes there wait."
+              .formatted(some("shard", stranded)));
+    }
+    if (!led) {
+      problems.addFirst("The sequencer has no leader, so nothing commits.");
+    }
+    State state =
+        !led || !stranded.isEmpty()
+            ? State.UNAVAILABLE
+            : problems.isEmpty() ? State.HEALTHY : State.DEGRADED;
+    return new Health(
+        state,
+        HexFormat.of().toHexDigits(view.identity()),
+        led ? view.leader() : 0,
+        view.commitNumber(),
+        nodes,
+        view.shards(),
+        problems,
+        activity(nodes, view.shards()));
+  }
+
+  private static Member examine(
+      NodeStatus.Member member, NodeStatus view, List<Answer> answers, List<String> problems) {
+    int id = member.node();
+    Answer answer =
+        answers.stream()
+            .filter(one -> one.address().equals(member.address()))
+            .findFirst()
+            .orElse(new Answer.None(member.address(), "it was not asked"));
+    String who = "Node %d at %s".formatted(id, member.address());
+    NodeStatus own = null;
+    switch (answer) {
+      case Answer.None none -> problems.add(sentence(who + " does not answer: " + none.reason()));
+      case Answer.Given(_, NodeStatus other) when other.node() != id ->
+          problems.add(who + " is missing: node " + other.node() + " answers there.");
+      case Answer.Given(_, NodeStatus other)
+          when other.identity() != 0 && other.identity() != view.identity() ->
+          problems.add(who + " belongs to another database.");
+      case Answer.Given(_, NodeStatus status) -> own = status;
+    }
+    Map<String, Long> measures = new TreeMap<>();
+    List<String> waiting = List.of();
+    if (own != null) {
+      waiting =
+          own.waiting().isEmpty() && own.identity() == 0
+              ? List.of("it has not received the database yet")
+              : own.waiting();
+      waiting.forEach(reason -> problems.add(sentence("Node " + id + ": " + reason)));
+      Stream.concat(own.counters().stream(), own.gauges().stream())
+          .forEach(measure -> measures.put(measure.name(), measure.value()));
+    }
+    int replicas = (int) view.shards().stream().filter(one -> one.replicas().contains(id)).count();
+    return new Member(
+        id,
+        member.address(),
+        member.zone(),
+        member.voter(),
+        member.draining(),
+        replicas,
+        own != null,
+        waiting,
+        measures);
+  }
+
+  private static List<String> activity(List<Member> nodes, List<NodeStatus.Shard> shards) {
+    List<String> activity = new ArrayList<>();
+    for (Member member : nodes) {
+      if (member.draining) {
+        activity.add(
+            "Node %d is draining, with %d replicas left.".formatted(member.node, member.replicas));
+      }
+    }
+    List<Integer> moving =
+        shards.stream().filter(one -> one.moving() != 0).map(NodeStatus.Shard::shard).toList();
+    if (!moving.isEmpty()) {
+      activity.add("Moving " + some("shard", moving) + ".");
+    }
+    return activity;
+  }
+
+  private static boolean hasMajority(List<Integer> group, Set<Integer> up) {
+    return 2 * group.stream().filter(up::contains).count() > group.size();
+  }
+
+  /** Such as "shard 4", "shards 1, 2" or "40 shards". */
+  private static String some(String noun, List<Integer> numbers) {
+    return numbers.size() > 8
+        ? numbers.size() + " " + noun + "s"
+        : numbers.stream()
+            .map(String::valueOf)
+            .collect(Collectors.joining(", ", noun + (numbers.size() == 1 ? " " : "s "), ""));
+  }
+
+  private static String sentence(String text) {
+    return text.strip().endsWith(".") ? text.strip() : text.strip() + ".";
+  }
+}
