@@ -306,7 +306,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Writes the files of one more node, with the next number. It is not yet a member. */
-  synchronized int prepareNode() {
+  public synchronized int prepareNode() {
     List<NodeConfig> configs = folder.nodes().stream().map(folder::config).toList();
     NodeConfig config = newConfig(spec, configs).withDatabase(configs.getFirst().database());
     try {

@@ -43,7 +43,12 @@ public final class Main {
 
   /** The whole command, to which a test can give its own output streams. */
   public static CommandLine commandLine() {
-    return new CommandLine(new Main())
+    return commandLine(new Main());
+  }
+
+  /** Another picocli command, with the same error messages and exit codes. */
+  public static CommandLine commandLine(Object root) {
+    return new CommandLine(root)
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
