@@ -22,8 +22,9 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- Messages are records that carry arrays; nothing compares or hashes them. -->
-    <errorprone.options>-Xep:ArrayRecordComponent:OFF</errorprone.options>
+    <!-- Messages are records that carry arrays, which nothing compares or hashes. A type pattern
+         serves as a null check that names its value. -->
+    <errorprone.options>-Xep:ArrayRecordComponent:OFF -Xep:BadInstanceof:OFF</errorprone.options>
   </properties>
 
   <dependencyManagement>

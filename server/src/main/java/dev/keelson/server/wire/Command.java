@@ -8,7 +8,7 @@ import dev.keelson.protocol.TxId;
 public sealed interface Command {
   /** Commits a transaction with the next commit number. Both id arrays ascend. */
   @Tag(1)
-  record Commit(TxId id, long[] written, long[] deleted) implements Command {}
+  record Commit(TxId id, long stageKey, long[] written, long[] deleted) implements Command {}
 
   /** This transaction, and those before it in its lane, will never commit. */
   @Tag(2)

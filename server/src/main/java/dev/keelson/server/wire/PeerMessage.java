@@ -6,7 +6,6 @@ import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Tag;
-import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.host.Principal;
 import java.util.List;
@@ -147,9 +146,12 @@ public sealed interface PeerMessage {
   /** For a node's shard replicas. Nothing is done for a node of another database. */
   sealed interface ToShards extends PeerMessage {}
 
-  /** Asks for writes to be made durable. Answered {@link StageResult}. May be sent again. */
+  /**
+   * Asks for writes to be made durable. Answered {@link StageResult}, with the key as call. May be
+   * sent again.
+   */
   @Tag(20)
-  record Stage(long identity, long call, Staged staged) implements ToShards {
+  record Stage(long identity, Staged staged) implements ToShards {
     @Override
     public boolean bulk() {
       return staged.weight() > 256 << 10;
@@ -158,7 +160,7 @@ public sealed interface PeerMessage {
 
   /** These staged writes will never commit. */
   @Tag(21)
-  record Unstage(long identity, TxId id, int shard) implements ToShards {}
+  record Unstage(long identity, long key, int shard) implements ToShards {}
 
   /** The snapshots that this node's clients are using. */
   @Tag(22)

@@ -12,12 +12,13 @@ public record Topology(List<Node> nodes, List<Placement> shards, int replication
   public record Node(int id, String address, String zone, boolean draining) {}
 
   /**
-   * Where a shard lives. A move goes from joining to leaving to neither.
+   * Where a shard lives. In a move the joining node copies the shard and then takes the place of
+   * the leaving one, which keeps its copy until the new replicas have checkpointed.
    *
    * @param version rises with each change of replicas; a commit staged under another is refused
    * @param replicas the nodes whose majority makes a write durable
    * @param joining a node that is copying the shard and does not count yet, or 0
-   * @param leaving a former replica that keeps its copy until the others cover it, or 0
+   * @param leaving the replica that is being or has been replaced, or 0
    * @param changedAt the commit number at which the replicas last changed
    */
   public record Placement(

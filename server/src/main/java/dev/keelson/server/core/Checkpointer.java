@@ -1,0 +1,68 @@
+package dev.keelson.server.core;
+
+import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.replication.Raft;
+import dev.keelson.server.shard.Shards;
+import dev.keelson.server.support.Context;
+import dev.keelson.server.support.Counter;
+import dev.keelson.server.wire.LogSnapshot;
+import java.util.function.Supplier;
+
+/**
+ * Decides when to checkpoint, and cuts the whole node at one instant: the objects applied, the
+ * ledger, and how far each shard had got. What is still undecided is logged again after the cut, so
+ * the log before it is never needed again.
+ */
+final class Checkpointer {
+  /** An idle node logs only the passing of time. */
+  private static final int IDLE_PERIODS = 10;
+
+  private final Context context;
+  private final Raft raft;
+  private final Shards shards;
+  private boolean running;
+  private long lastMicros;
+  private long lastLoggedBytes;
+
+  Checkpointer(Context context, Raft raft, Shards shards) {
+    this.context = context;
+    this.raft = raft;
+    this.shards = shards;
+    this.lastMicros = context.now();
+  }
+
+  void tick() {
+    Tuning tuning = context.tuning();
+    long period = tuning.checkpointMicros() * (shards.hasUnsavedVersions() ? 1 : IDLE_PERIODS);
+    boolean due =
+        shards.needsCheckpoint()
+            || context.now() - lastMicros > period
+            || context.loggedBytes() - lastLoggedBytes > 2 * tuning.checkpointBytes();
+    if (due && !running && raft.appliedIndex() > 0) {
+      start();
+    }
+  }
+
+  private void start() {
+    running = true;
+    lastMicros = context.now();
+    lastLoggedBytes = context.loggedBytes();
+    context.count(Counter.CHECKPOINTS);
+    Supplier<LogSnapshot> log = raft.capture();
+    Shards.Cut cut = shards.cut();
+    context
+        .host()
+        .checkpoint(
+            new Checkpoint(
+                () -> NodeImage.CODEC.encode(new NodeImage(log.get(), cut.image())),
+                cut.dropped(),
+                cut.contents()),
+            stored -> {
+              running = false;
+              cut.onStored().accept(stored);
+            });
+    raft.rewriteTail();
+    shards.rewriteStaged();
+  }
+}

@@ -1,0 +1,47 @@
+package dev.keelson.server.core;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.sequencer.Layout;
+import dev.keelson.server.wire.LogSnapshot;
+import dev.keelson.server.wire.Topology;
+import dev.keelson.server.wire.WalRecord;
+import java.util.List;
+import java.util.Objects;
+
+/** The first entry of a new database's log. Nothing else ever creates one. */
+public final class Genesis {
+  private Genesis() {}
+
+  public static int defaultShards(int nodes) {
+    return Layout.shardsFor(nodes);
+  }
+
+  /**
+   * The record to put in the log of one voter, such as the first node. The others start empty and
+   * get it from there once every voter is up.
+   */
+  public static WalRecord create(
+      long identity, List<Topology.Node> nodes, int shards, int replication) {
+    if (identity == 0
+        || shards < 1
+        || shards > Ids.MAX_SHARDS
+        || replication < 1
+        || replication > Math.min(5, nodes.size())) {
+      throw new IllegalArgumentException(
+          "A database needs 1 to %d shards with 1 to 5 replicas each, and a node for each replica"
+              .formatted(Ids.MAX_SHARDS));
+    }
+    Topology topology = new Topology(List.copyOf(nodes), List.of(), replication);
+    List<Integer> voters =
+        Objects.requireNonNull(new Layout(topology, _ -> true).choose(Layout.votersFor(topology)));
+    for (int shard = 0; shard < shards; shard++) {
+      topology =
+          topology.with(shard, Objects.requireNonNull(new Layout(topology, _ -> true).newShard()));
+    }
+    byte[] state =
+        Feed.CODEC.encode(new Feed.Image(Ledger.Image.founded(identity, topology), List.of()));
+    return new WalRecord.Snapshot(new LogSnapshot(1, 1, voters, state));
+  }
+}

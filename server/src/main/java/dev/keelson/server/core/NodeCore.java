@@ -1,0 +1,274 @@
+package dev.keelson.server.core;
+
+import dev.keelson.protocol.NodeStatus;
+import dev.keelson.server.gateway.Gateway;
+import dev.keelson.server.host.ClientLink;
+import dev.keelson.server.host.Host;
+import dev.keelson.server.host.NodeLogic;
+import dev.keelson.server.host.Recovered;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.replication.QuorumRead;
+import dev.keelson.server.replication.Raft;
+import dev.keelson.server.sequencer.Sequencer;
+import dev.keelson.server.shard.ShardReader;
+import dev.keelson.server.shard.Shards;
+import dev.keelson.server.shard.ShardsImage;
+import dev.keelson.server.support.Context;
+import dev.keelson.server.support.Counter;
+import dev.keelson.server.support.Period;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.Staged;
+import dev.keelson.server.wire.Topology;
+import dev.keelson.server.wire.WalRecord;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's whole logic, as one deterministic state machine. Events only change memory and queue
+ * messages; {@link #step} then does the work that they made due, once for all of them.
+ */
+public final class NodeCore implements NodeLogic {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeCore.class);
+  private static final long REPORT_MICROS = 250_000;
+
+  private final Context context;
+  private final Feed feed;
+  private final Raft raft;
+  private final QuorumRead quorumRead;
+  private final ShardReader reader;
+  private final Shards shards;
+  private final Gateway gateway;
+  private final Checkpointer checkpointer;
+  private final Period ticking = new Period(Context.TICK_MICROS);
+  private final Period reporting = new Period(REPORT_MICROS);
+  private @Nullable Sequencer sequencer;
+  private int announcedLeader;
+  private boolean announcedReady;
+
+  public NodeCore(int node, Tuning tuning, Host host, Recovered recovered) {
+    context = new Context(node, tuning, host);
+    feed = new Feed(tuning);
+    raft = new Raft(context, feed);
+    quorumRead = new QuorumRead(context, raft);
+    reader = new ShardReader(context, feed);
+
+    ShardsImage shardsImage = ShardsImage.EMPTY;
+    if (recovered.state() != null) {
+      NodeImage image = NodeImage.CODEC.decode(recovered.state());
+      raft.replay(new WalRecord.Snapshot(image.log()));
+      shardsImage = image.shards();
+    }
+    List<Staged> staged = new ArrayList<>();
+    for (WalRecord record : recovered.log()) {
+      raft.replay(record);
+      if (record instanceof WalRecord.Stage stage) {
+        staged.add(stage.staged());
+      }
+    }
+
+    shards = new Shards(context, feed, reader, recovered.objects(), shardsImage, staged);
+    gateway = new Gateway(context, raft, quorumRead, feed, shards, reader, this::status);
+    checkpointer = new Checkpointer(context, raft, shards);
+    feed.subscribe(shards);
+    feed.subscribe(gateway);
+    feed.subscribe(
+        new Feed.Listener() {
+          @Override
+          public void onRearranged() {
+            locateMembers();
+          }
+        });
+    locateMembers();
+    quorumRead.whenPresent(shards::onPresent);
+  }
+
+  @Override
+  public void onMessage(int from, PeerMessage message) {
+    if (feed.ledger().hasRevocations()
+        && from != context.node()
+        && feed.ledger().isRevoked("node-" + from)) {
+      context.count(Counter.FOREIGN_MESSAGES);
+      return;
+    }
+    switch (message) {
+      case PeerMessage.ToLog toLog -> raft.onMessage(from, toLog);
+      case PeerMessage.ToQuorumRead toRead -> quorumRead.onMessage(from, toRead);
+      case PeerMessage.ToShards toShards -> shards.onMessage(from, toShards);
+      case PeerMessage.Result result -> context.onResult(from, result);
+      case PeerMessage.ToSequencer request -> {
+        if (sequencer() instanceof Sequencer current) {
+          current.onMessage(from, request);
+        } else {
+          Sequencer.decline(context, from, request);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void onLinkDown(int node) {
+    raft.onLinkDown(node);
+    reader.onLinkDown(node);
+    gateway.onLinkDown(node);
+  }
+
+  @Override
+  public ClientLink.Listener onConnect(ClientLink link) {
+    return gateway.onConnect(link);
+  }
+
+  @Override
+  public void onDurable(long ticket) {
+    context.onDurable(ticket);
+  }
+
+  @Override
+  public long step() {
+    if (ticking.isDue(context.now())) {
+      tick();
+    }
+    deliverOwnMessages();
+    raft.applyCommitted();
+    do {
+      shards.step();
+      raft.runWaiters();
+      if (sequencer() instanceof Sequencer current) {
+        current.step();
+      }
+      gateway.step();
+      quorumRead.step();
+    } while (deliverOwnMessages());
+    raft.flush();
+    context.wakeBy(raft.hasWorkDue() ? context.now() : ticking.nextMicros());
+    return context.takeWakeTime();
+  }
+
+  @Override
+  public NodeStatus status() {
+    Ledger ledger = feed.ledger();
+    Topology topology = ledger.topology();
+    List<NodeStatus.Member> members =
+        topology.nodes().stream()
+            .map(
+                node ->
+                    new NodeStatus.Member(
+                        node.id(),
+                        node.address(),
+                        node.zone(),
+                        raft.voters().contains(node.id()),
+                        node.draining()))
+            .toList();
+    List<NodeStatus.Shard> placed = new ArrayList<>();
+    for (Topology.Placement placement : topology.shards()) {
+      Ledger.ShardNotes notes = ledger.shard(placed.size());
+      placed.add(
+          new NodeStatus.Shard(
+              placed.size(),
+              placement.replicas(),
+              placement.joining() != 0 ? placement.joining() : placement.leaving(),
+              notes.nextPage(),
+              notes.bytes()));
+    }
+    List<NodeStatus.Measure> gauges = new ArrayList<>(gateway.gauges());
+    gauges.addAll(shards.gauges());
+    gauges.add(new NodeStatus.Measure("unsettled_batches", feed.unsettledBatches()));
+    return new NodeStatus(
+        context.node(),
+        ledger.identity(),
+        raft.leader(),
+        raft.term(),
+        ledger.commitNumber(),
+        waiting(),
+        members,
+        placed,
+        context.counters(),
+        gauges,
+        gateway.contended());
+  }
+
+  private List<String> waiting() {
+    List<String> waiting = new ArrayList<>();
+    if (feed.identity() == 0) {
+      waiting.add("has an empty disk, and waits for the database from the other nodes");
+    } else if (raft.leader() == 0 && raft.foreignNode() != 0) {
+      waiting.add("belongs to another database than node " + raft.foreignNode());
+    } else if (raft.leader() == 0 && raft.isRejoining()) {
+      waiting.add(
+          "has restarted, and waits for a majority that did not, or for all of nodes "
+              + raft.voters()
+              + ", or for an operator to vouch for a majority");
+    } else if (raft.leader() == 0) {
+      waiting.add("waits for nodes " + raft.voters() + " to elect the sequencer's leader");
+    } else if (raft.isRejoining()) {
+      waiting.add("has restarted, and is catching up with the sequencer's log");
+    }
+    if (context.host().diskIsFull()) {
+      waiting.add("is out of disk space, and refuses writes");
+    }
+    waiting.addAll(shards.waiting());
+    return waiting;
+  }
+
+  private void tick() {
+    raft.tick();
+    reader.tick();
+    shards.tick();
+    gateway.tick();
+    checkpointer.tick();
+    if (sequencer() instanceof Sequencer current) {
+      current.tick();
+    }
+    if (reporting.isDue(context.now())) {
+      announceChanges();
+      if (raft.leader() != 0) {
+        context.send(
+            raft.leader(),
+            new PeerMessage.Report(feed.identity(), context.host().diskIsFull(), shards.reports()));
+      }
+    }
+  }
+
+  /** This term's sequencer, if this node leads and knows every earlier decision. */
+  private @Nullable Sequencer sequencer() {
+    if (sequencer == null || !sequencer.isCurrent()) {
+      sequencer = raft.isEstablishedLeader() ? new Sequencer(context, raft, feed) : null;
+    }
+    return sequencer;
+  }
+
+  private boolean deliverOwnMessages() {
+    boolean any = false;
+    for (PeerMessage message; (message = context.takeOwnMessage()) != null; any = true) {
+      onMessage(context.node(), message);
+    }
+    return any;
+  }
+
+  private void locateMembers() {
+    for (Topology.Node node : feed.ledger().topology().nodes()) {
+      if (node.id() != context.node()) {
+        context.host().locate(node.id(), node.address());
+      }
+    }
+  }
+
+  private void announceChanges() {
+    if (raft.leader() != announcedLeader && raft.leader() != 0) {
+      announcedLeader = raft.leader();
+      LOG.info("Node {} leads the sequencer", announcedLeader);
+    }
+    List<String> waiting = waiting();
+    if (waiting.isEmpty() != announcedReady) {
+      announcedReady = waiting.isEmpty();
+      LOG.info(
+          "Node {} {}",
+          context.node(),
+          announcedReady ? "counts in every group" : waiting.getFirst());
+    }
+  }
+}

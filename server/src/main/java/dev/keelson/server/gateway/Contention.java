@@ -1,0 +1,48 @@
+package dev.keelson.server.gateway;
+
+import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Version;
+import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.sequencer.Sequencer;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Counts recent conflicts by object, for operators. */
+final class Contention {
+  private static final int MOST_OBJECTS = 4096;
+  private static final int SHOWN = 10;
+
+  private final Long2LongOpenHashMap conflicts = new Long2LongOpenHashMap();
+
+  void note(List<Version> newer) {
+    for (Version version : newer) {
+      conflicts.addTo(version.id(), 1);
+    }
+    while (conflicts.size() > MOST_OBJECTS) {
+      fade();
+    }
+  }
+
+  /** Halves every count. */
+  void fade() {
+    conflicts.replaceAll((_, count) -> count / 2);
+    conflicts.values().removeIf((long count) -> count == 0);
+  }
+
+  List<NodeStatus.Contended> worst(Ledger ledger) {
+    return conflicts.long2LongEntrySet().stream()
+        .sorted(Map.Entry.<Long, Long>comparingByValue().reversed())
+        .limit(SHOWN)
+        .map(
+            e ->
+                new NodeStatus.Contended(
+                    e.getLongKey(),
+                    e.getLongValue(),
+                    Sequencer.holder(ledger, e.getLongKey()) instanceof Reply.Holder holder
+                        ? holder.name()
+                        : ""))
+        .toList();
+  }
+}

@@ -1,0 +1,349 @@
+package dev.keelson.server.gateway;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.PageImage;
+import dev.keelson.protocol.PageQuery;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Version;
+import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.shard.ShardReader;
+import dev.keelson.server.support.Context;
+import dev.keelson.server.support.Counter;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.ReadResult;
+import dev.keelson.server.wire.PeerMessage.Status;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers fetches and scans. What the feed alone can tell is answered from memory: that a page has
+ * not changed, or what a few changed objects now hold. The rest is read from the shards. Large
+ * reads take turns in a narrow window, so that workstations filling their caches do not hold up the
+ * single misses of those at work.
+ */
+final class Fetches {
+  private static final int SMALL_PAGES = 8;
+  private static final int FROM_MEMORY_OBJECTS = 16;
+  private static final int WINDOW_PAGES = 256;
+  private static final int MOST_QUEUED = 1 << 14;
+  private static final int MOST_IN_FLIGHT_PER_SESSION = 256;
+
+  /** A read that takes longer is waiting for a dead shard, and stops taking up the window. */
+  private static final long WINDOW_MICROS = 250_000;
+
+  private record Queued(Session session, int pages, Consumer<Runnable> start) {}
+
+  private static final class Running {
+    final int pages;
+    final long startMicros;
+
+    Running(int pages, long startMicros) {
+      this.pages = pages;
+      this.startMicros = startMicros;
+    }
+  }
+
+  private final Context context;
+  private final Feed feed;
+  private final Sessions sessions;
+  private final Values values;
+  private final ShardReader reader;
+  private final ArrayDeque<Queued> queued = new ArrayDeque<>();
+  private final List<Running> window = new ArrayList<>();
+  private int inFlight;
+
+  Fetches(Context context, Feed feed, Sessions sessions, Values values, ShardReader reader) {
+    this.context = context;
+    this.feed = feed;
+    this.sessions = sessions;
+    this.values = values;
+    this.reader = reader;
+  }
+
+  void fetch(Session session, long call, Request.Fetch request) {
+    context.count(Counter.FETCHES);
+    if (request.queries().size() > Limits.FETCH_PAGES) {
+      sessions.refuse(
+          session, call, Reason.LIMIT, "A fetch may name " + Limits.FETCH_PAGES + " pages at most");
+    } else if (!isKnown(request.snapshot())
+        || !request.queries().stream()
+            .allMatch(query -> Ids.isValidPage(query.page()) && query.since() >= 0)) {
+      sessions.refuse(
+          session, call, Reason.INVALID, "The fetch names a page or a commit that cannot exist");
+    } else {
+      new Fetch(session, call, request).begin();
+    }
+  }
+
+  void scan(Session session, long call, Request.Scan request) {
+    int shard = Ids.shard(request.fromId());
+    if (!isKnown(request.snapshot()) || (request.fromId() != 0 && !Ids.isValid(request.fromId()))) {
+      sessions.refuse(
+          session, call, Reason.INVALID, "The scan names an object or a commit that cannot exist");
+    } else if (!feed.ledger().topology().hasShard(shard)) {
+      sessions.answer(session, call, new Reply.Scanned(List.of(), 0));
+    } else {
+      PeerMessage.RangeAt range = new PeerMessage.RangeAt(request.snapshot(), request.fromId(), 0);
+      admit(
+          session,
+          call,
+          WINDOW_PAGES / 4,
+          done ->
+              reader.read(
+                  shard,
+                  range,
+                  result -> {
+                    done.run();
+                    sessions.answer(
+                        session,
+                        call,
+                        result.status() == Status.OK
+                            ? scanned(shard, result)
+                            : refusal(shard, result));
+                  }));
+    }
+  }
+
+  void step() {
+    if (queued.isEmpty()) {
+      return;
+    }
+    window.removeIf(running -> running.startMicros < context.now() - WINDOW_MICROS);
+    while (!queued.isEmpty()
+        && window.stream().mapToInt(running -> running.pages).sum() < WINDOW_PAGES) {
+      Queued next = queued.removeFirst();
+      if (next.session.closed) {
+        inFlight--;
+      } else {
+        start(next, true);
+      }
+    }
+  }
+
+  private void admit(Session session, long call, int pages, Consumer<Runnable> start) {
+    if (inFlight >= MOST_QUEUED || session.fetchesQueued >= MOST_IN_FLIGHT_PER_SESSION) {
+      sessions.refuse(
+          session, call, Reason.OVERLOADED, "Too many reads are waiting at this gateway");
+      return;
+    }
+    inFlight++;
+    session.fetchesQueued++;
+    Queued read = new Queued(session, pages, start);
+    if (pages <= SMALL_PAGES) {
+      start(read, false);
+    } else {
+      queued.add(read);
+    }
+  }
+
+  private void start(Queued read, boolean inWindow) {
+    Running running = new Running(read.pages, context.now());
+    if (inWindow) {
+      window.add(running);
+    }
+    read.start.accept(
+        () -> {
+          inFlight--;
+          read.session.fetchesQueued--;
+          window.remove(running);
+        });
+  }
+
+  private Reply scanned(int shard, ReadResult result) {
+    boolean more = feed.ledger().topology().hasShard(shard + 1);
+    return new Reply.Scanned(
+        result.versions().stream().filter(version -> version.kind() == Version.Kind.VALUE).toList(),
+        result.nextId() != 0 || !more ? result.nextId() : Ids.firstOf(shard + 1));
+  }
+
+  private boolean isKnown(long snapshot) {
+    return snapshot >= 0 && snapshot <= feed.ledger().commitNumber();
+  }
+
+  private static Reply.Refused refusal(int shard, ReadResult result) {
+    return result.status() == Status.TOO_OLD
+        ? new Reply.Refused(
+            Reason.TOO_OLD, "Shard " + shard + " no longer has the versions of that snapshot")
+        : new Reply.Refused(Reason.UNAVAILABLE, "No replica of shard " + shard + " answered");
+  }
+
+  private final class Fetch {
+    private final Session session;
+    private final long call;
+    private final long snapshot;
+    private final List<PageQuery> queries;
+
+    /** By query; null until it is answered. */
+    private final List<@Nullable List<Version>> results = new ArrayList<>();
+
+    private Reply.@Nullable Refused failure;
+    private int awaited;
+
+    Fetch(Session session, long call, Request.Fetch request) {
+      this.session = session;
+      this.call = call;
+      this.snapshot = request.snapshot();
+      this.queries = request.queries();
+    }
+
+    void begin() {
+      // One object that has changed lately may be hot, so everyone shares one read of it.
+      if (queries.size() == 1
+          && Long.bitCount(queries.getFirst().mask()) == 1
+          && changed(queries.getFirst()) instanceof List<Version> marks
+          && !marks.isEmpty()
+          && values.filled(marks.getFirst(), Integer.MAX_VALUE).kind() == Version.Kind.WITHHELD) {
+        values.load(marks.getFirst().id(), marks.getFirst().number(), this::plan);
+      } else {
+        plan();
+      }
+    }
+
+    private void plan() {
+      Map<Integer, List<Integer>> byShard = new TreeMap<>();
+      int pages = 0;
+      long bytes = 0;
+      for (PageQuery query : queries) {
+        List<Version> versions = bytes < Limits.FETCH_BYTES ? fromMemory(query) : null;
+        if (versions == null) {
+          byShard
+              .computeIfAbsent(Ids.shardOfPage(query.page()), _ -> new ArrayList<>())
+              .add(results.size());
+          pages++;
+        } else {
+          bytes += versions.stream().mapToLong(version -> version.bytes().length).sum();
+        }
+        results.add(versions);
+      }
+      byShard.keySet().removeIf(shard -> !feed.ledger().topology().hasShard(shard));
+      context.count(Counter.PAGES_FROM_MEMORY, queries.size() - pages);
+      context.count(Counter.PAGES_FROM_SHARDS, pages);
+      awaited = byShard.size();
+      if (awaited == 0) {
+        finish();
+      } else {
+        admit(
+            session,
+            call,
+            pages,
+            done -> byShard.forEach((shard, places) -> read(shard, places, done)));
+      }
+    }
+
+    /** The versions that answer the query, without values, if the feed alone can tell. */
+    private @Nullable List<Version> changed(PageQuery query) {
+      if (query.since() >= snapshot || !feed.ledger().isInUse(query.page())) {
+        return List.of();
+      }
+      boolean remembered = query.since() > 0 && query.since() >= feed.changes().floor();
+      if (!remembered && Long.bitCount(query.mask()) > FROM_MEMORY_OBJECTS) {
+        return null;
+      }
+      List<Version> marks = new ArrayList<>();
+      long found =
+          feed.changes().newest(query.page(), query.mask(), query.since(), snapshot, marks);
+      return remembered || found == query.mask() ? marks : null;
+    }
+
+    private @Nullable List<Version> fromMemory(PageQuery query) {
+      List<Version> marks = changed(query);
+      if (marks == null || marks.size() > FROM_MEMORY_OBJECTS) {
+        return null;
+      }
+      int longest =
+          Long.bitCount(query.mask()) == 1 ? Integer.MAX_VALUE : Limits.SMALL_OBJECT_BYTES;
+      List<Version> versions =
+          marks.stream()
+              .map(mark -> values.filled(mark, longest))
+              .sorted(Comparator.comparingLong(Version::id))
+              .toList();
+      return versions.stream().anyMatch(version -> version.kind() == Version.Kind.WITHHELD)
+          ? null
+          : versions;
+    }
+
+    private void read(int shard, List<Integer> places, Runnable done) {
+      reader.read(
+          shard,
+          new PeerMessage.PagesAt(snapshot, places.stream().map(queries::get).toList()),
+          result -> {
+            if (result.status() == Status.OK) {
+              shareOut(result.versions(), places);
+            } else {
+              failure = refusal(shard, result);
+            }
+            if (--awaited == 0) {
+              done.run();
+              finish();
+            }
+          });
+    }
+
+    private void shareOut(List<Version> versions, List<Integer> places) {
+      int next = 0;
+      for (int place : places) {
+        PageQuery query = queries.get(place);
+        int first = next;
+        for (long slots = query.mask(); next < versions.size(); next++) {
+          Version version = versions.get(next);
+          if (Ids.page(version.id()) != query.page()
+              || (slots & Ids.bit(version.id())) == 0
+              || version.number() <= query.since()) {
+            break;
+          }
+          slots &= -Ids.bit(version.id()) << 1;
+        }
+        if (next == first + 1 && versions.get(first).bytes().length > Values.PUSHED_BYTES) {
+          context.count(Counter.HOT_READS);
+        }
+        results.set(place, versions.subList(first, next));
+      }
+    }
+
+    /** Tracking starts, and what changed since the snapshot is replayed, as the answer leaves. */
+    private void finish() {
+      if (failure != null || session.closed) {
+        sessions.answer(session, call, Objects.requireNonNullElse(failure, Reply.DONE));
+        return;
+      }
+      List<PageImage> images = new ArrayList<>(queries.size());
+      long bytes = 0;
+      for (int i = 0; i < queries.size(); i++) {
+        PageQuery query = queries.get(i);
+        List<Version> versions =
+            new ArrayList<>(Objects.requireNonNullElse(results.get(i), List.of()));
+        for (int at = 0; at < versions.size(); at++) {
+          Version version = versions.get(at);
+          if (bytes >= Limits.FETCH_BYTES && version.kind() == Version.Kind.VALUE) {
+            versions.set(at, Version.withheld(version.id(), version.number()));
+          } else if (Long.bitCount(query.mask()) == 1) {
+            versions.set(at, values.shortened(version, query.since()));
+          }
+          bytes += versions.get(at).bytes().length;
+        }
+        boolean tracked =
+            query.track()
+                && snapshot >= feed.changes().floor()
+                && sessions.interest().track(session, query.page());
+        List<Version> later = new ArrayList<>(0);
+        if (tracked) {
+          feed.changes().newest(query.page(), Ids.ALL_SLOTS, snapshot, Long.MAX_VALUE, later);
+        } else if (query.track()) {
+          context.count(Counter.PAGES_NOT_TRACKED);
+        }
+        images.add(new PageImage(query.page(), versions, tracked, later));
+      }
+      sessions.answer(session, call, new Reply.Pages(images));
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package dev.keelson.server.gateway;
+
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.replication.Raft;
+import dev.keelson.server.support.Context;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.Forward;
+import dev.keelson.server.wire.PeerMessage.Verdict;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Passes repeatable requests to the sequencer's leader, again and again until it answers. */
+final class Forwarder {
+  private static final long RESEND_MICROS = 500_000;
+  private static final int MOST_IN_FLIGHT = 1 << 15;
+
+  private final Context context;
+  private final Raft raft;
+  private final Set<Forwarded> inFlight = new LinkedHashSet<>();
+
+  Forwarder(Context context, Raft raft) {
+    this.context = context;
+    this.raft = raft;
+  }
+
+  boolean isFull() {
+    return inFlight.size() >= MOST_IN_FLIGHT;
+  }
+
+  /** The reply comes once this node's feed has caught up with it, unless the session ends first. */
+  void forward(Session session, Request.Sequenced request, Consumer<Reply> then) {
+    Forwarded forwarded = new Forwarded(session, request, then);
+    inFlight.add(forwarded);
+    forwarded.sendIfDue();
+  }
+
+  /** Sends something that may be lost at no more cost than a wait. */
+  void hint(PeerMessage.ToSequencer message) {
+    if (raft.leader() != 0) {
+      context.send(raft.leader(), message);
+    }
+  }
+
+  void release(Session session, long reservation) {
+    if (reservation != 0) {
+      hint(new PeerMessage.Release(session.name, reservation));
+    }
+  }
+
+  void tick() {
+    for (Forwarded forwarded : List.copyOf(inFlight)) {
+      if (forwarded.session.closed) {
+        forwarded.end();
+      } else {
+        forwarded.sendIfDue();
+      }
+    }
+  }
+
+  private final class Forwarded {
+    private final Session session;
+    private final Forward message;
+    private final Consumer<Reply> then;
+    private long sentTerm;
+    private long resendMicros;
+
+    Forwarded(Session session, Request.Sequenced request, Consumer<Reply> then) {
+      this.session = session;
+      this.then = then;
+      this.message =
+          new Forward(
+              context.openCall((_, result) -> onVerdict((Verdict) result)),
+              session.link.principal(),
+              request);
+    }
+
+    void sendIfDue() {
+      if (raft.leader() != 0 && (raft.term() != sentTerm || context.now() >= resendMicros)) {
+        sentTerm = raft.term();
+        resendMicros = context.now() + RESEND_MICROS;
+        context.send(raft.leader(), message);
+      }
+    }
+
+    private void onVerdict(Verdict verdict) {
+      if (verdict.index() == 0) {
+        resendMicros = context.now();
+      } else {
+        end();
+        raft.whenApplied(verdict.index(), () -> then.accept(verdict.reply()));
+      }
+    }
+
+    void end() {
+      context.closeCall(message.call());
+      inFlight.remove(this);
+    }
+  }
+}

@@ -1,0 +1,380 @@
+package dev.keelson.server.gateway;
+
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Call;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Request.Admin;
+import dev.keelson.protocol.Version;
+import dev.keelson.server.host.ClientLink;
+import dev.keelson.server.host.Principal.Role;
+import dev.keelson.server.ledger.Decision;
+import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.replication.QuorumRead;
+import dev.keelson.server.replication.Raft;
+import dev.keelson.server.shard.ShardReader;
+import dev.keelson.server.shard.Shards;
+import dev.keelson.server.support.Context;
+import dev.keelson.server.support.Counter;
+import dev.keelson.server.support.Period;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.Topology;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Takes workstations' calls, checks who may make them, and hands each to the part that does it. */
+public final class Gateway implements Feed.Listener {
+  private static final int MOST_SESSIONS = 20_000;
+  private static final int MOST_WANTED = 64;
+  private static final int MOST_PINS = 4096;
+  private static final long PROBE_MICROS = 100_000;
+
+  /** How long the gateway may fail to see the present before it sends its workstations away. */
+  private static final long CUT_OFF_MICROS = 500_000;
+
+  /** The same while it hears the voters, who may just be holding an election. */
+  private static final long STALLED_MICROS = 2_000_000;
+
+  private final Context context;
+  private final Raft raft;
+  private final QuorumRead quorumRead;
+  private final Feed feed;
+  private final Supplier<NodeStatus> status;
+  private final Values values;
+  private final Sessions sessions;
+  private final Forwarder forwarder;
+  private final Fetches fetches;
+  private final Contention contention = new Contention();
+  private final Commits commits;
+  private final Period probing = new Period(PROBE_MICROS);
+  private final Period housekeeping = new Period(1_000_000);
+  private final Period fading = new Period(10_000_000);
+  private final LongOpenHashSet announcedPins = new LongOpenHashSet();
+
+  /** When the unanswered probe was sent, or never. */
+  private long probeMicros = Long.MAX_VALUE;
+
+  public Gateway(
+      Context context,
+      Raft raft,
+      QuorumRead quorumRead,
+      Feed feed,
+      Shards shards,
+      ShardReader reader,
+      Supplier<NodeStatus> status) {
+    this.context = context;
+    this.raft = raft;
+    this.quorumRead = quorumRead;
+    this.feed = feed;
+    this.status = status;
+    this.values = new Values(context, shards, reader);
+    this.sessions = new Sessions(context, feed, values);
+    this.forwarder = new Forwarder(context, raft);
+    this.fetches = new Fetches(context, feed, sessions, values, reader);
+    this.commits = new Commits(context, raft, feed, sessions, forwarder, contention);
+  }
+
+  public ClientLink.Listener onConnect(ClientLink link) {
+    Session session = sessions.connect(link);
+    return new ClientLink.Listener() {
+      @Override
+      public void onCall(Call call) {
+        onProgress();
+        if (!session.closed) {
+          dispatch(session, call.id(), call.request());
+        }
+      }
+
+      @Override
+      public void onProgress() {
+        session.heardMicros = context.now();
+      }
+
+      @Override
+      public void onClosed() {
+        sessions.close(session);
+      }
+    };
+  }
+
+  @Override
+  public void onDecision(Decision decision) {
+    sessions.onDecision(decision, commits.writerOf(decision.commit()));
+  }
+
+  @Override
+  public void onGap(long lastNumber) {
+    sessions.closeAll(session -> session.open, Counter.SESSIONS_DROPPED);
+  }
+
+  public void onLinkDown(int node) {
+    commits.onLinkDown(node);
+  }
+
+  public void step() {
+    sessions.step();
+    fetches.step();
+    values.step();
+  }
+
+  public void tick() {
+    long now = context.now();
+    sessions.tick();
+    forwarder.tick();
+    commits.tick();
+    watchOwnHealth(now);
+    if (housekeeping.isDue(now)) {
+      sessions.lapseSilent();
+      announcedPins.clear();
+      announce(
+          sessions.all().stream().flatMapToLong(session -> Arrays.stream(session.pins)).toArray());
+    }
+    if (fading.isDue(now)) {
+      contention.fade();
+    }
+  }
+
+  public List<NodeStatus.Contended> contended() {
+    return contention.worst(feed.ledger());
+  }
+
+  public List<NodeStatus.Measure> gauges() {
+    return List.of(
+        new NodeStatus.Measure(
+            "sessions", sessions.all().stream().filter(session -> session.open).count()),
+        new NodeStatus.Measure("interest_bytes", sessions.interest().bytes()),
+        new NodeStatus.Measure("value_cache_bytes", values.bytes()),
+        new NodeStatus.Measure("commits_in_flight", commits.inFlight()));
+  }
+
+  private void dispatch(Session session, long call, Request request) {
+    if (feed.ledger().hasRevocations() && feed.ledger().isRevoked(session.name)) {
+      turnAway(session, call);
+      return;
+    }
+    switch (request) {
+      case Request.Heartbeat heartbeat -> heartbeat(session, call, heartbeat);
+      case Request.Forget forget ->
+          Arrays.stream(forget.pages()).forEach(page -> sessions.interest().forget(session, page));
+      case Request.Release release -> forwarder.release(session, release.reservation());
+      default -> {
+        session.activeMicros = session.heardMicros;
+        if (++session.callsInFlight > Limits.CALLS_IN_FLIGHT) {
+          sessions.refuse(
+              session, call, Reason.OVERLOADED, "This client has too many calls waiting");
+        } else if (!session.link.principal().may(roleFor(request))) {
+          sessions.refuse(
+              session,
+              call,
+              Reason.DENIED,
+              "%s has %s rights, and this needs %s"
+                  .formatted(session.name, session.link.principal().role(), roleFor(request)));
+        } else {
+          serve(session, call, request);
+        }
+      }
+    }
+  }
+
+  private static Role roleFor(Request request) {
+    return switch (request) {
+      case Admin.Status _, Request.Inspect _ -> Role.READER;
+      case Admin _ -> Role.ADMIN;
+      case Request.Commit _, Request.Sequenced _ -> Role.WRITER;
+      default -> Role.READER;
+    };
+  }
+
+  private void serve(Session session, long call, Request request) {
+    switch (request) {
+      case Admin.Status _ -> sessions.answer(session, call, new Reply.Status(status.get()));
+      case Admin.Vouch _ ->
+          sessions.answer(
+              session,
+              call,
+              raft.vouch()
+                  ? Reply.DONE
+                  : new Reply.Refused(
+                      Reason.INVALID, "This node's disk is empty, so nobody can vouch for it"));
+      case Request.Open open when !session.open -> open(session, call, open);
+      case Request.Sync sync when session.open -> sync(session, call, sync);
+      case Request.Fetch fetch when session.open -> fetches.fetch(session, call, fetch);
+      case Request.Scan scan when session.open -> fetches.scan(session, call, scan);
+      case Request.Commit commit when session.open -> commits.commit(session, call, commit);
+      case Request.Watch watch when session.open -> watch(session, call, watch.objects());
+      case Request.Sequenced sequenced when session.open -> {
+        if (forwarder.isFull()) {
+          sessions.refuse(
+              session, call, Reason.OVERLOADED, "Too many requests are waiting for the sequencer");
+        } else {
+          forwarder.forward(session, sequenced, reply -> sessions.answer(session, call, reply));
+        }
+      }
+      default ->
+          sessions.refuse(
+              session, call, Reason.INVALID, "A session must be opened first, and only once");
+    }
+  }
+
+  private void open(Session session, long call, Request.Open request) {
+    if (sessions.all().size() > MOST_SESSIONS || session.name.length() > Limits.NAME_CHARS) {
+      boolean full = sessions.all().size() > MOST_SESSIONS;
+      sessions.refuse(
+          session,
+          call,
+          full ? Reason.OVERLOADED : Reason.LIMIT,
+          full
+              ? "This gateway has too many sessions"
+              : "A client's name may have " + Limits.NAME_CHARS + " characters at most");
+      sessions.close(session);
+      return;
+    }
+    whenPresent(
+        session,
+        () -> {
+          Ledger ledger = feed.ledger();
+          if (ledger.isRevoked(session.name)) {
+            turnAway(session, call);
+            return;
+          }
+          session.open = true;
+          context.count(Counter.SESSIONS_OPENED);
+          boolean trusted =
+              request.identity() == ledger.identity()
+                  && ledger.descendsFrom(request.epoch(), request.number());
+          List<String> gateways =
+              ledger.topology().nodes().stream()
+                  .filter(node -> !node.draining())
+                  .map(Topology.Node::address)
+                  .toList();
+          sessions.answer(session, call, new Reply.Welcome(ledger.identity(), trusted, gateways));
+        });
+  }
+
+  private void sync(Session session, long call, Request.Sync request) {
+    long arrivedMicros = session.heardMicros;
+    whenPresent(
+        session,
+        () -> {
+          context.count(Counter.SYNCS);
+          context.count(Counter.SYNC_MICROS, context.now() - arrivedMicros);
+          sessions.answer(
+              session,
+              call,
+              new Reply.Synced(request.wanted().isEmpty() ? List.of() : atHand(request.wanted())));
+        });
+  }
+
+  /** A gateway that cannot see the present takes on no more waiting than it has. */
+  private void whenPresent(Session session, Runnable task) {
+    if (isStalled(context.now())) {
+      context.count(Counter.SESSIONS_DROPPED);
+      sessions.close(session);
+    } else {
+      quorumRead.whenPresent(task);
+    }
+  }
+
+  private List<Version> atHand(List<Request.Held> wanted) {
+    List<Version> found = new ArrayList<>();
+    long bytes = 0;
+    for (Request.Held held : wanted.subList(0, Math.min(wanted.size(), MOST_WANTED))) {
+      List<Version> newest = new ArrayList<>(1);
+      if (bytes < Limits.FETCH_BYTES
+          && feed.changes()
+                  .newest(
+                      Ids.page(held.id()),
+                      Ids.bit(held.id()),
+                      held.number(),
+                      Long.MAX_VALUE,
+                      newest)
+              != 0) {
+        Version version =
+            values.shortened(values.filled(newest.getFirst(), Integer.MAX_VALUE), held.number());
+        if (version.kind() != Version.Kind.WITHHELD) {
+          found.add(version);
+          bytes += version.bytes().length;
+        }
+      }
+    }
+    return found;
+  }
+
+  private void watch(Session session, long call, ObjectSet objects) {
+    if (objects.size() > Limits.WATCHED_OBJECTS) {
+      sessions.refuse(
+          session,
+          call,
+          Reason.LIMIT,
+          "A client may watch " + Limits.WATCHED_OBJECTS + " objects at most");
+    } else {
+      session.watched = objects;
+      sessions.answer(session, call, Reply.DONE);
+    }
+  }
+
+  private void heartbeat(Session session, long call, Request.Heartbeat heartbeat) {
+    if (Math.max(heartbeat.reservations().length, heartbeat.pins().length)
+        > Limits.HEARTBEAT_ITEMS) {
+      session.link.send(
+          new Answer(
+              call,
+              null,
+              new Reply.Refused(Reason.LIMIT, "Too many reservations or pinned snapshots")));
+      return;
+    }
+    if (session.open) {
+      if (heartbeat.lockingClient() != 0 || heartbeat.reservations().length > 0) {
+        forwarder.hint(
+            new PeerMessage.Renew(
+                session.name, heartbeat.lockingClient(), heartbeat.reservations()));
+      }
+      session.pins = heartbeat.pins();
+      announce(session.pins);
+    }
+    session.link.send(new Answer(call, null, Reply.DONE));
+  }
+
+  /** Tells every node of the pins that it has not heard of in this second. */
+  private void announce(long[] pins) {
+    long[] fresh =
+        pins.length == 0
+            ? pins
+            : Arrays.stream(pins)
+                .filter(pin -> announcedPins.size() < MOST_PINS && announcedPins.add(pin))
+                .toArray();
+    if (fresh.length > 0) {
+      feed.members().forEach(node -> context.send(node, new PeerMessage.Pins(fresh)));
+    }
+  }
+
+  private void turnAway(Session session, long call) {
+    sessions.refuse(
+        session, call, Reason.DENIED, "The credentials of " + session.name + " have been revoked");
+    sessions.close(session);
+  }
+
+  private void watchOwnHealth(long now) {
+    if (isStalled(now)) {
+      sessions.closeAll(
+          session -> session.open || session.callsInFlight > 0, Counter.SESSIONS_DROPPED);
+    } else if (probeMicros == Long.MAX_VALUE && !sessions.all().isEmpty() && probing.isDue(now)) {
+      probeMicros = now;
+      quorumRead.whenPresent(() -> probeMicros = Long.MAX_VALUE);
+    }
+  }
+
+  private boolean isStalled(long now) {
+    return probeMicros < now - CUT_OFF_MICROS
+        && (probeMicros < now - STALLED_MICROS || quorumRead.isCutOff());
+  }
+}

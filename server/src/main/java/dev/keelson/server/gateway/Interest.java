@@ -1,0 +1,147 @@
+package dev.keelson.server.gateway;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which sessions track which pages. Pages are grouped 32 to an extent, which holds one long for
+ * each interested session: its number and a mask of pages. That is 8 bytes a page at worst, and a
+ * quarter of a byte for a well clustered cache. A closed session's entries are swept up later.
+ */
+final class Interest {
+  private static final int EXTENT_BITS = 5;
+
+  /** An extent's own memory, in entries. */
+  private static final int EXTENT_WEIGHT = 12;
+
+  private static final int SWEEP_ENTRIES = 20_000;
+
+  private static final class Extent {
+    final long key;
+    long[] entries = new long[2];
+    int size;
+
+    Extent(long key) {
+      this.key = key;
+    }
+
+    int indexOf(Session session) {
+      for (int i = 0; i < size; i++) {
+        if ((int) (entries[i] >>> 32) == session.number) {
+          return i;
+        }
+      }
+      return -1;
+    }
+  }
+
+  private final IntFunction<@Nullable Session> sessions;
+  private final long capacity;
+  private final Long2ObjectOpenHashMap<Extent> byKey = new Long2ObjectOpenHashMap<>();
+  private final List<Extent> extents = new ArrayList<>();
+  private long weight;
+  private int sweepCursor;
+  private boolean needsSweep;
+
+  Interest(long capacity, IntFunction<@Nullable Session> sessions) {
+    this.capacity = capacity;
+    this.sessions = sessions;
+  }
+
+  long bytes() {
+    return weight * Long.BYTES;
+  }
+
+  /** Returns false if the table, or the session's share, is full. No other entry is ever lost. */
+  boolean track(Session session, long page) {
+    Extent extent = byKey.get(page >>> EXTENT_BITS);
+    int index = extent == null ? -1 : extent.indexOf(session);
+    if (index < 0) {
+      if (weight >= capacity || session.interestWeight >= capacity / 16) {
+        return false;
+      }
+      if (extent == null) {
+        extent = new Extent(page >>> EXTENT_BITS);
+        byKey.put(extent.key, extent);
+        extents.add(extent);
+        weight += EXTENT_WEIGHT;
+      } else if (extent.size == extent.entries.length) {
+        extent.entries = Arrays.copyOf(extent.entries, extent.size + extent.size / 4 + 2);
+      }
+      index = extent.size++;
+      extent.entries[index] = (long) session.number << 32;
+      weight++;
+      session.interestWeight++;
+    }
+    Objects.requireNonNull(extent).entries[index] |= bit(page);
+    return true;
+  }
+
+  void forget(Session session, long page) {
+    Extent extent = byKey.get(page >>> EXTENT_BITS);
+    int index = extent == null ? -1 : extent.indexOf(session);
+    if (index >= 0) {
+      extent.entries[index] &= ~bit(page);
+      if ((int) extent.entries[index] == 0) {
+        remove(extent, index);
+        session.interestWeight--;
+        needsSweep |= extent.size == 0;
+      }
+    }
+  }
+
+  void forEachHolder(long page, Consumer<Session> visitor) {
+    Extent extent = byKey.get(page >>> EXTENT_BITS);
+    if (extent != null) {
+      long bit = bit(page);
+      for (int i = 0; i < extent.size; i++) {
+        if ((extent.entries[i] & bit) != 0
+            && sessions.apply((int) (extent.entries[i] >>> 32)) instanceof Session session) {
+          visitor.accept(session);
+        }
+      }
+    }
+  }
+
+  void onSessionClosed(Session session) {
+    needsSweep |= session.interestWeight > 0;
+  }
+
+  /** Does a bounded part of a pass that frees closed sessions' entries and empty extents. */
+  void sweep() {
+    if (sweepCursor == 0 && needsSweep) {
+      needsSweep = false;
+      sweepCursor = extents.size();
+    }
+    for (int work = 0; sweepCursor > 0 && work < SWEEP_ENTRIES; ) {
+      Extent extent = extents.get(--sweepCursor);
+      work += EXTENT_WEIGHT + extent.size;
+      for (int i = extent.size - 1; i >= 0; i--) {
+        if (sessions.apply((int) (extent.entries[i] >>> 32)) == null) {
+          remove(extent, i);
+        }
+      }
+      if (extent.size == 0) {
+        byKey.remove(extent.key);
+        extents.set(sweepCursor, extents.getLast());
+        extents.removeLast();
+        weight -= EXTENT_WEIGHT;
+      }
+    }
+  }
+
+  private void remove(Extent extent, int index) {
+    extent.entries[index] = extent.entries[--extent.size];
+    weight--;
+  }
+
+  private static long bit(long page) {
+    return 1L << (page & ((1 << EXTENT_BITS) - 1));
+  }
+}

@@ -1,0 +1,45 @@
+package dev.keelson.server.gateway;
+
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.server.host.ClientLink;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One workstation's connection: connected, then open, then closed. Only {@link Sessions} moves it
+ * along and sends on it.
+ */
+final class Session {
+  /** Never used again while the node runs. */
+  final int number;
+
+  final ClientLink link;
+  final String name;
+  boolean open;
+  boolean closed;
+  long heardMicros;
+
+  /** When it last asked for more than to be kept alive. */
+  long activeMicros = Long.MIN_VALUE;
+
+  int callsInFlight;
+  int commitsInFlight;
+  long commitBytesInFlight;
+  int fetchesQueued;
+  int interestWeight;
+
+  /** By object, the newest change that it has not been told of; null for none. */
+  @Nullable Long2LongOpenHashMap pending;
+
+  ObjectSet watched = ObjectSet.EMPTY;
+  boolean pushDue;
+  long nextPushMicros = Long.MIN_VALUE;
+  long[] pins = {};
+
+  Session(int number, ClientLink link, long now) {
+    this.number = number;
+    this.link = link;
+    this.name = link.principal().name();
+    this.heardMicros = now;
+  }
+}

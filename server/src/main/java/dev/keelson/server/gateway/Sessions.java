@@ -1,0 +1,209 @@
+package dev.keelson.server.gateway;
+
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.Version;
+import dev.keelson.server.host.ClientLink;
+import dev.keelson.server.ledger.Decision;
+import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.support.Context;
+import dev.keelson.server.support.Counter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sessions, and what each has yet to be told. A change costs a workstation no message of its
+ * own: it waits, coalesced by object, for the next answer. Only a watch, or a backlog that has
+ * grown large, makes the gateway speak first.
+ */
+final class Sessions {
+  private static final int MOST_PENDING = 2048;
+  private static final int PUSHED_BYTES_PER_ANSWER = 64 << 10;
+  private static final long WATCH_MICROS = 100_000;
+  private static final long ACTIVE_MICROS = 2_000_000;
+  private static final long LEASE_MICROS = Limits.SESSION_LEASE_MILLIS * 1000;
+
+  // A pending change is its commit number, shifted, and these.
+  private static final int FLAG_BITS = 2;
+  private static final long DELETED = 1;
+  private static final long OWN = 2;
+
+  private final Context context;
+  private final Feed feed;
+  private final Values values;
+  private final Int2ObjectLinkedOpenHashMap<Session> byNumber = new Int2ObjectLinkedOpenHashMap<>();
+  private final Interest interest;
+  private final List<Session> watchesDue = new ArrayList<>();
+  private final List<Session> overflowing = new ArrayList<>();
+  private int lastNumber;
+
+  Sessions(Context context, Feed feed, Values values) {
+    this.context = context;
+    this.feed = feed;
+    this.values = values;
+    this.interest =
+        new Interest(8L * context.tuning().rememberedChanges(), number -> byNumber.get(number));
+  }
+
+  Collection<Session> all() {
+    return byNumber.values();
+  }
+
+  Interest interest() {
+    return interest;
+  }
+
+  Session connect(ClientLink link) {
+    Session session = new Session(++lastNumber, link, context.now());
+    byNumber.put(session.number, session);
+    return session;
+  }
+
+  void close(Session session) {
+    if (!session.closed) {
+      session.closed = true;
+      session.pending = null;
+      byNumber.remove(session.number);
+      interest.onSessionClosed(session);
+      session.link.close();
+    }
+  }
+
+  /** Closes these sessions, whose workstations then move to another gateway or reconnect. */
+  void closeAll(Predicate<Session> which, Counter why) {
+    for (Session session : all().stream().filter(which).toList()) {
+      context.count(why);
+      close(session);
+    }
+  }
+
+  /** Tells the holders of a commit's pages, except that its writer needs no values. */
+  void onDecision(Decision decision, @Nullable Session writer) {
+    long activeSince = context.now() - ACTIVE_MICROS;
+    for (long id : decision.commit().written()) {
+      interest.forEachHolder(
+          Ids.page(id),
+          session -> {
+            boolean own = session.equals(writer);
+            note(session, id, decision.number() << FLAG_BITS | (own ? OWN : 0));
+            if (!own && (session.activeMicros > activeSince || session.pushDue)) {
+              values.prefetch(id, decision.number());
+            }
+          });
+    }
+    for (long id : decision.commit().deleted()) {
+      interest.forEachHolder(
+          Ids.page(id), session -> note(session, id, decision.number() << FLAG_BITS | DELETED));
+    }
+  }
+
+  /** Answers a call, with the changes up to where this node's feed has reached. */
+  void answer(Session session, long call, Reply reply) {
+    session.callsInFlight--;
+    if (reply instanceof Reply.Refused) {
+      context.count(Counter.REFUSALS);
+    }
+    send(session, call, reply, PUSHED_BYTES_PER_ANSWER);
+  }
+
+  void refuse(Session session, long call, Reason reason, String message) {
+    answer(session, call, new Reply.Refused(reason, message));
+  }
+
+  /** Pushes backlogs that have passed the bound, without values. */
+  void step() {
+    for (Session session : overflowing) {
+      push(session, 0);
+    }
+    overflowing.clear();
+  }
+
+  void tick() {
+    long now = context.now();
+    watchesDue.removeIf(
+        session -> {
+          if (now < session.nextPushMicros) {
+            return false;
+          }
+          session.pushDue = false;
+          session.nextPushMicros = now + WATCH_MICROS;
+          push(session, PUSHED_BYTES_PER_ANSWER);
+          return true;
+        });
+    interest.sweep();
+  }
+
+  void lapseSilent() {
+    long since = context.now() - LEASE_MICROS;
+    closeAll(session -> session.heardMicros < since, Counter.SESSIONS_LAPSED);
+  }
+
+  private void note(Session session, long id, long change) {
+    if (session.pending == null) {
+      session.pending = new Long2LongOpenHashMap(8);
+    }
+    if (session.pending.put(id, change) == 0 && session.pending.size() == MOST_PENDING) {
+      overflowing.add(session);
+    }
+    if (!session.pushDue && session.watched.pageCount() > 0 && session.watched.contains(id)) {
+      session.pushDue = true;
+      watchesDue.add(session);
+    }
+  }
+
+  private void push(Session session, int valueBytes) {
+    if (session.pending != null) {
+      context.count(Counter.PUSHES);
+      send(session, 0, Reply.DONE, valueBytes);
+    }
+  }
+
+  private void send(Session session, long call, Reply reply, int valueBytes) {
+    if (!session.closed) {
+      Ledger ledger = feed.ledger();
+      session.link.send(
+          new Answer(
+              call,
+              session.open
+                  ? new Answer.Changes(
+                      ledger.epoch(), ledger.commitNumber(), takePending(session, valueBytes))
+                  : null,
+              reply));
+    }
+  }
+
+  private List<Version> takePending(Session session, int valueBytes) {
+    Long2LongOpenHashMap pending = session.pending;
+    if (pending == null) {
+      return List.of();
+    }
+    session.pending = null;
+    List<Version> versions = new ArrayList<>(pending.size());
+    for (var changes = pending.long2LongEntrySet().fastIterator(); changes.hasNext(); ) {
+      var change = changes.next();
+      long id = change.getLongKey();
+      Version version =
+          Version.mark(
+              id, change.getLongValue() >>> FLAG_BITS, (change.getLongValue() & DELETED) != 0);
+      if ((change.getLongValue() & OWN) == 0 && valueBytes > 0) {
+        version =
+            values.filled(
+                version,
+                session.watched.contains(id) ? Limits.SMALL_OBJECT_BYTES : Values.PUSHED_BYTES);
+        valueBytes -= version.bytes().length;
+      }
+      versions.add(version);
+    }
+    context.count(Counter.CHANGES_SENT, versions.size());
+    return versions;
+  }
+}

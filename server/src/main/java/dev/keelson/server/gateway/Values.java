@@ -1,0 +1,157 @@
+package dev.keelson.server.gateway;
+
+import dev.keelson.protocol.Delta;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Version;
+import dev.keelson.server.shard.ShardReader;
+import dev.keelson.server.shard.Shards;
+import dev.keelson.server.support.Context;
+import dev.keelson.server.support.Counter;
+import dev.keelson.server.wire.PeerMessage.Exactly;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values of recent versions that the gateway has at hand: in this node's own replicas, or in a
+ * cache that reads each version from its shard once, however many workstations want it.
+ */
+final class Values {
+  /** Up to this size a changed value is sent unasked. Above it, a delta is worth trying. */
+  static final int PUSHED_BYTES = 1024;
+
+  private static final int ENTRY_BYTES = 128;
+  private static final int MOST_LOADING = 1 << 16;
+  private static final int LOAD_IDS = 4096;
+  private static final byte[] NO_DELTA = {};
+
+  /** A value or, with a base, the delta to it from that version. */
+  private record Key(long id, long number, long base) {}
+
+  private final Context context;
+  private final Shards shards;
+  private final ShardReader reader;
+  private final LinkedHashMap<Key, byte[]> cache = new LinkedHashMap<>();
+  private final Map<Key, List<Runnable>> loading = new HashMap<>();
+  private final Map<Integer, List<Key>> unsent = new TreeMap<>();
+  private long bytes;
+
+  Values(Context context, Shards shards, ShardReader reader) {
+    this.context = context;
+    this.shards = shards;
+    this.reader = reader;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** The version's value, if it is at hand and no longer than this. */
+  byte @Nullable [] peek(long id, long number, int longest) {
+    Key key = new Key(id, number, 0);
+    byte[] value = cache.isEmpty() ? null : cache.get(key);
+    if (value == null) {
+      value = shards.peek(id, number, longest);
+      if (value != null && value.length > PUSHED_BYTES) {
+        keepValue(key, value);
+      }
+    }
+    return value != null && value.length <= longest ? value : null;
+  }
+
+  /** The marked version with its value, if that is at hand and no longer than this. */
+  Version filled(Version mark, int longest) {
+    byte[] value =
+        mark.kind() == Version.Kind.WITHHELD ? peek(mark.id(), mark.number(), longest) : null;
+    return value == null ? mark : Version.value(mark.id(), mark.number(), value);
+  }
+
+  /** The version as a delta from one that the client holds, if that is at hand and pays. */
+  Version shortened(Version version, long heldNumber) {
+    if (heldNumber == 0 || version.bytes().length <= PUSHED_BYTES) {
+      return version;
+    }
+    Key key = new Key(version.id(), version.number(), heldNumber);
+    byte[] delta = cache.get(key);
+    if (delta == null) {
+      byte[] base = peek(version.id(), heldNumber, Integer.MAX_VALUE);
+      delta =
+          Objects.requireNonNullElse(
+              base == null ? null : Delta.between(base, version.bytes()), NO_DELTA);
+      keep(key, delta);
+    }
+    return delta.length == 0
+        ? version
+        : new Version(version.id(), version.number(), Version.Kind.DELTA, delta);
+  }
+
+  /** Starts to read a version from another node, since a workstation will soon want it. */
+  void prefetch(long id, long number) {
+    if (!shards.hosts(Ids.shard(id)) && loading.size() < MOST_LOADING) {
+      waitersFor(new Key(id, number, 0));
+    }
+  }
+
+  /** Reads a version into the cache, and runs the task when that has worked or failed. */
+  void load(long id, long number, Runnable then) {
+    waitersFor(new Key(id, number, 0)).add(then);
+  }
+
+  /** Sends the step's loads, together by shard. */
+  void step() {
+    unsent.forEach(
+        (shard, keys) -> {
+          for (int from = 0; from < keys.size(); from += LOAD_IDS) {
+            send(shard, keys.subList(from, Math.min(keys.size(), from + LOAD_IDS)));
+          }
+        });
+    unsent.clear();
+  }
+
+  private void send(int shard, List<Key> keys) {
+    reader.read(
+        shard,
+        new Exactly(
+            keys.stream().mapToLong(Key::id).toArray(),
+            keys.stream().mapToLong(Key::number).toArray()),
+        result -> {
+          for (int i = 0; i < keys.size(); i++) {
+            if (i < result.versions().size()
+                && result.versions().get(i).kind() == Version.Kind.VALUE) {
+              keepValue(keys.get(i), result.versions().get(i).bytes());
+            }
+            Objects.requireNonNull(loading.remove(keys.get(i))).forEach(Runnable::run);
+          }
+        });
+  }
+
+  private List<Runnable> waitersFor(Key key) {
+    return loading.computeIfAbsent(
+        key,
+        _ -> {
+          unsent.computeIfAbsent(Ids.shard(key.id), _ -> new ArrayList<>()).add(key);
+          return new ArrayList<>(0);
+        });
+  }
+
+  private void keepValue(Key key, byte[] value) {
+    if (value.length > PUSHED_BYTES) {
+      context.count(Counter.HOT_READS);
+    }
+    keep(key, value);
+  }
+
+  private void keep(Key key, byte[] value) {
+    if (cache.putIfAbsent(key, value) == null) {
+      bytes += ENTRY_BYTES + value.length;
+    }
+    while (bytes > context.tuning().valueCacheBytes() && cache.size() > 1) {
+      bytes -= ENTRY_BYTES + cache.pollFirstEntry().getValue().length;
+    }
+  }
+}

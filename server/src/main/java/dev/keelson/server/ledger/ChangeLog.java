@@ -1,0 +1,127 @@
+package dev.keelson.server.ledger;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Version;
+import dev.keelson.server.wire.Command;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Which objects changed lately, and when. It answers both "is this read set still current?" and
+ * "what has happened to this page since?".
+ *
+ * <p>Changes lie in a ring, in commit order. Each links to the one before it whose page has the
+ * same hash, so nothing is ever removed or rehashed: a walk just ends where the ring has been
+ * written over. A bucket also holds its newest commit number, so that probing a page that has not
+ * changed, which is nearly every probe, touches one cache line.
+ */
+public final class ChangeLog {
+  private static final int MOST_BUCKETS = 1 << 18;
+  private static final int MOST_CONFLICTS = 64;
+
+  /** By position: the id, or its complement for a deletion. */
+  private final long[] ids;
+
+  private final long[] numbers;
+
+  /** By position: how far back the bucket's previous change is, or 0. */
+  private final int[] steps;
+
+  /** Two values a bucket: the commit number and the position of its newest change. */
+  private final long[] buckets;
+
+  private long nextPosition = 1;
+  private long floor;
+
+  /** A log of this many changes, a power of two, that knows all changes after the floor. */
+  public ChangeLog(int capacity, long floor) {
+    this.ids = new long[capacity];
+    this.numbers = new long[capacity];
+    this.steps = new int[capacity];
+    this.buckets = new long[2 * Math.clamp(capacity / 4, 1, MOST_BUCKETS)];
+    this.floor = floor;
+  }
+
+  /** Every change after this commit number is known. */
+  public long floor() {
+    return floor;
+  }
+
+  /** Notes that changes up to this number have been missed. */
+  public void skipTo(long number) {
+    floor = Math.max(floor, number);
+  }
+
+  public void add(Command.Commit commit, long number) {
+    for (long id : commit.written()) {
+      add(id, Ids.page(id), number);
+    }
+    for (long id : commit.deleted()) {
+      add(~id, Ids.page(id), number);
+    }
+  }
+
+  /**
+   * Adds to {@code out}, without values, the newest known version of each of these objects among
+   * those after one number and up to another. Returns the slots that had one.
+   */
+  public long newest(long page, long mask, long after, long through, List<Version> out) {
+    int bucket = bucketOf(page);
+    long oldest = Math.max(after, floor);
+    if (buckets[bucket] <= oldest) {
+      return 0;
+    }
+    long found = 0;
+    for (long position = buckets[bucket + 1];
+        found != mask && nextPosition - position <= ids.length; ) {
+      int at = (int) position & (ids.length - 1);
+      if (numbers[at] <= oldest) {
+        break;
+      }
+      long id = ids[at] < 0 ? ~ids[at] : ids[at];
+      if (Ids.page(id) == page && numbers[at] <= through && (mask & ~found & Ids.bit(id)) != 0) {
+        found |= Ids.bit(id);
+        out.add(Version.mark(id, numbers[at], ids[at] < 0));
+      }
+      if (steps[at] == 0) {
+        break;
+      }
+      position -= steps[at];
+    }
+    return found;
+  }
+
+  /** Some of the known versions after a number that replace a read or delete a blind write. */
+  public List<Version> conflicts(ObjectSet reads, ObjectSet blind, long after) {
+    List<Version> conflicts = new ArrayList<>();
+    for (int i = 0; i < blind.pageCount(); i++) {
+      int start = conflicts.size();
+      newest(blind.page(i), blind.mask(i), after, Long.MAX_VALUE, conflicts);
+      conflicts
+          .subList(start, conflicts.size())
+          .removeIf(version -> version.kind() != Version.Kind.DELETED);
+    }
+    for (int i = 0; i < reads.pageCount() && conflicts.size() < MOST_CONFLICTS; i++) {
+      newest(reads.page(i), reads.mask(i), after, Long.MAX_VALUE, conflicts);
+    }
+    return conflicts;
+  }
+
+  private void add(long markedId, long page, long number) {
+    int at = (int) nextPosition & (ids.length - 1);
+    int bucket = bucketOf(page);
+    long step = nextPosition - buckets[bucket + 1];
+    floor = Math.max(floor, numbers[at]);
+    ids[at] = markedId;
+    numbers[at] = number;
+    steps[at] = buckets[bucket + 1] == 0 || step >= ids.length ? 0 : (int) step;
+    buckets[bucket] = number;
+    buckets[bucket + 1] = nextPosition++;
+  }
+
+  private int bucketOf(long page) {
+    return (int) HashCommon.mix(page) << 1 & (buckets.length - 1);
+  }
+}

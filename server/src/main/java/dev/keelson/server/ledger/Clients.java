@@ -1,0 +1,94 @@
+package dev.keelson.server.ledger;
+
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.TxId;
+import dev.keelson.server.support.Context;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The client incarnations that the sequencer has issued, each with its lanes' last outcomes. */
+public final class Clients {
+  /** Past this many, the one that has gone longest without a commit is forgotten. */
+  private static final int MOST_CLIENTS = 50_000;
+
+  /** By lane, the last sequence number and its commit number, or 0 if it was fenced. */
+  public record Image(long client, String name, long[] sequences, long[] numbers) {}
+
+  private static final class Client {
+    final String name;
+    long[] sequences = {};
+    long[] numbers = {};
+
+    Client(String name) {
+      this.name = name;
+    }
+  }
+
+  private final Long2ObjectLinkedOpenHashMap<Client> byRecentUse =
+      new Long2ObjectLinkedOpenHashMap<>();
+
+  Clients(List<Image> images) {
+    for (Image image : images) {
+      Client client = new Client(image.name);
+      client.sequences = image.sequences.clone();
+      client.numbers = image.numbers.clone();
+      byRecentUse.put(image.client, client);
+    }
+  }
+
+  /** The name under which the incarnation was issued, or null if it is not remembered. */
+  public @Nullable String nameOf(long client) {
+    return byRecentUse.get(client) instanceof Client known ? known.name : null;
+  }
+
+  /** What became of the transaction, or null if it may still commit. */
+  public @Nullable Reply outcome(TxId id) {
+    Client client = byRecentUse.get(id.client());
+    if (client == null) {
+      return new Reply.Unknown();
+    }
+    long last = id.lane() < client.sequences.length ? client.sequences[id.lane()] : 0;
+    if (id.sequence() != last) {
+      return id.sequence() > last ? null : new Reply.Unknown();
+    }
+    long number = client.numbers[id.lane()];
+    return number == 0 ? new Reply.Fenced() : new Reply.Committed(number);
+  }
+
+  public static boolean isWellFormed(TxId id) {
+    return id.lane() >= 0 && id.lane() < Limits.LANES && id.sequence() > 0;
+  }
+
+  void register(long client, String name) {
+    byRecentUse.put(client, new Client(name));
+    if (byRecentUse.size() > MOST_CLIENTS) {
+      byRecentUse.removeFirst();
+    }
+  }
+
+  /** Records a commit number, or 0 for a fence. */
+  void settle(TxId id, long number) {
+    Client client = Objects.requireNonNull(byRecentUse.getAndMoveToLast(id.client()));
+    if (id.lane() >= client.sequences.length) {
+      client.sequences = Arrays.copyOf(client.sequences, id.lane() + 1);
+      client.numbers = Arrays.copyOf(client.numbers, id.lane() + 1);
+    }
+    Context.check(id.sequence() > client.sequences[id.lane()], "a transaction is decided once");
+    client.sequences[id.lane()] = id.sequence();
+    client.numbers[id.lane()] = number;
+  }
+
+  List<Image> image() {
+    List<Image> images = new ArrayList<>(byRecentUse.size());
+    byRecentUse.forEach(
+        (id, client) ->
+            images.add(
+                new Image(id, client.name, client.sequences.clone(), client.numbers.clone())));
+    return images;
+  }
+}

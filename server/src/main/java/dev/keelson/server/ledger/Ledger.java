@@ -1,0 +1,192 @@
+package dev.keelson.server.ledger;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.Topology;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * What the sequencer has decided so far. Each node has one as of the entry that it last applied,
+ * and the leader has a second that also holds what it has proposed.
+ */
+public final class Ledger {
+  private static final int MOST_EPOCHS = 10_000;
+
+  /** A leader's term, and the commit number that it started from. */
+  public record Epoch(long epoch, long startNumber) {}
+
+  /**
+   * The sequencer's notes on a shard.
+   *
+   * @param nextPage the number of its first unused page
+   * @param floor a majority of its replicas have checkpointed up to this commit number
+   */
+  public record ShardNotes(long nextPage, long floor, long bytes) {
+    static final ShardNotes NEW = new ShardNotes(Ids.FIRST_FREE_PAGE, 0, 0);
+  }
+
+  /** The whole ledger as an immutable value. */
+  public record Image(
+      long identity,
+      long timeMillis,
+      long commitNumber,
+      List<Epoch> epochs,
+      Topology topology,
+      List<ShardNotes> shards,
+      List<Clients.Image> clients,
+      List<Locks.Image> locks,
+      List<String> revoked) {
+
+    /** A database in which nothing has happened yet. */
+    public static Image founded(long identity, Topology topology) {
+      return new Image(
+          identity,
+          0,
+          0,
+          List.of(new Epoch(identity, 0)),
+          topology,
+          Collections.nCopies(topology.shards().size(), ShardNotes.NEW),
+          List.of(),
+          List.of(),
+          List.of());
+    }
+  }
+
+  private final long identity;
+  private final List<Epoch> epochs;
+  private final List<ShardNotes> shards;
+  private final Clients clients;
+  private final Locks locks;
+  private final Set<String> revoked;
+  private Topology topology;
+  private long timeMillis;
+  private long commitNumber;
+
+  public Ledger(Image image) {
+    identity = image.identity;
+    timeMillis = image.timeMillis;
+    commitNumber = image.commitNumber;
+    epochs = new ArrayList<>(image.epochs);
+    topology = image.topology;
+    shards = new ArrayList<>(image.shards);
+    clients = new Clients(image.clients);
+    locks = new Locks(image.locks);
+    revoked = new TreeSet<>(image.revoked);
+  }
+
+  public Image image() {
+    return new Image(
+        identity,
+        timeMillis,
+        commitNumber,
+        List.copyOf(epochs),
+        topology,
+        List.copyOf(shards),
+        clients.image(),
+        locks.image(),
+        List.copyOf(revoked));
+  }
+
+  public long identity() {
+    return identity;
+  }
+
+  public long timeMillis() {
+    return timeMillis;
+  }
+
+  public long commitNumber() {
+    return commitNumber;
+  }
+
+  public long epoch() {
+    return epochs.getLast().epoch;
+  }
+
+  public Topology topology() {
+    return topology;
+  }
+
+  public ShardNotes shard(int shard) {
+    return shards.get(shard);
+  }
+
+  public Clients clients() {
+    return clients;
+  }
+
+  public Locks locks() {
+    return locks;
+  }
+
+  public boolean isRevoked(String name) {
+    return revoked.contains(name);
+  }
+
+  public boolean hasRevocations() {
+    return !revoked.isEmpty();
+  }
+
+  /** Whether the page has been handed out, so that objects may live there. */
+  public boolean isInUse(long page) {
+    int shard = Ids.shardOfPage(page);
+    return page == Ids.ROOT_PAGE
+        || (topology.hasShard(shard)
+            && Ids.pageNumber(page) >= Ids.FIRST_FREE_PAGE
+            && Ids.pageNumber(page) < shards.get(shard).nextPage);
+  }
+
+  /** Whether the database, as it was at this number in this epoch, led to the present one. */
+  public boolean descendsFrom(long epoch, long number) {
+    long end = commitNumber;
+    for (Epoch known : epochs.reversed()) {
+      if (known.epoch == epoch) {
+        return number <= end;
+      }
+      end = known.startNumber;
+    }
+    return false;
+  }
+
+  public void advanceTo(long millis) {
+    locks.onTimePassed(timeMillis, millis);
+    timeMillis = millis;
+  }
+
+  public void apply(Command command) {
+    switch (command) {
+      case Command.Commit commit -> clients.settle(commit.id(), ++commitNumber);
+      case Command.Fence fence -> clients.settle(fence.id(), 0);
+      case Command.Register register -> clients.register(register.client(), register.name());
+      case Command.Epoch opened -> {
+        epochs.add(new Epoch(opened.epoch(), commitNumber));
+        if (epochs.size() > MOST_EPOCHS) {
+          epochs.removeFirst();
+        }
+      }
+      case Command.Allocate(int shard, long nextPage) ->
+          shards.set(shard, new ShardNotes(nextPage, shard(shard).floor, shard(shard).bytes));
+      case Command.Lock lock -> locks.add(lock, timeMillis);
+      case Command.Unlock unlock -> locks.remove(unlock.client(), unlock.lock());
+      case Command.Renew renew ->
+          Arrays.stream(renew.clients()).forEach(client -> locks.renew(client, timeMillis));
+      case Command.Settle(long[] floors, long[] bytes) -> {
+        for (int shard = 0; shard < floors.length; shard++) {
+          shards.set(shard, new ShardNotes(shard(shard).nextPage, floors[shard], bytes[shard]));
+        }
+      }
+      case Command.Rearrange rearrange -> {
+        topology = rearrange.topology();
+        while (shards.size() < topology.shards().size()) {
+          shards.add(ShardNotes.NEW);
+        }
+      }
+      case Command.Revoke revoke -> revoked.add(revoke.name());
+    }
+  }
+}

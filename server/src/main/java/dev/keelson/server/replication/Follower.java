@@ -1,0 +1,96 @@
+package dev.keelson.server.replication;
+
+import static dev.keelson.server.support.Context.check;
+
+import dev.keelson.server.wire.LogEntry;
+import dev.keelson.server.wire.PeerMessage.Append;
+import java.util.List;
+
+/** A node's time under one leader: takes its entries, and works out what to acknowledge. */
+final class Follower {
+  static final String DIVERGED =
+      "This node has applied commits that the rest of the cluster has lost, so the voters' disks were rolled back. Keep a copy of its data folder, then empty the folder and start the node again.";
+
+  private static final long IDLE_ACK_MICROS = Leader.HEARTBEAT_MICROS / 2;
+
+  private final int leader;
+  private final RaftLog log;
+
+  /** How far the log is known to be the leader's. */
+  private long matchedIndex;
+
+  private long acknowledgedIndex;
+  private long acknowledgedMicros = Long.MIN_VALUE;
+  private boolean owesAck;
+  private long admitIndex = Long.MAX_VALUE;
+
+  Follower(int leader, RaftLog log) {
+    this.leader = leader;
+    this.log = log;
+  }
+
+  int leader() {
+    return leader;
+  }
+
+  long matchedIndex() {
+    return matchedIndex;
+  }
+
+  /** Takes the entries, unless the log does not reach or match where they start. */
+  boolean accept(Append append, long commitIndex, long boot, long now) {
+    checkSameHistory(append.previousIndex(), append.previousTerm(), commitIndex);
+    if (append.admitBoot() == boot) {
+      admitIndex = append.admitIndex();
+    }
+    if (append.previousIndex() > commitIndex
+        && !log.holds(append.previousIndex(), append.previousTerm())) {
+      acknowledgedMicros = Long.MIN_VALUE;
+      return false;
+    }
+    List<LogEntry> entries = append.entries();
+    for (int i = 0; i < entries.size(); i++) {
+      long index = append.previousIndex() + 1 + i;
+      checkSameHistory(index, entries.get(i).term(), commitIndex);
+      if (index > commitIndex && !log.holds(index, entries.get(i).term())) {
+        log.write(index, entries.subList(i, entries.size()));
+        break;
+      }
+    }
+    match(append.previousIndex() + entries.size(), now);
+    return true;
+  }
+
+  void match(long index, long now) {
+    matchedIndex = Math.max(matchedIndex, index);
+    owesAck |= now >= acknowledgedMicros + IDLE_ACK_MICROS;
+  }
+
+  /** Whether this run holds an entry that was appended after its start and committed without it. */
+  boolean isAdmitted(long commitIndex) {
+    return Math.min(commitIndex, heldIndex()) >= admitIndex;
+  }
+
+  /** The index to acknowledge now, or -1. Nobody waits for a learner, so it answers seldom. */
+  long takeAck(boolean voter, long now) {
+    if (!owesAck && !(voter && heldIndex() > acknowledgedIndex)) {
+      return -1;
+    }
+    owesAck = false;
+    acknowledgedMicros = now;
+    acknowledgedIndex = heldIndex();
+    return acknowledgedIndex;
+  }
+
+  private long heldIndex() {
+    return Math.min(matchedIndex, log.durableIndex());
+  }
+
+  private void checkSameHistory(long index, long term, long commitIndex) {
+    if (index <= commitIndex) {
+      check(
+          index < log.baseIndex() ? term <= log.termAt(log.baseIndex()) : term == log.termAt(index),
+          DIVERGED);
+    }
+  }
+}

@@ -1,0 +1,218 @@
+package dev.keelson.server.replication;
+
+import dev.keelson.server.support.Context;
+import dev.keelson.server.support.Counter;
+import dev.keelson.server.wire.LogEntry;
+import dev.keelson.server.wire.LogSnapshot;
+import dev.keelson.server.wire.PeerMessage.Append;
+import dev.keelson.server.wire.PeerMessage.Appended;
+import dev.keelson.server.wire.PeerMessage.Install;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+
+/** A leader's term: sends the log to every member, and works out how far it is committed. */
+final class Leader {
+  static final long HEARTBEAT_MICROS = 50_000;
+  private static final long QUORUM_SILENCE_MICROS = 700_000;
+  private static final long SNAPSHOT_RETRY_MICROS = 2_000_000;
+  private static final long MESSAGE_WEIGHT = 256 << 10;
+  private static final long WINDOW_WEIGHT = 4 << 20;
+
+  /** What the leader knows of one run of another node. */
+  private static final class Progress {
+    long boot;
+    long next;
+    long match;
+    boolean probing;
+    boolean rejoining = true;
+
+    /** The marker that this run must hold before it counts, or 0. */
+    long admitIndex;
+
+    long sentCommit;
+    long heartbeatMicros = Long.MIN_VALUE;
+    long snapshotMicros = Long.MIN_VALUE;
+    long heardMicros;
+  }
+
+  private final Context context;
+  private final RaftLog log;
+  private final StateMachine machine;
+  private final Supplier<LogSnapshot> snapshots;
+  private final Set<Long> reformers;
+  private final Map<Integer, Progress> followers = new TreeMap<>();
+  private final long openingIndex;
+  private final long startMicros;
+
+  Leader(
+      Context context,
+      RaftLog log,
+      StateMachine machine,
+      Supplier<LogSnapshot> snapshots,
+      Set<Long> reformers) {
+    this.context = context;
+    this.log = log;
+    this.machine = machine;
+    this.snapshots = snapshots;
+    this.reformers = reformers;
+    this.startMicros = context.now();
+    this.openingIndex = log.lastIndex() + 1;
+    updateFollowers();
+    append(new LogEntry.Marker());
+  }
+
+  /** The term's first entry. Once it is committed, so is everything from earlier terms. */
+  long openingIndex() {
+    return openingIndex;
+  }
+
+  long append(LogEntry.Body body) {
+    log.write(log.lastIndex() + 1, List.of(new LogEntry(log.term(), body)));
+    context.count(Counter.LOG_ENTRIES);
+    return log.lastIndex();
+  }
+
+  void updateFollowers() {
+    Set<Integer> wanted = new TreeSet<>(machine.members());
+    wanted.addAll(log.voters());
+    wanted.remove(context.node());
+    followers.keySet().retainAll(wanted);
+    for (int node : wanted) {
+      followers.computeIfAbsent(node, _ -> newProgress(0));
+    }
+  }
+
+  void onAppended(int from, Appended reply) {
+    Progress progress = followers.get(from);
+    if (progress == null) {
+      return;
+    }
+    if (progress.boot == 0) {
+      progress.boot = reply.boot();
+    } else if (progress.boot != reply.boot()) {
+      // It restarted and may have lost its disk, so nothing that it said before stands.
+      progress = newProgress(reply.boot());
+      followers.put(from, progress);
+    }
+    progress.heardMicros = context.now();
+    progress.rejoining = reply.rejoining();
+    if (reply.rejoining() && progress.admitIndex == 0) {
+      progress.admitIndex =
+          reformers.contains(reply.boot()) ? openingIndex : append(new LogEntry.Marker());
+    }
+    if (reply.accepted()) {
+      progress.match = Math.max(progress.match, reply.index());
+      progress.next = Math.max(progress.next, progress.match + 1);
+      progress.probing = false;
+    } else {
+      backUp(from, progress, Math.max(progress.match, reply.index()) + 1);
+    }
+  }
+
+  /** The highest index of this term that a majority holds on disk, or 0. */
+  long committedIndex() {
+    List<Integer> voters = log.voters();
+    long[] held = new long[voters.size()];
+    for (int i = 0; i < held.length; i++) {
+      Progress progress = followers.get(voters.get(i));
+      held[i] =
+          voters.get(i) == context.node()
+              ? log.durableIndex()
+              : progress != null && counts(progress) ? progress.match : 0;
+    }
+    Arrays.sort(held);
+    long index = held[(held.length - 1) / 2];
+    return index >= openingIndex ? index : 0;
+  }
+
+  boolean hasLostQuorum() {
+    long since = context.now() - QUORUM_SILENCE_MICROS;
+    long present =
+        log.voters().stream()
+            .filter(
+                node ->
+                    node == context.node()
+                        || (followers.get(node) instanceof Progress p
+                            && counts(p)
+                            && p.heardMicros > since))
+            .count();
+    return startMicros < since && present <= log.voters().size() / 2;
+  }
+
+  /** Whether that node has caught up and is answering, so that it would be of use as a voter. */
+  boolean isInStep(int node) {
+    return node == context.node()
+        || (followers.get(node) instanceof Progress progress
+            && !progress.rejoining
+            && progress.heardMicros > context.now() - QUORUM_SILENCE_MICROS
+            && progress.match >= Math.max(openingIndex, log.baseIndex()));
+  }
+
+  void replicate(long commitIndex) {
+    long now = context.now();
+    followers.forEach(
+        (node, progress) -> {
+          if (progress.next <= log.baseIndex()) {
+            progress.probing = true;
+          }
+          while (!progress.probing
+              && progress.next <= log.lastIndex()
+              && log.weightBetween(progress.match, progress.next - 1) < WINDOW_WEIGHT) {
+            send(node, progress, log.entriesFrom(progress.next, MESSAGE_WEIGHT), commitIndex);
+          }
+          boolean news =
+              !progress.probing && progress.sentCommit < Math.min(commitIndex, progress.next - 1);
+          if (news || now >= progress.heartbeatMicros) {
+            send(node, progress, List.of(), commitIndex);
+          }
+        });
+  }
+
+  private void backUp(int node, Progress progress, long next) {
+    if (!progress.probing || next < progress.next) {
+      progress.heartbeatMicros = Long.MIN_VALUE;
+    }
+    progress.probing = true;
+    progress.next = Math.min(progress.next, next);
+    if (progress.next <= log.baseIndex() && context.now() >= progress.snapshotMicros) {
+      progress.snapshotMicros = context.now() + SNAPSHOT_RETRY_MICROS;
+      context.send(node, new Install(machine.identity(), log.term(), snapshots.get()));
+      context.count(Counter.SNAPSHOTS_SENT);
+    }
+  }
+
+  private void send(int node, Progress progress, List<LogEntry> entries, long commitIndex) {
+    long previous = Math.max(progress.next - 1, log.baseIndex());
+    long admitBoot = progress.rejoining && progress.admitIndex != 0 ? progress.boot : 0;
+    context.send(
+        node,
+        new Append(
+            machine.identity(),
+            log.term(),
+            previous,
+            log.termAt(previous),
+            entries,
+            commitIndex,
+            admitBoot,
+            admitBoot == 0 ? 0 : progress.admitIndex));
+    progress.next += entries.size();
+    progress.sentCommit = commitIndex;
+    progress.heartbeatMicros = context.now() + HEARTBEAT_MICROS;
+  }
+
+  private boolean counts(Progress progress) {
+    return !progress.rejoining || reformers.contains(progress.boot);
+  }
+
+  private Progress newProgress(long boot) {
+    Progress progress = new Progress();
+    progress.boot = boot;
+    progress.next = log.lastIndex() + 1;
+    return progress;
+  }
+}

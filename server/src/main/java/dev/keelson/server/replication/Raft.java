@@ -1,0 +1,436 @@
+package dev.keelson.server.replication;
+
+import static dev.keelson.server.support.Context.check;
+
+import dev.keelson.server.support.Context;
+import dev.keelson.server.support.Counter;
+import dev.keelson.server.support.Waiters;
+import dev.keelson.server.wire.LogEntry;
+import dev.keelson.server.wire.LogSnapshot;
+import dev.keelson.server.wire.PeerMessage.Append;
+import dev.keelson.server.wire.PeerMessage.Appended;
+import dev.keelson.server.wire.PeerMessage.AskVote;
+import dev.keelson.server.wire.PeerMessage.Install;
+import dev.keelson.server.wire.PeerMessage.Present;
+import dev.keelson.server.wire.PeerMessage.ToLog;
+import dev.keelson.server.wire.PeerMessage.Vote;
+import dev.keelson.server.wire.WalRecord;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's part in the replicated log. It has at most one role at a time:
+ *
+ * <pre>
+ * none, follower --silence--> trial election --won--> election --won--> leader
+ * any --a leader's message--> follower       any --a higher term, or no quorum--> none
+ * </pre>
+ *
+ * <p>Apart from its role, every run starts as <em>rejoining</em>, because it cannot tell whether
+ * its disk is the one that it last wrote. It then counts in no majority, until it holds a marker
+ * that was appended after its start and committed without it, wins an election, or is vouched for.
+ *
+ * <p>A vote is given only for a term above any that the node has seen, so the term is the only
+ * thing that it must remember about its votes.
+ */
+public final class Raft {
+  public static final String DIVERGED = Follower.DIVERGED;
+
+  private static final long LEADER_SILENCE_MICROS = 300_000;
+  private static final long CAMPAIGN_MICROS = 100_000;
+  private static final long AFTER_LINK_DOWN_MICROS = 10_000;
+  private static final long ABDICATION_MICROS = 2_000_000;
+  private static final long APPLY_WEIGHT = 256 << 10;
+
+  private final Context context;
+  private final StateMachine machine;
+  private final RaftLog log;
+  private final Waiters applyWaiters = new Waiters();
+  private final long boot;
+
+  /** Keeps terms from repeating when every disk has been rolled back. */
+  private final long reformingJump;
+
+  private @Nullable Leader leading;
+  private @Nullable Follower following;
+  private @Nullable Election election;
+  private boolean rejoining = true;
+  private long commitIndex;
+  private long appliedIndex;
+  private long campaignMicros;
+  private long loyalUntilMicros = Long.MIN_VALUE;
+  private int failedCampaigns;
+  private int foreignNode;
+
+  public Raft(Context context, StateMachine machine) {
+    this.context = context;
+    this.machine = machine;
+    this.log = new RaftLog(context);
+    this.boot = context.randomId();
+    this.reformingJump = context.host().random().nextInt(1 << 16);
+    campaignIn(CAMPAIGN_MICROS);
+  }
+
+  /** Takes one record found on disk at start-up. */
+  public void replay(WalRecord record) {
+    switch (record) {
+      case WalRecord.Term(long term) -> log.replayTerm(term);
+      case WalRecord.Entries(long first, List<LogEntry> entries) ->
+          log.replayEntries(first, entries);
+      case WalRecord.Snapshot(LogSnapshot snapshot) -> {
+        log.replayBase(snapshot.index(), snapshot.term(), snapshot.voters());
+        restore(snapshot);
+      }
+      case WalRecord.Stage _ -> {}
+    }
+    log.endReplay();
+  }
+
+  /** Captures the applied state for a checkpoint. */
+  public Supplier<LogSnapshot> capture() {
+    long index = appliedIndex;
+    long term = log.termAt(index);
+    List<Integer> voters = log.votersAt(index);
+    Supplier<byte[]> state = machine.capture();
+    return () -> new LogSnapshot(index, term, voters, state.get());
+  }
+
+  /** Logs again what the checkpoint just started does not cover. */
+  public void rewriteTail() {
+    log.rewriteAfter(appliedIndex);
+  }
+
+  public long term() {
+    return log.term();
+  }
+
+  /** The leader as far as this node knows, or 0. */
+  public int leader() {
+    return leading != null ? context.node() : following != null ? following.leader() : 0;
+  }
+
+  public List<Integer> voters() {
+    return log.voters();
+  }
+
+  public boolean isRejoining() {
+    return rejoining;
+  }
+
+  /** The last node that spoke for another database, or 0. */
+  public int foreignNode() {
+    return foreignNode;
+  }
+
+  public long lastIndex() {
+    return log.lastIndex();
+  }
+
+  public long appliedIndex() {
+    return appliedIndex;
+  }
+
+  /** Whether this node leads and has applied every entry of earlier terms. */
+  public boolean isEstablishedLeader() {
+    return leading != null && appliedIndex >= leading.openingIndex();
+  }
+
+  /** The weight of the entries that are appended and not yet applied. */
+  public long backlog() {
+    return log.weightBetween(appliedIndex, log.lastIndex());
+  }
+
+  /** Runs the task in a later {@link #runWaiters}, once the log is applied up to the index. */
+  public void whenApplied(long index, Runnable task) {
+    applyWaiters.add(index, task);
+  }
+
+  /** Appends an entry, which only the leader of that term may do, and returns its index. */
+  public long propose(long term, byte[] data) {
+    check(term == log.term(), "a verdict reached in one term is never logged in another");
+    return Objects.requireNonNull(leading).append(new LogEntry.Data(data));
+  }
+
+  /** Adds or removes one voter, unless a change is under way or would cost the quorum. */
+  public void changeVoters(List<Integer> voters) {
+    Leader leader = leading;
+    if (leader != null
+        && isEstablishedLeader()
+        && log.voters().equals(log.votersAt(commitIndex))
+        && voters.stream().filter(leader::isInStep).count() > voters.size() / 2) {
+      leader.append(new LogEntry.Voters(voters));
+      leader.updateFollowers();
+    }
+  }
+
+  /** Whether this node leads, and that one has caught up and is answering. */
+  public boolean isInStep(int node) {
+    return leading != null && leading.isInStep(node);
+  }
+
+  /** Stops leading, and leaves the next election to the others. */
+  public void abdicate() {
+    dropRole();
+    campaignIn(ABDICATION_MICROS);
+  }
+
+  /** Takes an operator's word that this disk is the one last written. Refused for an empty one. */
+  public boolean vouch() {
+    rejoining &= machine.identity() == 0;
+    return !rejoining;
+  }
+
+  /** This node's answer to a quorum read. */
+  Present present(long round) {
+    boolean established = leading != null && commitIndex >= leading.openingIndex();
+    return new Present(
+        machine.identity(),
+        round,
+        log.term(),
+        !rejoining,
+        established ? commitIndex : 0,
+        established ? log.voters() : List.of());
+  }
+
+  long identity() {
+    return machine.identity();
+  }
+
+  public void onLinkDown(int node) {
+    if (following != null && following.leader() == node) {
+      // If the leader lives, the others are still loyal to it and the trial fails.
+      loyalUntilMicros = Long.MIN_VALUE;
+      campaignIn(AFTER_LINK_DOWN_MICROS);
+    }
+  }
+
+  public void onMessage(int from, ToLog message) {
+    if (message.identity() != 0
+        && machine.identity() != 0
+        && message.identity() != machine.identity()) {
+      foreignNode = from;
+      context.count(Counter.FOREIGN_MESSAGES);
+      return;
+    }
+    switch (message) {
+      case AskVote ask -> onAskVote(from, ask);
+      case Vote vote -> onVote(from, vote);
+      case Append append -> onAppend(from, append);
+      case Install install -> onInstall(from, install);
+      case Appended reply -> {
+        observe(reply.term());
+        if (leading != null && reply.term() == log.term()) {
+          leading.onAppended(from, reply);
+        }
+      }
+    }
+  }
+
+  public void tick() {
+    if (leading != null) {
+      leading.updateFollowers();
+      if (leading.hasLostQuorum() || (isEstablishedLeader() && !mayCampaign())) {
+        dropRole();
+      }
+    } else if (context.now() >= campaignMicros) {
+      dropRole();
+      if (mayCampaign()) {
+        campaign(log.term() + 1 + (rejoining ? reformingJump : 0), true);
+      }
+    }
+    log.trim(appliedIndex, context.tuning().retainedLogBytes());
+  }
+
+  /** Applies what is committed, or a bounded part of it. */
+  public void applyCommitted() {
+    if (leading != null) {
+      commitIndex = Math.max(commitIndex, leading.committedIndex());
+    }
+    long start = appliedIndex;
+    while (appliedIndex < commitIndex && log.weightBetween(start, appliedIndex) < APPLY_WEIGHT) {
+      if (log.entry(++appliedIndex).body() instanceof LogEntry.Data data) {
+        machine.apply(data.bytes());
+      }
+    }
+  }
+
+  /** Whether committed entries are still to be applied. */
+  public boolean hasWorkDue() {
+    return appliedIndex < commitIndex;
+  }
+
+  public void runWaiters() {
+    applyWaiters.runThrough(appliedIndex);
+  }
+
+  /** Sends the step's entries or its acknowledgement. */
+  public void flush() {
+    if (leading != null) {
+      leading.replicate(commitIndex);
+    } else if (following != null && log.termIsDurable()) {
+      rejoining &= !following.isAdmitted(commitIndex);
+      long index = following.takeAck(log.voters().contains(context.node()), context.now());
+      if (index >= 0) {
+        acknowledge(following.leader(), true, index);
+      }
+    }
+  }
+
+  private void onAppend(int from, Append append) {
+    Follower follower = follow(from, append.term());
+    if (follower == null) {
+      return;
+    }
+    if (machine.identity() != 0 && follower.accept(append, commitIndex, boot, context.now())) {
+      commitIndex = Math.max(commitIndex, Math.min(append.commitIndex(), follower.matchedIndex()));
+    } else {
+      acknowledge(
+          from, false, append.previousIndex() > log.lastIndex() ? log.lastIndex() : commitIndex);
+    }
+  }
+
+  private void onInstall(int from, Install install) {
+    Follower follower = follow(from, install.term());
+    LogSnapshot snapshot = install.snapshot();
+    if (follower == null || snapshot.index() <= commitIndex) {
+      return;
+    }
+    if (!log.holds(snapshot.index(), snapshot.term())) {
+      restore(snapshot);
+      log.write(snapshot);
+    }
+    commitIndex = snapshot.index();
+    follower.match(snapshot.index(), context.now());
+  }
+
+  private void restore(LogSnapshot snapshot) {
+    machine.restore(snapshot.state());
+    commitIndex = snapshot.index();
+    appliedIndex = snapshot.index();
+  }
+
+  /** Accepts the sender as leader, or tells it that it has been deposed and returns null. */
+  private @Nullable Follower follow(int leader, long term) {
+    if (term < log.term()) {
+      acknowledge(leader, false, log.lastIndex());
+      return null;
+    }
+    observe(term);
+    check(leading == null, "a term has one leader");
+    if (following == null) {
+      dropRole();
+      following = new Follower(leader, log);
+    }
+    failedCampaigns = 0;
+    loyalUntilMicros = context.now() + LEADER_SILENCE_MICROS - Leader.HEARTBEAT_MICROS;
+    campaignIn(LEADER_SILENCE_MICROS);
+    return following;
+  }
+
+  private void acknowledge(int to, boolean accepted, long index) {
+    context.send(
+        to, new Appended(machine.identity(), log.term(), accepted, index, boot, rejoining));
+  }
+
+  private void onAskVote(int from, AskVote ask) {
+    int logOrder =
+        ask.lastTerm() != log.lastTerm()
+            ? Long.compare(ask.lastTerm(), log.lastTerm())
+            : Long.compare(ask.lastIndex(), log.lastIndex());
+    boolean loyal = leading != null || context.now() < loyalUntilMicros;
+    // Two equal candidates would split the vote, so the higher-numbered one gives way.
+    boolean rival =
+        ask.trial()
+            && election != null
+            && election.isTrial()
+            && !rejoining
+            && logOrder == 0
+            && from > context.node();
+    if (loyal || rival || logOrder < 0 || ask.term() <= log.term()) {
+      context.send(from, vote(log.term(), ask.trial(), false));
+    } else if (ask.trial()) {
+      context.send(from, vote(ask.term(), true, true));
+    } else {
+      observe(ask.term());
+      campaignIn(LEADER_SILENCE_MICROS << Math.min(failedCampaigns++, 3));
+      Vote vote = vote(ask.term(), false, true);
+      context.whenDurable(() -> context.send(from, vote));
+    }
+  }
+
+  private void onVote(int from, Vote vote) {
+    if (!vote.granted()) {
+      observe(vote.term());
+    }
+    Election current = election;
+    if (current == null) {
+      return;
+    }
+    current.count(from, vote);
+    if (!current.isWon(rejoining)) {
+      return;
+    }
+    if (current.isTrial()) {
+      campaign(current.term(), false);
+    } else {
+      election = null;
+      failedCampaigns = 0;
+      leading =
+          new Leader(context, log, machine, () -> capture().get(), current.reformers(rejoining));
+      rejoining = false;
+    }
+  }
+
+  private void campaign(long term, boolean trial) {
+    Election started = new Election(term, trial, log.voters());
+    election = started;
+    AskVote ask = new AskVote(machine.identity(), term, trial, log.lastIndex(), log.lastTerm());
+    if (!trial) {
+      context.count(Counter.CAMPAIGNS);
+      log.writeTerm(term);
+      campaignIn(CAMPAIGN_MICROS << Math.min(++failedCampaigns, 5));
+    }
+    // A node whose disk is stuck does not stand.
+    context.whenDurable(
+        () -> {
+          if (started.equals(election)) {
+            log.voters()
+                .forEach(
+                    voter ->
+                        context.send(
+                            voter, voter == context.node() ? vote(term, trial, true) : ask));
+          }
+        });
+  }
+
+  /** A node that an uncommitted change removes may still have the only log that can win. */
+  private boolean mayCampaign() {
+    return log.voters().contains(context.node())
+        || log.votersAt(commitIndex).contains(context.node());
+  }
+
+  private Vote vote(long term, boolean trial, boolean granted) {
+    return new Vote(machine.identity(), term, trial, granted, boot, rejoining);
+  }
+
+  private void observe(long term) {
+    if (term > log.term()) {
+      log.writeTerm(term);
+      dropRole();
+    }
+  }
+
+  private void dropRole() {
+    leading = null;
+    following = null;
+    election = null;
+    loyalUntilMicros = Long.MIN_VALUE;
+    campaignIn(CAMPAIGN_MICROS);
+  }
+
+  private void campaignIn(long micros) {
+    campaignMicros = context.now() + micros + context.host().random().nextLong(micros / 2);
+  }
+}

@@ -1,0 +1,179 @@
+package dev.keelson.server.replication;
+
+import static dev.keelson.server.support.Context.check;
+
+import dev.keelson.server.support.Context;
+import dev.keelson.server.wire.LogEntry;
+import dev.keelson.server.wire.LogSnapshot;
+import dev.keelson.server.wire.WalRecord;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A node's copy of the log, and its term: in memory, and written through to the write-ahead log.
+ * Methods named {@code replay} change memory only.
+ */
+final class RaftLog {
+  /** An entry, with the weight of the log up to it and the voters as of it. */
+  private record Slot(LogEntry entry, long weightThrough, List<Integer> voters) {}
+
+  private final Context context;
+
+  /** The first slot stands for everything up to {@code baseIndex}. */
+  private final ArrayList<Slot> slots = new ArrayList<>();
+
+  private long baseIndex;
+  private long durableIndex;
+  private long term;
+  private long durableTerm;
+
+  RaftLog(Context context) {
+    this.context = context;
+    replayBase(0, 0, List.of());
+  }
+
+  long term() {
+    return term;
+  }
+
+  boolean termIsDurable() {
+    return durableTerm == term;
+  }
+
+  long baseIndex() {
+    return baseIndex;
+  }
+
+  long lastIndex() {
+    return baseIndex + slots.size() - 1;
+  }
+
+  long lastTerm() {
+    return termAt(lastIndex());
+  }
+
+  long durableIndex() {
+    return durableIndex;
+  }
+
+  LogEntry entry(long index) {
+    return slot(index).entry;
+  }
+
+  long termAt(long index) {
+    return entry(index).term();
+  }
+
+  boolean holds(long index, long entryTerm) {
+    return index >= baseIndex && index <= lastIndex() && termAt(index) == entryTerm;
+  }
+
+  /** The voters now, which a change decides as soon as it is appended. */
+  List<Integer> voters() {
+    return votersAt(lastIndex());
+  }
+
+  List<Integer> votersAt(long index) {
+    return slot(index).voters;
+  }
+
+  /** The weight of the entries after one index, as far as they are kept, and up to another. */
+  long weightBetween(long after, long through) {
+    return slot(through).weightThrough - slot(Math.clamp(after, baseIndex, through)).weightThrough;
+  }
+
+  /** Entries from an index on, until they pass the weight. */
+  List<LogEntry> entriesFrom(long first, long weight) {
+    List<LogEntry> entries = new ArrayList<>();
+    for (long index = first;
+        index <= lastIndex() && weightBetween(first - 1, index - 1) < weight;
+        index++) {
+      entries.add(entry(index));
+    }
+    return entries;
+  }
+
+  void writeTerm(long newTerm) {
+    term = newTerm;
+    context.log(new WalRecord.Term(newTerm), 0);
+    context.whenDurable(() -> durableTerm = newTerm);
+  }
+
+  /** Puts entries at an index, in place of any there and after. */
+  void write(long first, List<LogEntry> entries) {
+    replayEntries(first, entries);
+    context.log(new WalRecord.Entries(first, entries), weightBetween(first - 1, lastIndex()));
+    noteWhenDurable();
+  }
+
+  void write(LogSnapshot snapshot) {
+    replayBase(snapshot.index(), snapshot.term(), snapshot.voters());
+    context.log(new WalRecord.Snapshot(snapshot), snapshot.state().length);
+    noteWhenDurable();
+  }
+
+  /** Logs again what a checkpoint at this index does not cover. */
+  void rewriteAfter(long index) {
+    context.log(new WalRecord.Term(term), 0);
+    if (index < lastIndex()) {
+      context.log(new WalRecord.Entries(index + 1, entriesFrom(index + 1, Long.MAX_VALUE)), 0);
+    }
+  }
+
+  void replayTerm(long seen) {
+    term = Math.max(term, seen);
+  }
+
+  void replayBase(long index, long baseTerm, List<Integer> voters) {
+    slots.clear();
+    slots.add(new Slot(new LogEntry(baseTerm, new LogEntry.Marker()), 0, voters));
+    baseIndex = index;
+    durableIndex = 0;
+    replayTerm(baseTerm);
+  }
+
+  void replayEntries(long first, List<LogEntry> entries) {
+    check(first > baseIndex && first <= lastIndex() + 1, "the log has no gaps");
+    slots.subList((int) (first - baseIndex), slots.size()).clear();
+    durableIndex = Math.min(durableIndex, first - 1);
+    for (LogEntry entry : entries) {
+      Slot last = slots.getLast();
+      List<Integer> voters =
+          entry.body() instanceof LogEntry.Voters change ? change.nodes() : last.voters;
+      slots.add(new Slot(entry, last.weightThrough + entry.weight(), voters));
+    }
+  }
+
+  void endReplay() {
+    durableIndex = lastIndex();
+    durableTerm = term;
+  }
+
+  /** Forgets old applied entries once they pass the weight. Lagging nodes then get a snapshot. */
+  void trim(long appliedIndex, long weight) {
+    if (weightBetween(baseIndex, appliedIndex) > weight) {
+      long base = baseIndex;
+      while (weightBetween(base, appliedIndex) > weight * 3 / 4) {
+        base++;
+      }
+      slots.subList(0, (int) (base - baseIndex)).clear();
+      baseIndex = base;
+    }
+  }
+
+  private void noteWhenDurable() {
+    long index = lastIndex();
+    long entryTerm = lastTerm();
+    context.whenDurable(
+        () -> {
+          // The entry may have been replaced meanwhile. Its replacement has a note of its own.
+          if (holds(index, entryTerm)) {
+            durableIndex = Math.max(durableIndex, index);
+          }
+        });
+  }
+
+  private Slot slot(long index) {
+    return slots.get((int) (index - baseIndex));
+  }
+}

@@ -1,0 +1,21 @@
+package dev.keelson.server.replication;
+
+import java.util.List;
+import java.util.function.Supplier;
+
+/** What the replicated log drives. */
+public interface StateMachine {
+  /** The database's identity, or 0 before the first snapshot. */
+  long identity();
+
+  /** Every node that should follow the log. */
+  List<Integer> members();
+
+  void apply(byte[] data);
+
+  /** Captures the present state, to be encoded later on any thread. */
+  Supplier<byte[]> capture();
+
+  /** Replaces the state with a later one. */
+  void restore(byte[] state);
+}

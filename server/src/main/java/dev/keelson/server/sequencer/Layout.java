@@ -1,0 +1,127 @@
+package dev.keelson.server.sequencer;
+
+import dev.keelson.server.wire.Topology;
+import dev.keelson.server.wire.Topology.Node;
+import dev.keelson.server.wire.Topology.Placement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses nodes for replicas and voters: apart by zone first, then evenly by count. */
+public final class Layout {
+  private static final int MOST_VOTERS = 5;
+
+  private final Topology topology;
+
+  /** The nodes that may be given something. */
+  private final List<Node> usable;
+
+  /** Replicas by node, as they will be once the moves under way are done. */
+  private final Map<Integer, Integer> load = new HashMap<>();
+
+  /** A copy of a shard to one node, in place of another or, if that is 0, in addition. */
+  record Move(int from, int to) {}
+
+  public Layout(Topology topology, IntPredicate isUsable) {
+    this.topology = topology;
+    this.usable =
+        topology.nodes().stream()
+            .filter(node -> !node.draining() && isUsable.test(node.id()))
+            .toList();
+    for (Placement placement : topology.shards()) {
+      placement.replicasAnd(placement.joining()).stream()
+          .filter(node -> node != placement.leaving())
+          .forEach(node -> load.merge(node, 1, Integer::sum));
+    }
+  }
+
+  /** Two shards a node let replicas be shared out to within a fifth. */
+  public static int shardsFor(int nodes) {
+    return Math.max(4, 2 * nodes);
+  }
+
+  /** An odd number where possible, and no fewer than any shard has replicas. */
+  public static int votersFor(Topology topology) {
+    int nodes = (int) topology.nodes().stream().filter(node -> !node.draining()).count();
+    return Math.min(
+        nodes, Math.max(topology.replication(), nodes >= MOST_VOTERS ? MOST_VOTERS : 3));
+  }
+
+  /** A placement for one more shard, or null if too few nodes are usable. */
+  public @Nullable Placement newShard() {
+    List<Integer> replicas = choose(Math.min(topology.replication(), topology.nodes().size()));
+    return replicas == null ? null : new Placement(1, replicas, 0, 0, 0);
+  }
+
+  /** That many nodes, or null if too few are usable. */
+  public @Nullable List<Integer> choose(int count) {
+    List<Integer> chosen = new ArrayList<>();
+    while (chosen.size() < count) {
+      int next = bestBeside(chosen, chosen);
+      if (next == 0) {
+        return null;
+      }
+      chosen.add(next);
+    }
+    return chosen;
+  }
+
+  /** A move that makes the shard safer, or null. */
+  @Nullable Move mend(Placement placement, IntPredicate isLost) {
+    List<Integer> replicas = placement.replicas();
+    if (replicas.size() < topology.replication()) {
+      int to = bestBeside(replicas, replicas);
+      return to == 0 ? null : new Move(0, to);
+    }
+    return firstMove(replicas, (move, zoneGain) -> isLost.test(move.from) || zoneGain > 0);
+  }
+
+  /** A move that evens out the nodes without crowding a zone, or null. */
+  @Nullable Move balance(Placement placement) {
+    return firstMove(
+        placement.replicas(),
+        (move, zoneGain) -> zoneGain == 0 && loadOf(move.from) - loadOf(move.to) >= 2);
+  }
+
+  /** The usable node, other than those excluded, that best joins a group; or 0. */
+  int bestBeside(List<Integer> group, List<Integer> excluded) {
+    return usable.stream()
+        .map(Node::id)
+        .filter(node -> !excluded.contains(node))
+        .min(
+            Comparator.<Integer>comparingLong(node -> zoneMates(node, group))
+                .thenComparingInt(this::loadOf))
+        .orElse(0);
+  }
+
+  private @Nullable Move firstMove(List<Integer> replicas, BiPredicate<Move, Long> isWorthIt) {
+    for (int from :
+        replicas.stream().sorted(Comparator.comparingInt(this::loadOf).reversed()).toList()) {
+      List<Integer> staying = replicas.stream().filter(node -> node != from).toList();
+      Move move = new Move(from, bestBeside(staying, replicas));
+      if (move.to != 0
+          && isWorthIt.test(move, zoneMates(from, staying) - zoneMates(move.to, staying))) {
+        return move;
+      }
+    }
+    return null;
+  }
+
+  private long zoneMates(int node, List<Integer> group) {
+    String zone = zoneOf(node);
+    return zone.isEmpty() ? 0 : group.stream().filter(other -> zoneOf(other).equals(zone)).count();
+  }
+
+  private String zoneOf(int node) {
+    return topology.node(node).map(Node::zone).orElse("");
+  }
+
+  private int loadOf(int node) {
+    return load.getOrDefault(node, 0);
+  }
+}

@@ -1,0 +1,327 @@
+package dev.keelson.server.sequencer;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.Reply.Refused;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Request.Admin;
+import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.replication.Raft;
+import dev.keelson.server.support.Context;
+import dev.keelson.server.support.Period;
+import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.PeerMessage.ReplicaReport;
+import dev.keelson.server.wire.PeerMessage.Report;
+import dev.keelson.server.wire.Topology;
+import dev.keelson.server.wire.Topology.Node;
+import dev.keelson.server.wire.Topology.Placement;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Looks after the cluster's shape from the nodes' reports: hands out pages, opens shards, moves
+ * replicas and votes off dead, draining or crowded nodes, and raises each shard's floor.
+ */
+final class Placer {
+  private static final long FRESH_REPORT_MICROS = 1_500_000;
+  private static final long ABANDON_MOVE_MICROS = 30_000_000;
+
+  private record Heard(Report report, long micros) {}
+
+  private final Context context;
+  private final Raft raft;
+  private final Tip tip;
+  private final Ledger ledger;
+  private final Map<Integer, Heard> heard = new HashMap<>();
+  private final Period period = new Period(250_000);
+  private int nextShard;
+
+  Placer(Context context, Raft raft, Tip tip) {
+    this.context = context;
+    this.raft = raft;
+    this.tip = tip;
+    this.ledger = tip.ledger();
+  }
+
+  void onReport(int from, Report report) {
+    if (report.identity() == ledger.identity()) {
+      heard.put(from, new Heard(report, context.now()));
+    }
+  }
+
+  Reply allocate(Request.Allocate request) {
+    if (request.pages() < 1 || request.pages() > Limits.ALLOCATION_PAGES) {
+      return new Refused(
+          Reason.LIMIT, "Ask for 1 to " + Limits.ALLOCATION_PAGES + " pages at a time");
+    }
+    int shard = Ids.shard(request.near());
+    if (request.near() == 0 || !ledger.topology().hasShard(shard) || !hasRoom(shard)) {
+      shard = nextShardWithRoom();
+    }
+    long first = ledger.shard(shard).nextPage();
+    tip.log(new Command.Allocate(shard, first + request.pages()));
+    return new Reply.Allocated(Ids.pageOf(shard, first), request.pages());
+  }
+
+  Reply addNode(Admin.AddNode add) {
+    if (add.node() < 1
+        || add.address().isEmpty()
+        || Math.max(add.address().length(), add.zone().length()) > Limits.NAME_CHARS) {
+      return new Refused(
+          Reason.INVALID, "A node needs a number from 1, an address and a short zone name");
+    }
+    if (ledger.topology().nodes().stream()
+        .anyMatch(node -> node.id() != add.node() && node.address().equals(add.address()))) {
+      return new Refused(Reason.INVALID, "Another node has the address " + add.address());
+    }
+    rearrange(ledger.topology().with(new Node(add.node(), add.address(), add.zone(), false)));
+    return Reply.DONE;
+  }
+
+  Reply drainNode(int id) {
+    Topology topology = ledger.topology();
+    Node node = topology.node(id).orElse(null);
+    if (node == null) {
+      return new Refused(Reason.INVALID, "There is no node " + id);
+    }
+    if (topology.nodes().stream().filter(other -> other.id() != id && !other.draining()).count()
+        < topology.replication()) {
+      return new Refused(
+          Reason.INVALID,
+          "Each shard needs "
+              + topology.replication()
+              + " nodes. Add a node before draining this one");
+    }
+    rearrange(topology.with(new Node(id, node.address(), node.zone(), true)));
+    return Reply.DONE;
+  }
+
+  Reply provision(Admin.Provision request) {
+    if (request.shard() < 0
+        || request.shard() >= Ids.MAX_SHARDS
+        || request.nextPage() != Ids.pageNumber(request.nextPage())) {
+      return new Refused(Reason.INVALID, "There can be no such shard or page");
+    }
+    Topology topology = ledger.topology();
+    while (!topology.hasShard(request.shard())) {
+      Placement placement = new Layout(topology, this::isUsable).newShard();
+      if (placement == null) {
+        return new Refused(Reason.UNAVAILABLE, "Too few nodes are up to open a shard");
+      }
+      topology = topology.with(topology.shards().size(), placement);
+    }
+    rearrange(topology);
+    tip.log(
+        new Command.Allocate(
+            request.shard(),
+            Math.max(request.nextPage(), ledger.shard(request.shard()).nextPage())));
+    return Reply.DONE;
+  }
+
+  void tick() {
+    if (!period.isDue(context.now())) {
+      return;
+    }
+    // A node's silence counts from when this leader first looked for it.
+    ledger
+        .topology()
+        .nodes()
+        .forEach(
+            node ->
+                heard.putIfAbsent(
+                    node.id(), new Heard(new Report(0, true, List.of()), context.now())));
+    raiseFloors();
+    for (int shard = 0; shard < shardCount(); shard++) {
+      advanceMove(shard);
+    }
+    if (!startMove(true)) {
+      startMove(false);
+    }
+    openShardIfNeeded();
+    dropDrainedNodes();
+    adjustVoters();
+  }
+
+  private void raiseFloors() {
+    long[] floors = new long[shardCount()];
+    long[] bytes = new long[floors.length];
+    boolean changed = false;
+    for (int shard = 0; shard < floors.length; shard++) {
+      Ledger.ShardNotes notes = ledger.shard(shard);
+      floors[shard] = Math.max(notes.floor(), checkpointedByMajority(shard));
+      bytes[shard] = reports(shard).mapToLong(ReplicaReport::bytes).max().orElse(notes.bytes());
+      changed |= floors[shard] != notes.floor() || bytes[shard] != notes.bytes();
+    }
+    if (changed) {
+      tip.log(new Command.Settle(floors, bytes));
+    }
+  }
+
+  private long checkpointedByMajority(int shard) {
+    long[] numbers = reports(shard).mapToLong(ReplicaReport::checkpointed).sorted().toArray();
+    int majority = placement(shard).majority();
+    return numbers.length < majority ? -1 : numbers[numbers.length - majority];
+  }
+
+  private void advanceMove(int shard) {
+    Placement now = placement(shard);
+    if (now.joining() == 0) {
+      if (now.leaving() != 0 && checkpointedByMajority(shard) >= now.changedAt()) {
+        place(shard, new Placement(now.version(), now.replicas(), 0, 0, now.changedAt()));
+      }
+    } else if (isDraining(now.joining()) || silenceOf(now.joining()) > ABANDON_MOVE_MICROS) {
+      place(shard, new Placement(now.version(), now.replicas(), 0, 0, now.changedAt()));
+    } else if (report(now.joining(), shard).anyMatch(ReplicaReport::ready)) {
+      List<Integer> replicas =
+          now.replicasAnd(now.joining()).stream().filter(node -> node != now.leaving()).toList();
+      place(
+          shard,
+          new Placement(now.version() + 1, replicas, 0, now.leaving(), ledger.commitNumber()));
+    }
+  }
+
+  /** Starts one move, to a node that is not copying already. Returns whether any is called for. */
+  private boolean startMove(boolean mending) {
+    Layout layout = new Layout(ledger.topology(), this::isUsable);
+    boolean calledFor = false;
+    for (int shard = 0; shard < shardCount(); shard++) {
+      Placement now = placement(shard);
+      Layout.Move move =
+          now.joining() != 0 || now.leaving() != 0
+              ? null
+              : mending ? layout.mend(now, this::isLost) : layout.balance(now);
+      if (move == null
+          || reports(shard).filter(ReplicaReport::ready).count()
+              < (mending ? now.majority() : now.replicas().size())) {
+        continue;
+      }
+      calledFor = true;
+      if (ledger.topology().shards().stream().noneMatch(other -> other.joining() == move.to())) {
+        place(
+            shard,
+            new Placement(now.version(), now.replicas(), move.to(), move.from(), now.changedAt()));
+        break;
+      }
+    }
+    return calledFor;
+  }
+
+  private void openShardIfNeeded() {
+    long withRoom = IntStream.range(0, shardCount()).filter(this::isBelowCap).count();
+    // Shards fill at different rates. Open more before the last few take all new objects.
+    if (withRoom < shardCount()
+        && withRoom < ledger.topology().nodes().size()
+        && shardCount() < Ids.MAX_SHARDS) {
+      if (new Layout(ledger.topology(), this::isUsable).newShard() instanceof Placement placement) {
+        place(shardCount(), placement);
+      }
+    }
+  }
+
+  private void dropDrainedNodes() {
+    for (Node node : ledger.topology().nodes()) {
+      if (node.draining()
+          && !raft.voters().contains(node.id())
+          && ledger.topology().shards().stream().noneMatch(shard -> shard.isOn(node.id()))) {
+        rearrange(ledger.topology().without(node.id()));
+        heard.remove(node.id());
+      }
+    }
+  }
+
+  /** Adds a voter before it removes one, so that a change never lowers what the group survives. */
+  private void adjustVoters() {
+    List<Integer> voters = raft.voters();
+    List<Integer> sound = voters.stream().filter(node -> !isLost(node)).toList();
+    int wanted = Layout.votersFor(ledger.topology());
+    int recruit = new Layout(ledger.topology(), raft::isInStep).bestBeside(sound, voters);
+    if (voters.size() > wanted && sound.size() >= Math.min(wanted, voters.size() - 1)) {
+      int surplus =
+          voters.stream()
+              .max(
+                  Comparator.comparing(this::isLost)
+                      .thenComparing(node -> !raft.isInStep(node))
+                      .thenComparing(node -> node != context.node()))
+              .orElseThrow();
+      if (surplus == context.node()) {
+        raft.abdicate();
+      } else {
+        raft.changeVoters(voters.stream().filter(node -> node != surplus).toList());
+      }
+    } else if (sound.size() < wanted && recruit != 0) {
+      raft.changeVoters(Stream.concat(voters.stream(), Stream.of(recruit)).toList());
+    }
+  }
+
+  private int nextShardWithRoom() {
+    for (int tries = 0; tries <= shardCount(); tries++) {
+      nextShard = (nextShard + 1) % shardCount();
+      if (hasRoom(nextShard)) {
+        break;
+      }
+    }
+    return nextShard;
+  }
+
+  private boolean hasRoom(int shard) {
+    Placement placement = placement(shard);
+    return isBelowCap(shard)
+        && placement.replicas().stream().filter(this::isUsable).count() >= placement.majority();
+  }
+
+  private boolean isBelowCap(int shard) {
+    return ledger.shard(shard).bytes() < context.tuning().shardBytes();
+  }
+
+  private Stream<ReplicaReport> reports(int shard) {
+    return placement(shard).replicas().stream().flatMap(node -> report(node, shard));
+  }
+
+  private Stream<ReplicaReport> report(int node, int shard) {
+    return heard.get(node) instanceof Heard last && silenceOf(node) < FRESH_REPORT_MICROS
+        ? last.report.replicas().stream().filter(replica -> replica.shard() == shard)
+        : Stream.empty();
+  }
+
+  private boolean isUsable(int node) {
+    return heard.get(node) instanceof Heard last
+        && !last.report.diskIsFull()
+        && silenceOf(node) < FRESH_REPORT_MICROS;
+  }
+
+  private boolean isLost(int node) {
+    return isDraining(node) || silenceOf(node) > context.tuning().deadNodeMicros();
+  }
+
+  private boolean isDraining(int node) {
+    return ledger.topology().node(node).map(Node::draining).orElse(true);
+  }
+
+  private long silenceOf(int node) {
+    return heard.get(node) instanceof Heard last ? context.now() - last.micros : 0;
+  }
+
+  private int shardCount() {
+    return ledger.topology().shards().size();
+  }
+
+  private Placement placement(int shard) {
+    return ledger.topology().shards().get(shard);
+  }
+
+  private void place(int shard, Placement placement) {
+    rearrange(ledger.topology().with(shard, placement));
+  }
+
+  private void rearrange(Topology topology) {
+    if (!topology.equals(ledger.topology())) {
+      tip.log(new Command.Rearrange(topology));
+    }
+  }
+}

@@ -1,0 +1,240 @@
+package dev.keelson.server.sequencer;
+
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.Reply.Refused;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Request.Admin;
+import dev.keelson.protocol.TxId;
+import dev.keelson.server.host.Principal;
+import dev.keelson.server.ledger.Clients;
+import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.replication.Raft;
+import dev.keelson.server.support.Context;
+import dev.keelson.server.support.Period;
+import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.Decide;
+import dev.keelson.server.wire.PeerMessage.Forward;
+import dev.keelson.server.wire.PeerMessage.ToSequencer;
+import dev.keelson.server.wire.PeerMessage.Verdict;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term of the sequencer. It exists only while this node leads, from the moment at which it has
+ * applied every earlier decision.
+ */
+public final class Sequencer {
+  private static final long MOST_BACKLOG_BYTES = 16 << 20;
+  private static final int MOST_LOCKED_PAGES = 1 << 20;
+
+  private final Context context;
+  private final Raft raft;
+  private final Feed feed;
+  private final Tip tip;
+  private final Turns turns;
+  private final Placer placer;
+  private final LongOpenHashSet heardLockHolders = new LongOpenHashSet();
+  private final Period lapsing = new Period(50_000);
+  private final Period renewing = new Period(250_000);
+
+  public Sequencer(Context context, Raft raft, Feed feed) {
+    this.context = context;
+    this.raft = raft;
+    this.feed = feed;
+    this.tip = new Tip(context, raft, feed.ledger());
+    this.turns = new Turns(context);
+    this.placer = new Placer(context, raft, tip);
+  }
+
+  /** Whether the term that this was made for goes on. */
+  public boolean isCurrent() {
+    return raft.isEstablishedLeader() && raft.term() == tip.term();
+  }
+
+  /** Answers a request that has reached a node which is not the sequencer. */
+  public static void decline(Context context, int from, ToSequencer message) {
+    Refused refusal = new Refused(Reason.UNAVAILABLE, "The sequencer is changing its leader");
+    switch (message) {
+      case Decide decide -> context.send(from, new Verdict(decide.call(), 0, refusal));
+      case Forward forward -> context.send(from, new Verdict(forward.call(), 0, refusal));
+      default -> {}
+    }
+  }
+
+  public void onMessage(int from, ToSequencer message) {
+    switch (message) {
+      // A holder never waits again, or two holders could wait for each other.
+      case Decide decide ->
+          decide(from, decide, turns.release(decide.name(), decide.reservation()));
+      case Forward forward -> {
+        if (carryOut(from, forward) instanceof Reply reply) {
+          tip.answer(from, forward.call(), reply);
+        }
+      }
+      case PeerMessage.Renew renew -> renew(renew);
+      case PeerMessage.Release release -> turns.release(release.name(), release.reservation());
+      case PeerMessage.Report report -> placer.onReport(from, report);
+    }
+  }
+
+  public void step() {
+    turns.step();
+    tip.step();
+  }
+
+  public void tick() {
+    long now = context.now();
+    if (lapsing.isDue(now)) {
+      turns.lapseSilentHolders();
+    }
+    if (!heardLockHolders.isEmpty() && renewing.isDue(now)) {
+      tip.log(new Command.Renew(heardLockHolders.toLongArray()));
+      heardLockHolders.clear();
+    }
+    placer.tick();
+  }
+
+  private void decide(int from, Decide request, boolean hasTurn) {
+    tip.open();
+    Command.Commit commit = request.commit();
+    Reply objection =
+        raft.backlog() > MOST_BACKLOG_BYTES ? busy() : Validator.objection(request, tip, feed);
+    if (objection != null) {
+      tip.answer(from, request.call(), objection);
+    } else if (!hasTurn
+        && (turns.isReserved(commit.written()) || turns.isReserved(commit.deleted()))) {
+      long[] writes =
+          LongStream.concat(Arrays.stream(commit.written()), Arrays.stream(commit.deleted()))
+              .toArray();
+      turns.park(
+          ObjectSet.of(writes),
+          granted -> {
+            if (granted) {
+              decide(from, request, true);
+            } else {
+              tip.answer(from, request.call(), busy());
+            }
+          });
+    } else {
+      tip.log(commit);
+      tip.answer(from, request.call(), new Reply.Committed(tip.ledger().commitNumber()));
+    }
+  }
+
+  /** Returns the reply, or null if it comes later. */
+  private @Nullable Reply carryOut(int from, Forward forward) {
+    String name = forward.principal().name();
+    if (!(forward.request() instanceof Request.Reserve)) {
+      tip.open();
+    }
+    return switch (forward.request()) {
+      case Request.Reserve reserve -> {
+        turns.reserve(
+            name,
+            reserve,
+            granted -> tip.answer(from, forward.call(), granted ? Reply.DONE : busy()));
+        yield null;
+      }
+      case Request.Register _ -> {
+        long client = context.randomId();
+        tip.log(new Command.Register(client, name));
+        yield new Reply.Registered(client);
+      }
+      case Request.Allocate allocate -> placer.allocate(allocate);
+      case Request.Resolve resolve -> resolve(forward.principal(), resolve.id());
+      case Request.Lock lock -> lock(name, lock);
+      case Request.Unlock unlock -> unlock(name, unlock);
+      case Request.Inspect inspect ->
+          holder(tip.ledger(), inspect.id()) instanceof Reply holder ? holder : Reply.DONE;
+      case Admin.AddNode add -> placer.addNode(add);
+      case Admin.DrainNode drain -> placer.drainNode(drain.node());
+      case Admin.Provision provision -> placer.provision(provision);
+      case Admin.Revoke revoke -> {
+        tip.log(new Command.Revoke(revoke.name()));
+        yield Reply.DONE;
+      }
+    };
+  }
+
+  /** Who has locked the object, or null. */
+  public static Reply.@Nullable Holder holder(Ledger ledger, long id) {
+    return ledger.locks().heldAgainst(0, id) instanceof Command.Lock lock
+        ? new Reply.Holder(
+            lock.client(),
+            lock.lock(),
+            Objects.requireNonNullElse(ledger.clients().nameOf(lock.client()), ""))
+        : null;
+  }
+
+  private Reply resolve(Principal principal, TxId id) {
+    if (!Clients.isWellFormed(id)) {
+      return new Refused(Reason.INVALID, "That is not a transaction id");
+    }
+    Refused refusal = Validator.checkOwner(tip.ledger(), id.client(), principal.name());
+    if (refusal != null
+        && refusal.reason() == Reason.DENIED
+        && !principal.may(Principal.Role.ADMIN)) {
+      return refusal;
+    }
+    if (tip.ledger().clients().outcome(id) instanceof Reply outcome) {
+      return outcome;
+    }
+    tip.log(new Command.Fence(id));
+    return new Reply.Fenced();
+  }
+
+  private Reply lock(String name, Request.Lock request) {
+    Ledger ledger = tip.ledger();
+    if (Validator.checkOwner(ledger, request.client(), name) instanceof Refused refusal) {
+      return refusal;
+    } else if (ledger.locks().stands(request.client(), request.lock())) {
+      return Reply.DONE;
+    } else if (request.objects().size() == 0) {
+      return new Refused(Reason.INVALID, "A lock needs at least one object");
+    } else if (ledger.locks().objectsHeldBy(request.client()) + request.objects().size()
+        > Limits.LOCKED_OBJECTS) {
+      return new Refused(
+          Reason.LIMIT, "A client may lock " + Limits.LOCKED_OBJECTS + " objects at most");
+    } else if (ledger.locks().lockedPages() > MOST_LOCKED_PAGES) {
+      return busy();
+    }
+    LongArrayList ids = new LongArrayList();
+    request.objects().forEach(ids::add);
+    if (Validator.checkUnlocked(ledger, request.client(), ids.toLongArray())
+        instanceof Refused refusal) {
+      return refusal;
+    }
+    tip.log(new Command.Lock(request.client(), request.lock(), request.objects()));
+    return Reply.DONE;
+  }
+
+  private Reply unlock(String name, Request.Unlock request) {
+    if (Validator.checkOwner(tip.ledger(), request.client(), name) instanceof Refused refusal) {
+      return refusal;
+    }
+    tip.log(new Command.Unlock(request.client(), request.lock()));
+    return Reply.DONE;
+  }
+
+  private void renew(PeerMessage.Renew renew) {
+    for (long reservation : renew.reservations()) {
+      turns.renew(renew.name(), reservation);
+    }
+    if (renew.name().equals(tip.ledger().clients().nameOf(renew.lockingClient()))) {
+      heardLockHolders.add(renew.lockingClient());
+    }
+  }
+
+  private static Refused busy() {
+    return new Refused(Reason.OVERLOADED, "The sequencer has too much waiting");
+  }
+}

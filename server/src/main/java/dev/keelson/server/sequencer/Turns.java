@@ -1,0 +1,257 @@
+package dev.keelson.server.sequencer;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.support.Context;
+import dev.keelson.server.support.Counter;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeSet;
+
+/**
+ * Reservations, and the commits that wait for them. All of it is soft state: a turn only makes a
+ * conflict unlikely, and validation still decides.
+ *
+ * <p>A request gets all its objects at once, when it clashes with no holder and with no request
+ * ahead of it in one total order, so there is no deadlock. That order is by <em>round</em>. A
+ * request joins the last round that has not begun and wants one of the same objects in the same
+ * way, or else starts a new round. So the readers of a hot object go together, then all its waiting
+ * writers one after another, then the next readers. First come, first served would let one writer
+ * through for each batch of readers.
+ */
+final class Turns {
+  private static final long LEASE_MICROS = Limits.RESERVATION_LEASE_MILLIS * 1000;
+  private static final long LIFE_MICROS = Limits.RESERVATION_LIFE_MILLIS * 1000;
+  private static final int MOST_CLAIMS = 1 << 20;
+  private static final int MOST_TURNS = 1 << 14;
+
+  /** Hears what becomes of a request, once. */
+  interface Waiter {
+    void onTurn(boolean granted);
+  }
+
+  private static final class Round {
+    final long number;
+    boolean begun;
+
+    Round(long number) {
+      this.number = number;
+    }
+  }
+
+  private record Claim(Turn turn, long page, long shared, long exclusive) {
+    boolean clashesWith(Claim other) {
+      return (exclusive & (other.shared | other.exclusive)) != 0 || (shared & other.exclusive) != 0;
+    }
+
+    boolean resembles(Claim other) {
+      return (exclusive & other.exclusive) != 0 || (shared & other.shared) != 0;
+    }
+  }
+
+  private static final class Turn {
+    /** The reservation's number, or 0 for a commit, which needs its turn for an instant only. */
+    final long id;
+
+    final String owner;
+    final long arrival;
+    final List<Claim> claims = new ArrayList<>();
+    Round round = new Round(0);
+    Waiter waiter;
+    boolean granted;
+    long leaseMicros = Long.MAX_VALUE;
+    long lifeMicros = Long.MAX_VALUE;
+
+    Turn(long id, String owner, long arrival, Waiter waiter) {
+      this.id = id;
+      this.owner = owner;
+      this.arrival = arrival;
+      this.waiter = waiter;
+    }
+  }
+
+  private static final Comparator<Turn> ORDER =
+      Comparator.<Turn>comparingLong(turn -> turn.round.number)
+          .thenComparingLong(turn -> turn.arrival);
+
+  private final Context context;
+  private final Long2ObjectLinkedOpenHashMap<Turn> reservations =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<List<Claim>> claimsByPage = new Long2ObjectOpenHashMap<>();
+  private final TreeSet<Turn> waiting = new TreeSet<>(ORDER);
+  private long arrivals;
+  private int claimCount;
+  private boolean changed;
+
+  Turns(Context context) {
+    this.context = context;
+  }
+
+  /** Asks for a reservation. Asking again only replaces the waiter. */
+  void reserve(String owner, Request.Reserve request, Waiter waiter) {
+    Turn turn = reservations.get(request.reservation());
+    if (turn == null) {
+      turn = new Turn(request.reservation(), owner, ++arrivals, waiter);
+      turn.leaseMicros = context.now() + LEASE_MICROS;
+      if (enqueue(turn, request.shared(), request.exclusive())) {
+        reservations.put(turn.id, turn);
+        context.count(Counter.RESERVATIONS);
+      }
+    } else if (!turn.owner.equals(owner)) {
+      waiter.onTurn(false);
+    } else if (turn.granted) {
+      waiter.onTurn(true);
+    } else {
+      turn.waiter = waiter;
+    }
+  }
+
+  /** Whether a holder has reserved one of these objects. */
+  boolean isReserved(long[] ids) {
+    if (!claimsByPage.isEmpty()) {
+      for (long id : ids) {
+        for (Claim claim : claimsOn(Ids.page(id))) {
+          if (claim.turn.granted && ((claim.shared | claim.exclusive) & Ids.bit(id)) != 0) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Makes a commit wait for its turn at the objects that it writes. */
+  void park(ObjectSet writes, Waiter waiter) {
+    enqueue(new Turn(0, "", ++arrivals, waiter), ObjectSet.EMPTY, writes);
+    context.count(Counter.COMMITS_PARKED);
+  }
+
+  void renew(String owner, long reservation) {
+    if (reservations.get(reservation) instanceof Turn turn && turn.owner.equals(owner)) {
+      turn.leaseMicros = context.now() + LEASE_MICROS;
+    }
+  }
+
+  /** Ends a reservation, and returns whether it was being held. */
+  boolean release(String owner, long reservation) {
+    if (reservations.get(reservation) instanceof Turn turn && turn.owner.equals(owner)) {
+      end(turn);
+      return turn.granted;
+    }
+    return false;
+  }
+
+  /** Grants whatever has become free. */
+  void step() {
+    while (changed) {
+      changed = false;
+      for (Turn turn : List.copyOf(waiting)) {
+        if (!isBlocked(turn)) {
+          grant(turn);
+        }
+      }
+    }
+  }
+
+  void lapseSilentHolders() {
+    long now = context.now();
+    for (Turn turn : List.copyOf(reservations.values())) {
+      if (now > Math.min(turn.leaseMicros, turn.lifeMicros)) {
+        end(turn);
+        context.count(Counter.RESERVATIONS_LAPSED);
+      }
+    }
+  }
+
+  private boolean enqueue(Turn turn, ObjectSet shared, ObjectSet exclusive) {
+    if (claimCount + shared.pageCount() + exclusive.pageCount() > MOST_CLAIMS
+        || reservations.size() + waiting.size() > MOST_TURNS) {
+      turn.waiter.onTurn(false);
+      return false;
+    }
+    for (int i = 0; i < exclusive.pageCount(); i++) {
+      turn.claims.add(
+          new Claim(
+              turn,
+              exclusive.page(i),
+              shared.maskOf(exclusive.page(i)) & ~exclusive.mask(i),
+              exclusive.mask(i)));
+    }
+    for (int i = 0; i < shared.pageCount(); i++) {
+      if (exclusive.maskOf(shared.page(i)) == 0) {
+        turn.claims.add(new Claim(turn, shared.page(i), shared.mask(i), 0));
+      }
+    }
+    turn.round = roundFor(turn);
+    for (Claim claim : turn.claims) {
+      claimsByPage.computeIfAbsent(claim.page, _ -> new ArrayList<>(2)).add(claim);
+    }
+    claimCount += turn.claims.size();
+    waiting.add(turn);
+    changed = true;
+    return true;
+  }
+
+  private Round roundFor(Turn turn) {
+    Round last = null;
+    for (Claim claim : turn.claims) {
+      for (Claim other : claimsOn(claim.page)) {
+        Round round = other.turn.round;
+        if (!round.begun
+            && claim.resembles(other)
+            && (last == null || round.number > last.number)) {
+          last = round;
+        }
+      }
+    }
+    return last != null ? last : new Round(turn.arrival);
+  }
+
+  private boolean isBlocked(Turn turn) {
+    for (Claim claim : turn.claims) {
+      for (Claim other : claimsOn(claim.page)) {
+        if (claim.clashesWith(other)
+            && (other.turn.granted || ORDER.compare(other.turn, turn) < 0)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void grant(Turn turn) {
+    waiting.remove(turn);
+    turn.granted = true;
+    turn.round.begun = true;
+    turn.lifeMicros = context.now() + LIFE_MICROS;
+    if (turn.id == 0) {
+      end(turn);
+    }
+    turn.waiter.onTurn(true);
+  }
+
+  private void end(Turn turn) {
+    reservations.remove(turn.id);
+    for (Claim claim : turn.claims) {
+      List<Claim> claims = claimsOn(claim.page);
+      claims.remove(claim);
+      if (claims.isEmpty()) {
+        claimsByPage.remove(claim.page);
+      }
+    }
+    claimCount -= turn.claims.size();
+    changed = true;
+    if (waiting.remove(turn)) {
+      turn.waiter.onTurn(false);
+    }
+  }
+
+  private List<Claim> claimsOn(long page) {
+    return claimsByPage.getOrDefault(page, List.of());
+  }
+}

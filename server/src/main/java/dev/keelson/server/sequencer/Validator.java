@@ -1,0 +1,98 @@
+package dev.keelson.server.sequencer;
+
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.Reply.Refused;
+import dev.keelson.protocol.Version;
+import dev.keelson.server.ledger.Decision;
+import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.PeerMessage.Decide;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Says whether a transaction may take the next place in the order. */
+public final class Validator {
+  private Validator() {}
+
+  /** Why this name may not act for that incarnation, or null if it may. */
+  public static @Nullable Refused checkOwner(Ledger ledger, long client, String name) {
+    String owner = ledger.clients().nameOf(client);
+    if (owner == null) {
+      return new Refused(Reason.UNKNOWN_CLIENT, "The cluster has forgotten this client");
+    }
+    return owner.equals(name) ? null : new Refused(Reason.DENIED, "That belongs to another client");
+  }
+
+  /** Why the transaction cannot commit at the tip, or null if it can. */
+  static @Nullable Reply objection(Decide request, Tip tip, Feed feed) {
+    Ledger ledger = tip.ledger();
+    Command.Commit commit = request.commit();
+    Reply objection = checkOwner(ledger, commit.id().client(), request.name());
+    if (objection == null) {
+      objection = ledger.clients().outcome(commit.id());
+    }
+    if (objection == null) {
+      objection = checkStaging(request, ledger);
+    }
+    if (objection == null) {
+      objection = checkOwnLocks(request, ledger);
+    }
+    if (objection == null) {
+      objection = checkUnlocked(ledger, commit.id().client(), commit.written());
+    }
+    if (objection == null) {
+      objection = checkUnlocked(ledger, commit.id().client(), commit.deleted());
+    }
+    return objection != null ? objection : checkReads(request, tip, feed);
+  }
+
+  /** The refusal that names another client's lock on one of these objects, or null. */
+  static @Nullable Refused checkUnlocked(Ledger ledger, long client, long[] ids) {
+    for (long id : ids) {
+      if (ledger.locks().heldAgainst(client, id) instanceof Command.Lock lock) {
+        return new Refused(
+            Reason.LOCKED,
+            "Object " + id + " is locked by " + ledger.clients().nameOf(lock.client()));
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable Refused checkStaging(Decide request, Ledger ledger) {
+    if (ledger.timeMillis() > request.expiryMillis()) {
+      return new Refused(Reason.UNAVAILABLE, "The staged writes expired before they were ordered");
+    }
+    // Versions only rise, so an equal sum means that none has changed.
+    long placements = 0;
+    for (int shard : Decision.shardsOf(request.commit())) {
+      placements += ledger.topology().shards().get(shard).version();
+    }
+    return placements == request.placements()
+        ? null
+        : new Refused(Reason.UNAVAILABLE, "A shard moved while the writes were being staged");
+  }
+
+  private static @Nullable Refused checkOwnLocks(Decide request, Ledger ledger) {
+    for (long lock : request.locks()) {
+      if (!ledger.locks().stands(request.commit().id().client(), lock)) {
+        return new Refused(Reason.LOCK_LOST, "A lock that this transaction relied on has lapsed");
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable Reply checkReads(Decide request, Tip tip, Feed feed) {
+    long after = request.checkedThrough();
+    List<Version> newer = tip.changes().conflicts(request.reads(), request.blind(), after);
+    if (newer.isEmpty() && after < tip.changes().floor()) {
+      // The small table does not reach back far enough. The feed's must close the gap.
+      if (after < feed.changes().floor() || feed.ledger().commitNumber() < tip.changes().floor()) {
+        return new Refused(Reason.TOO_OLD, "The sequencer cannot check that far back");
+      }
+      newer = feed.changes().conflicts(request.reads(), request.blind(), after);
+    }
+    return newer.isEmpty() ? null : new Reply.Conflict(newer);
+  }
+}

@@ -1,0 +1,5 @@
+/** What only the leader of the log does: validate, order, grant turns and place shards. */
+@NullMarked
+package dev.keelson.server.sequencer;
+
+import org.jspecify.annotations.NullMarked;

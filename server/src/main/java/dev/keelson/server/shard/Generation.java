@@ -1,0 +1,131 @@
+package dev.keelson.server.shard;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.server.host.ObjectVisitor;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+
+/**
+ * The versions that a node applied between two checkpoints, on top of the store as the first one
+ * left it. They are packed into a few large arrays, so the collector has nothing to trace, and only
+ * appended, so other threads can read a {@link Chain} while more are added.
+ */
+final class Generation {
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+
+  // An entry: id, commit number, where the page's previous entry is, length, value.
+  private static final int NUMBER = 8;
+  private static final int PREVIOUS = 16;
+  private static final int LENGTH = 24;
+  private static final int VALUE = 28;
+
+  private static final long NOWHERE = -1;
+  private static final int FIRST_CHUNK_BYTES = 1 << 10;
+  private static final int LARGEST_CHUNK_BYTES = 8 << 20;
+
+  /** One page's versions, newest first. */
+  record Chain(byte[][] chunks, long head) {
+    void walk(ObjectVisitor visitor) {
+      for (long place = head; place != NOWHERE; ) {
+        byte[] chunk = chunks[(int) (place >>> 32)];
+        int at = (int) place;
+        if (!visitor.visit(
+            (long) LONG.get(chunk, at),
+            (long) LONG.get(chunk, at + NUMBER),
+            chunk,
+            at + VALUE,
+            (int) INT.get(chunk, at + LENGTH))) {
+          return;
+        }
+        place = (long) LONG.get(chunk, at + PREVIOUS);
+      }
+    }
+  }
+
+  private final Long2LongOpenHashMap heads;
+  private byte[][] chunks = {new byte[FIRST_CHUNK_BYTES]};
+  private int used;
+  private long bytes;
+
+  Generation(int expectedPages) {
+    heads = new Long2LongOpenHashMap(expectedPages);
+    heads.defaultReturnValue(NOWHERE);
+  }
+
+  long bytes() {
+    return bytes + 32L * heads.size();
+  }
+
+  int pages() {
+    return heads.size();
+  }
+
+  void add(long id, long number, boolean deleted, byte[] value) {
+    int size = VALUE + value.length;
+    byte[] chunk = chunks[chunks.length - 1];
+    if (size > chunk.length - used) {
+      bytes += chunk.length - used;
+      chunk =
+          new byte
+              [Math.max(size, (int) Math.clamp(bytes / 4, FIRST_CHUNK_BYTES, LARGEST_CHUNK_BYTES))];
+      chunks = Arrays.copyOf(chunks, chunks.length + 1);
+      chunks[chunks.length - 1] = chunk;
+      used = 0;
+    }
+    LONG.set(chunk, used, id);
+    LONG.set(chunk, used + NUMBER, number);
+    LONG.set(
+        chunk, used + PREVIOUS, heads.put(Ids.page(id), (long) (chunks.length - 1) << 32 | used));
+    INT.set(chunk, used + LENGTH, deleted ? ObjectVisitor.DELETED : value.length);
+    System.arraycopy(value, 0, chunk, used + VALUE, value.length);
+    used += size;
+    bytes += size;
+  }
+
+  Chain chain(long page) {
+    return new Chain(chunks, heads.get(page));
+  }
+
+  /** Visits each object's newest version in id order. Any thread may, once nothing is added. */
+  void forEachNewest(IntPredicate wantsShard, ObjectVisitor visitor) {
+    long[] pages = heads.keySet().toLongArray();
+    LongArrays.radixSort(pages);
+    long[] places = new long[Ids.SLOTS];
+    for (long page : pages) {
+      if (!wantsShard.test(Ids.shardOfPage(page))) {
+        continue;
+      }
+      long found = 0;
+      for (long place = heads.get(page); place != NOWHERE; ) {
+        byte[] chunk = chunks[(int) (place >>> 32)];
+        long id = (long) LONG.get(chunk, (int) place);
+        if ((found & Ids.bit(id)) == 0) {
+          found |= Ids.bit(id);
+          places[Ids.slot(id)] = place;
+        }
+        place = (long) LONG.get(chunk, (int) place + PREVIOUS);
+      }
+      for (; found != 0; found &= found - 1) {
+        long place = places[Long.numberOfTrailingZeros(found)];
+        byte[] chunk = chunks[(int) (place >>> 32)];
+        int at = (int) place;
+        if (!visitor.visit(
+            (long) LONG.get(chunk, at),
+            (long) LONG.get(chunk, at + NUMBER),
+            chunk,
+            at + VALUE,
+            (int) INT.get(chunk, at + LENGTH))) {
+          return;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,223 @@
+package dev.keelson.server.shard;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.support.Context;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's versions. The store holds one version of each object, as of the last checkpoint. The
+ * rest are in a series of generations, each of which keeps the picture of the store that it began
+ * from. A snapshot is thus read from one generation and its picture, and old versions are collected
+ * by dropping whole generations: nothing is ever deleted from the store, and keeping an old
+ * snapshot costs one generation however much is written after it.
+ */
+final class History {
+  /** A generation, and by shard the commit numbers that can be read from it. */
+  static final class Span {
+    private final Generation generation;
+    private final Int2LongOpenHashMap from = new Int2LongOpenHashMap();
+    private final Int2LongOpenHashMap through = new Int2LongOpenHashMap();
+
+    /** Null while the checkpoint that makes it is being written. */
+    private @Nullable StoredObjects stored;
+
+    private long closedMicros = Long.MAX_VALUE;
+    private int readers;
+    private boolean dropped;
+
+    private Span(Generation generation) {
+      this.generation = generation;
+      from.defaultReturnValue(Long.MAX_VALUE);
+      through.defaultReturnValue(Long.MAX_VALUE);
+    }
+
+    private boolean covers(int shard, long number) {
+      return from.get(shard) <= number && number <= through.get(shard);
+    }
+
+    private void releaseIfUnused() {
+      if (dropped && readers == 0) {
+        Objects.requireNonNull(stored).release();
+      }
+    }
+  }
+
+  /** What a snapshot is read from. It stays readable until it is closed. */
+  static final class Picture {
+    private final Span oldest;
+    private final List<Generation> newestFirst;
+
+    private Picture(Span oldest, List<Generation> newestFirst) {
+      this.oldest = oldest;
+      this.newestFirst = newestFirst;
+      oldest.readers++;
+    }
+
+    PageSource page(long page) {
+      List<Generation.Chain> chains = new ArrayList<>(newestFirst.size());
+      for (Generation generation : newestFirst) {
+        chains.add(generation.chain(page));
+      }
+      return new PageSource(page, chains, Objects.requireNonNull(oldest.stored));
+    }
+
+    void close() {
+      oldest.readers--;
+      oldest.releaseIfUnused();
+    }
+  }
+
+  private final Context context;
+  private final List<Span> spans = new ArrayList<>();
+  private Span current = new Span(new Generation(0));
+
+  History(Context context, StoredObjects stored) {
+    this.context = context;
+    current.stored = stored;
+    spans.add(current);
+  }
+
+  /** The size of what the next checkpoint would store. */
+  long unsavedBytes() {
+    return current.generation.bytes();
+  }
+
+  long bytes() {
+    return spans.stream().mapToLong(span -> span.generation.bytes()).sum();
+  }
+
+  void add(long id, long number, boolean deleted, byte[] value) {
+    current.generation.add(id, number, deleted, value);
+  }
+
+  /** Declares the shard whole from this number on, and unreadable before it. */
+  void startShard(int shard, long number) {
+    spans.forEach(span -> span.from.remove(shard));
+    current.from.put(shard, number);
+  }
+
+  /** The picture for a number that the shard has applied, or null if that is no longer kept. */
+  @Nullable Picture at(int shard, long number) {
+    for (int i = spans.size() - 1; i >= 0; i--) {
+      if (spans.get(i).covers(shard, number)) {
+        return picture(i);
+      }
+    }
+    return null;
+  }
+
+  /** The picture with every object's newest version. */
+  Picture newest() {
+    return picture(spans.size() - 1);
+  }
+
+  /** A recent version's value, if it is in memory and no longer than this. Never waits. */
+  byte @Nullable [] peek(long id, long number, int longest) {
+    Peek peek = new Peek(id, number, longest);
+    for (int i = spans.size() - 1; i >= 0 && !peek.done; i--) {
+      spans.get(i).generation.chain(Ids.page(id)).walk(peek);
+    }
+    return peek.value;
+  }
+
+  private static final class Peek implements ObjectVisitor {
+    private final long id;
+    private final long number;
+    private final int longest;
+    private byte @Nullable [] value;
+    private boolean done;
+
+    Peek(long id, long number, int longest) {
+      this.id = id;
+      this.number = number;
+      this.longest = longest;
+    }
+
+    @Override
+    public boolean visit(long seenId, long seenNumber, byte[] bytes, int offset, int length) {
+      boolean found = seenId == id && seenNumber == number;
+      if (found && length != DELETED && length <= longest) {
+        value = Arrays.copyOfRange(bytes, offset, offset + length);
+      }
+      done = found || seenNumber < number;
+      return !done;
+    }
+  }
+
+  /** Ends the current generation at these numbers, by shard, and returns it to be stored. */
+  Generation cut(Map<Integer, Long> applied) {
+    Span closed = current;
+    closed.closedMicros = context.now();
+    closed.through.defaultReturnValue(-1);
+    closed.through.putAll(applied);
+    current = new Span(new Generation(closed.generation.pages()));
+    current.from.putAll(applied);
+    spans.add(current);
+    return closed.generation;
+  }
+
+  void onStored(StoredObjects stored) {
+    current.stored = stored;
+  }
+
+  /** Drops generations past the caps on time and bytes, oldest first and pinned ones last. */
+  void collect(Collection<Long> pins) {
+    Tuning tuning = context.tuning();
+    List<Span> closed =
+        List.copyOf(spans.subList(0, spans.size() - (current.stored == null ? 2 : 1)));
+    long unpinnedBytes = bytes();
+    List<Span> pinned = closed.stream().filter(span -> isPinned(span, pins)).toList();
+    long pinnedBytes = pinned.stream().mapToLong(span -> span.generation.bytes()).sum();
+    unpinnedBytes -= pinnedBytes;
+    for (Span span : closed) {
+      if (!pinned.contains(span)
+          && (unpinnedBytes > tuning.historyBytes()
+              || context.now() - span.closedMicros > tuning.historyMicros())) {
+        unpinnedBytes -= drop(span);
+      }
+    }
+    // The oldest pin is likely a backup or an export, which has the most to lose.
+    for (Span span : pinned.reversed()) {
+      if (pinnedBytes > tuning.historyBytes() && !span.equals(pinned.getFirst())) {
+        pinnedBytes -= drop(span);
+      }
+    }
+  }
+
+  private boolean isPinned(Span span, Collection<Long> pins) {
+    Span next = spans.get(spans.indexOf(span) + 1);
+    return pins.stream()
+        .anyMatch(
+            pin ->
+                span.from
+                    .keySet()
+                    .intStream()
+                    .anyMatch(shard -> span.covers(shard, pin) && !next.covers(shard, pin)));
+  }
+
+  private long drop(Span span) {
+    spans.remove(span);
+    span.dropped = true;
+    span.releaseIfUnused();
+    return span.generation.bytes();
+  }
+
+  private Picture picture(int index) {
+    Span span = spans.get(index);
+    if (span.stored != null) {
+      return new Picture(span, List.of(span.generation));
+    }
+    Span before = spans.get(index - 1);
+    return new Picture(before, List.of(span.generation, before.generation));
+  }
+}

@@ -1,0 +1,101 @@
+package dev.keelson.server.shard;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Version;
+import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.host.StoredObjects;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Everywhere that one page's versions may be, for reading on any thread. */
+record PageSource(long page, List<Generation.Chain> newestFirst, StoredObjects stored) {
+
+  /** How much a reply may still hold in values. The value that passes the limit is let in. */
+  static final class Budget {
+    private long bytes;
+
+    Budget(long bytes) {
+      this.bytes = bytes;
+    }
+
+    boolean isSpent() {
+      return bytes <= 0;
+    }
+  }
+
+  /**
+   * The versions of these slots at the snapshot, in slot order, leaving out those up to {@code
+   * since}. Values longer than {@code longest} or past the budget are withheld.
+   */
+  List<Version> read(long mask, long snapshot, long since, int longest, Budget budget) {
+    Collector collector = new Collector(mask, snapshot, since, longest, budget);
+    for (Generation.Chain chain : newestFirst) {
+      chain.walk(collector);
+    }
+    long rest = collector.missing;
+    if (Long.bitCount(rest) == 1) {
+      stored.get(Ids.of(page, Long.numberOfTrailingZeros(rest)), collector);
+    } else if (rest != 0) {
+      stored.scan(
+          Ids.of(page, Long.numberOfTrailingZeros(rest)),
+          Ids.of(page + 1, 0) - Long.numberOfLeadingZeros(rest),
+          collector);
+    }
+    List<Version> versions = new ArrayList<>();
+    for (Version version : collector.bySlot) {
+      if (version != null) {
+        versions.add(version);
+      }
+    }
+    return versions;
+  }
+
+  /** One object's version at the snapshot, with its value, or null if it had none. */
+  @Nullable Version readOne(long id, long snapshot) {
+    List<Version> versions = read(Ids.bit(id), snapshot, 0, Integer.MAX_VALUE, new Budget(1));
+    return versions.isEmpty() ? null : versions.getFirst();
+  }
+
+  /** That very version, or null. */
+  @Nullable Version findExactly(long id, long number) {
+    return readOne(id, number) instanceof Version version && version.number() == number
+        ? version
+        : null;
+  }
+
+  private static final class Collector implements ObjectVisitor {
+    private final @Nullable Version[] bySlot = new Version[Ids.SLOTS];
+    private final long snapshot;
+    private final long since;
+    private final int longest;
+    private final Budget budget;
+    private long missing;
+
+    Collector(long mask, long snapshot, long since, int longest, Budget budget) {
+      this.missing = mask;
+      this.snapshot = snapshot;
+      this.since = since;
+      this.longest = longest;
+      this.budget = budget;
+    }
+
+    @Override
+    public boolean visit(long id, long number, byte[] bytes, int offset, int length) {
+      if (number <= snapshot && (missing & Ids.bit(id)) != 0) {
+        missing &= ~Ids.bit(id);
+        if (number <= since) {
+          return missing != 0;
+        } else if (length == DELETED || length > longest || budget.isSpent()) {
+          bySlot[Ids.slot(id)] = Version.mark(id, number, length == DELETED);
+        } else {
+          budget.bytes -= length;
+          bySlot[Ids.slot(id)] =
+              Version.value(id, number, Arrays.copyOfRange(bytes, offset, offset + length));
+        }
+      }
+      return missing != 0;
+    }
+  }
+}

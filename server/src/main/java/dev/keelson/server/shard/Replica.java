@@ -1,0 +1,335 @@
+package dev.keelson.server.shard;
+
+import static dev.keelson.server.support.Context.check;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Version;
+import dev.keelson.protocol.Write;
+import dev.keelson.server.ledger.Decision;
+import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.support.Context;
+import dev.keelson.server.support.Counter;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.Exactly;
+import dev.keelson.server.wire.PeerMessage.RangeAt;
+import dev.keelson.server.wire.PeerMessage.ReadResult;
+import dev.keelson.server.wire.PeerMessage.Status;
+import dev.keelson.server.wire.Staged;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard on one node. It applies the shard's decisions in order, never skipping one: writes that
+ * it was not sent, it gets from a peer.
+ *
+ * <pre>
+ * start --> CATCHING_UP --> READY            nothing was missing
+ *           CATCHING_UP --> SAVING --> READY what came from peers is checkpointed first
+ * any   --> COPYING --> CATCHING_UP          the decisions that it needs are no longer kept
+ * </pre>
+ *
+ * <p>A copy needs no pinned snapshot and no second pass. The replica jumps to the shard's floor and
+ * follows the feed from there, and between decisions it copies the next range of objects as of the
+ * very number that it has applied.
+ */
+final class Replica {
+  /** A stage and its decision travel apart, so the stage may only be a little late. */
+  private static final long PATIENCE_MICROS = 20_000;
+
+  private static final int REPAIR_IDS = 4096;
+  private static final long WHOLE = -1;
+
+  enum State {
+    COPYING,
+    CATCHING_UP,
+    SAVING,
+    READY
+  }
+
+  private static final class Pending {
+    final Decision decision;
+    final long arrivedMicros;
+
+    /** The versions from peers so far, in the order of {@link Decision#idsOn}; else null. */
+    @Nullable List<Version> repaired;
+
+    int repairsNeeded;
+
+    Pending(Decision decision, long arrivedMicros) {
+      this.decision = decision;
+      this.arrivedMicros = arrivedMicros;
+    }
+  }
+
+  private final int shard;
+  private final Context context;
+  private final Feed feed;
+  private final History history;
+  private final Staging staging;
+  private final ShardReader peers;
+  private final ArrayDeque<Pending> queue = new ArrayDeque<>();
+  private State state = State.CATCHING_UP;
+
+  /** While copying, the number up to which the replica was whole. */
+  private long copySince;
+
+  private long copyFromId;
+
+  /** Below this number some write is missing that no peer still had, because it was replaced. */
+  private long readableFrom;
+
+  private long catchUpTo = Long.MAX_VALUE;
+  private long checkpointed;
+  private boolean borrowed;
+  private boolean repairing;
+  private boolean copyingRange;
+  private long retryMicros = Long.MIN_VALUE;
+
+  /** Rises when the queue is rebuilt, which voids the calls in flight. */
+  private int restarts;
+
+  Replica(
+      ShardsImage.ReplicaImage image,
+      Context context,
+      Feed feed,
+      History history,
+      Staging staging,
+      ShardReader peers) {
+    this.shard = image.shard();
+    this.context = context;
+    this.feed = feed;
+    this.history = history;
+    this.staging = staging;
+    this.peers = peers;
+    this.copySince = image.wholeThrough() == image.applied() ? WHOLE : image.wholeThrough();
+    this.readableFrom = image.readableFrom();
+    this.checkpointed = image.wholeThrough();
+    history.startShard(shard, image.applied());
+    resumeAfter(image.applied());
+  }
+
+  int shard() {
+    return shard;
+  }
+
+  State state() {
+    return state;
+  }
+
+  boolean isReady() {
+    return state == State.READY;
+  }
+
+  long readableFrom() {
+    return readableFrom;
+  }
+
+  /** The number up to which a checkpoint holds the whole shard. */
+  long checkpointed() {
+    return checkpointed;
+  }
+
+  int backlog() {
+    return queue.size();
+  }
+
+  long applied() {
+    return appliedOr(feed.ledger().commitNumber());
+  }
+
+  long appliedMillis() {
+    return queue.isEmpty() ? feed.ledger().timeMillis() : queue.getFirst().decision.timeMillis();
+  }
+
+  boolean isCopyingRange() {
+    return copyingRange;
+  }
+
+  void onDecision(Decision decision) {
+    queue.add(new Pending(decision, context.now()));
+  }
+
+  void onGap(long lastNumber) {
+    resumeAfter(appliedOr(lastNumber));
+  }
+
+  /** Gives up on a backlog that has grown past the bound, if the others have settled part of it. */
+  void boundBacklog() {
+    if (queue.size() > context.tuning().rememberedChanges() / 8
+        && applied() < feed.ledger().shard(shard).floor()) {
+      resumeAfter(applied());
+    }
+  }
+
+  /** Voids the calls in flight. */
+  void drop() {
+    restarts++;
+  }
+
+  /** Applies decisions until about this many versions are added, and returns how many were. */
+  int apply(int most) {
+    int added = 0;
+    while (added < most && !copyingRange && !queue.isEmpty()) {
+      Pending next = queue.getFirst();
+      if (staging.take(shard, next.decision.commit().stageKey()) instanceof Staged staged) {
+        for (Write write : staged.writes()) {
+          history.add(
+              write.id(), next.decision.number(), write.kind() == Write.Kind.DELETE, write.value());
+        }
+        added += staged.writes().size();
+      } else if (next.repaired != null && next.repaired.size() == next.repairsNeeded) {
+        next.repaired.forEach(this::addBorrowed);
+        added += next.repairsNeeded;
+      } else {
+        repair(next);
+        break;
+      }
+      queue.removeFirst();
+    }
+    return added;
+  }
+
+  /** Moves towards READY. The node must have seen the present since it started. */
+  void catchUp() {
+    if (state == State.CATCHING_UP) {
+      catchUpTo = Math.min(catchUpTo, feed.ledger().commitNumber());
+      if (applied() >= Math.max(catchUpTo, readableFrom)) {
+        state = borrowed ? State.SAVING : State.READY;
+      }
+    }
+  }
+
+  /** Asks for the next range of a copy, if this is a moment for it. */
+  void copyNextRange() {
+    if (state != State.COPYING || copyingRange || !queue.isEmpty() || context.now() < retryMicros) {
+      return;
+    }
+    copyingRange = true;
+    ask(new RangeAt(applied(), copyFromId, copySince), this::onRange);
+  }
+
+  ShardsImage.ReplicaImage image() {
+    return new ShardsImage.ReplicaImage(
+        shard, applied(), state == State.COPYING ? copySince : applied(), readableFrom);
+  }
+
+  /** What to do once a checkpoint that starts now is stored. */
+  Runnable afterCheckpoint() {
+    long whole = image().wholeThrough();
+    int restartsThen = state == State.SAVING ? restarts : -1;
+    return () -> {
+      checkpointed = whole;
+      if (restarts == restartsThen) {
+        state = State.READY;
+      }
+    };
+  }
+
+  private long appliedOr(long fed) {
+    return queue.isEmpty() ? fed : queue.getFirst().decision.number() - 1;
+  }
+
+  private void resumeAfter(long applied) {
+    long floor = feed.ledger().shard(shard).floor();
+    if (applied < floor && copySince == WHOLE) {
+      copySince = applied;
+    }
+    if (copySince != WHOLE) {
+      state = State.COPYING;
+      copyFromId = Ids.firstOf(shard);
+    } else if (state == State.SAVING) {
+      state = State.CATCHING_UP;
+    }
+    restarts++;
+    repairing = false;
+    copyingRange = false;
+    catchUpTo = Long.MAX_VALUE;
+    queue.clear();
+    feed.replay(shard, Math.max(applied, floor), this::onDecision);
+  }
+
+  private void onRange(ReadResult result) {
+    copyingRange = false;
+    if (result.status() == Status.OK) {
+      result.versions().forEach(this::addBorrowed);
+      context.count(Counter.VERSIONS_COPIED, result.versions().size());
+      copyFromId = result.nextId();
+      if (copyFromId == 0) {
+        history.startShard(shard, applied());
+        copySince = WHOLE;
+        borrowed = true;
+        state = State.CATCHING_UP;
+      }
+    }
+  }
+
+  private void repair(Pending first) {
+    if (repairing || context.now() < Math.max(retryMicros, first.arrivedMicros + PATIENCE_MICROS)) {
+      return;
+    }
+    LongArrayList ids = new LongArrayList();
+    LongArrayList numbers = new LongArrayList();
+    List<List<Version>> destinations = new ArrayList<>();
+    Iterator<Pending> waiting = queue.iterator();
+    for (int looked = 0;
+        waiting.hasNext() && ids.size() < REPAIR_IDS && looked < REPAIR_IDS;
+        looked++) {
+      Pending pending = waiting.next();
+      if (!staging.has(shard, pending.decision.commit().stageKey())) {
+        long[] written = pending.decision.idsOn(shard);
+        List<Version> repaired = Objects.requireNonNullElseGet(pending.repaired, ArrayList::new);
+        pending.repaired = repaired;
+        pending.repairsNeeded = written.length;
+        for (int i = repaired.size(); i < written.length && ids.size() < REPAIR_IDS; i++) {
+          ids.add(written[i]);
+          numbers.add(pending.decision.number());
+          destinations.add(repaired);
+        }
+      }
+    }
+    repairing = true;
+    ask(
+        new Exactly(ids.toLongArray(), numbers.toLongArray()),
+        result -> {
+          repairing = false;
+          for (int i = 0; i < result.versions().size(); i++) {
+            Version version = result.versions().get(i);
+            check(
+                version.id() == ids.getLong(i) && version.number() >= numbers.getLong(i),
+                "a peer answers with the version asked for");
+            destinations.get(i).add(version);
+          }
+          context.count(Counter.VERSIONS_REPAIRED, result.versions().size());
+        });
+  }
+
+  private void ask(PeerMessage.Query query, Consumer<ReadResult> then) {
+    int restartsThen = restarts;
+    peers.readFromOthers(
+        shard,
+        query,
+        result -> {
+          if (restarts == restartsThen) {
+            retryMicros =
+                result.status() == Status.OK ? Long.MIN_VALUE : context.now() + PATIENCE_MICROS;
+            then.accept(result);
+          }
+        });
+  }
+
+  private void addBorrowed(Version version) {
+    borrowed = true;
+    if (version.kind() == Version.Kind.WITHHELD) {
+      readableFrom = Math.max(readableFrom, version.number());
+    } else {
+      history.add(
+          version.id(), version.number(), version.kind() == Version.Kind.DELETED, version.bytes());
+    }
+  }
+}

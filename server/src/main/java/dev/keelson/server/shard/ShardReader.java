@@ -1,0 +1,162 @@
+package dev.keelson.server.shard;
+
+import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.support.Context;
+import dev.keelson.server.support.Counter;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.Query;
+import dev.keelson.server.wire.PeerMessage.ReadResult;
+import dev.keelson.server.wire.PeerMessage.Status;
+import dev.keelson.server.wire.Topology;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Gets a read answered by some replica of a shard: this node's first, then another whenever one
+ * declines or is slow. The first good answer wins.
+ */
+public final class ShardReader {
+  private static final long HEDGE_MICROS = 100_000;
+  private static final long AFTER_DECLINE_MICROS = 20_000;
+  private static final long AFTER_SILENCE_MICROS = 1_000_000;
+  private static final long SUSPICION_MICROS = 2_000_000;
+  private static final long DEADLINE_MICROS = 3_000_000;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final Context context;
+  private final Feed feed;
+  private final Set<Operation> operations = new LinkedHashSet<>();
+  private final Int2LongOpenHashMap suspectedUntil = new Int2LongOpenHashMap();
+  private int rotation;
+
+  public ShardReader(Context context, Feed feed) {
+    this.context = context;
+    this.feed = feed;
+    suspectedUntil.defaultReturnValue(Long.MIN_VALUE);
+  }
+
+  /** Reads from any replica. The result comes later, and within a few seconds. */
+  public void read(int shard, Query query, Consumer<ReadResult> then) {
+    start(shard, query, true, then);
+  }
+
+  void readFromOthers(int shard, Query query, Consumer<ReadResult> then) {
+    start(shard, query, false, then);
+  }
+
+  public void onLinkDown(int node) {
+    suspectedUntil.put(node, context.now() + SUSPICION_MICROS);
+  }
+
+  public void tick() {
+    List.copyOf(operations).forEach(Operation::tick);
+  }
+
+  private void start(int shard, Query query, boolean includingSelf, Consumer<ReadResult> then) {
+    Topology.Placement placement = feed.ledger().topology().shards().get(shard);
+    List<Integer> nodes = new ArrayList<>(placement.replicas());
+    Collections.rotate(nodes, rotation++);
+    if (placement.leaving() != 0 && !nodes.contains(placement.leaving())) {
+      nodes.add(placement.leaving());
+    }
+    nodes.removeIf(node -> !includingSelf && node == context.node());
+    long now = context.now();
+    nodes.sort(
+        Comparator.comparingInt(
+            node -> node == context.node() ? 0 : now < suspectedUntil.get((int) node) ? 2 : 1));
+    Operation operation = new Operation(shard, query, nodes, then);
+    operations.add(operation);
+    operation.askNext();
+  }
+
+  private final class Operation {
+    private final PeerMessage.Read read;
+    private final List<Integer> nodes;
+    private final Consumer<ReadResult> then;
+    private final long startMicros = context.now();
+
+    /** By place in {@code nodes}, when it may be asked again. */
+    private final long[] notBefore;
+
+    private int next;
+    private int awaited;
+    private long hedgeMicros;
+
+    Operation(int shard, Query query, List<Integer> nodes, Consumer<ReadResult> then) {
+      this.nodes = nodes;
+      this.then = then;
+      this.notBefore = new long[nodes.size()];
+      Arrays.fill(notBefore, Long.MIN_VALUE);
+      this.read =
+          new PeerMessage.Read(
+              feed.identity(),
+              context.openCall((from, result) -> onResult(from, (ReadResult) result)),
+              shard,
+              query);
+    }
+
+    void askNext() {
+      long now = context.now();
+      awaited = 0;
+      for (int tries = 0; tries < nodes.size() && awaited == 0; tries++) {
+        int place = next++ % nodes.size();
+        if (now >= notBefore[place]) {
+          notBefore[place] = now + AFTER_SILENCE_MICROS;
+          awaited = nodes.get(place);
+          context.send(awaited, read);
+        }
+      }
+      hedgeMicros = awaited == 0 ? now : now + HEDGE_MICROS;
+    }
+
+    void tick() {
+      long now = context.now();
+      if (tooOld() > nodes.size() / 2 && now > startMicros + AFTER_SILENCE_MICROS) {
+        fail(Status.TOO_OLD);
+      } else if (now > startMicros + DEADLINE_MICROS) {
+        fail(Status.NOT_READY);
+      } else if (now >= hedgeMicros) {
+        if (awaited != 0) {
+          suspectedUntil.put(awaited, now + SUSPICION_MICROS);
+          context.count(Counter.READS_RETRIED);
+        }
+        askNext();
+      }
+    }
+
+    private void onResult(int from, ReadResult result) {
+      if (result.status() == Status.OK) {
+        finish(result);
+        return;
+      }
+      notBefore[nodes.indexOf(from)] =
+          result.status() == Status.TOO_OLD ? NEVER : context.now() + AFTER_DECLINE_MICROS;
+      if (tooOld() == nodes.size()) {
+        fail(Status.TOO_OLD);
+      } else if (from == awaited) {
+        askNext();
+      }
+    }
+
+    private long tooOld() {
+      return Arrays.stream(notBefore).filter(micros -> micros == NEVER).count();
+    }
+
+    private void fail(Status status) {
+      finish(new ReadResult(read.call(), status, List.of(), 0));
+    }
+
+    private void finish(ReadResult result) {
+      context.closeCall(read.call());
+      operations.remove(this);
+      then.accept(result);
+    }
+  }
+}

@@ -1,0 +1,305 @@
+package dev.keelson.server.shard;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.NodeStatus;
+import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.ledger.Decision;
+import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.shard.ShardsImage.ReplicaImage;
+import dev.keelson.server.support.Context;
+import dev.keelson.server.support.Counter;
+import dev.keelson.server.support.Period;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.ReplicaReport;
+import dev.keelson.server.wire.PeerMessage.StageResult;
+import dev.keelson.server.wire.PeerMessage.Status;
+import dev.keelson.server.wire.PeerMessage.ToShards;
+import dev.keelson.server.wire.Staged;
+import dev.keelson.server.wire.Topology;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The shard replicas on one node, with the staging area and the history that they share. */
+public final class Shards implements Feed.Listener {
+  private static final int VERSIONS_PER_STEP = 10_000;
+  private static final long MOST_LOG_BACKLOG_BYTES = 2L * Limits.TRANSACTION_BYTES;
+  private static final long PIN_MICROS = Limits.SESSION_LEASE_MILLIS * 1000;
+
+  /** What to store, and what to tell the shards once it is stored. */
+  public record Cut(
+      ShardsImage image,
+      List<Integer> dropped,
+      Checkpoint.Contents contents,
+      Consumer<StoredObjects> onStored) {}
+
+  private final Context context;
+  private final Feed feed;
+  private final ShardReader peers;
+  private final History history;
+  private final Staging staging;
+  private final Reads reads;
+  private final Int2ObjectLinkedOpenHashMap<Replica> replicas = new Int2ObjectLinkedOpenHashMap<>();
+
+  /** By snapshot, when its pin lapses. */
+  private final Map<Long, Long> pins = new TreeMap<>();
+
+  /** Shards that left since the last checkpoint, and those whose leaving a checkpoint records. */
+  private final Set<Integer> leaving = new TreeSet<>();
+
+  private final Set<Integer> abandoned = new TreeSet<>();
+  private final Period collecting = new Period(100_000);
+  private boolean hasSeenPresent;
+
+  /** Picks up from a checkpoint and the writes staged after it. The feed must be restored. */
+  public Shards(
+      Context context,
+      Feed feed,
+      ShardReader peers,
+      StoredObjects stored,
+      ShardsImage image,
+      List<Staged> staged) {
+    this.context = context;
+    this.feed = feed;
+    this.peers = peers;
+    this.history = new History(context, stored);
+    this.staging = new Staging(context);
+    this.reads = new Reads(context, feed, history, shard -> replicas.get(shard));
+    staged.forEach(staging::keep);
+    abandoned.addAll(image.abandoned());
+    image.replicas().forEach(this::open);
+    onRearranged();
+  }
+
+  /** The node has applied everything that was committed when it started. */
+  public void onPresent() {
+    hasSeenPresent = true;
+  }
+
+  public boolean hosts(int shard) {
+    return replicas.containsKey(shard);
+  }
+
+  /** A recent version's value, if it is in this node's memory and no longer than this. */
+  public byte @Nullable [] peek(long id, long number, int longest) {
+    return hosts(Ids.shard(id)) ? history.peek(id, number, longest) : null;
+  }
+
+  @Override
+  public void onDecision(Decision decision) {
+    for (int shard : decision.shards()) {
+      if (replicas.get(shard) instanceof Replica replica) {
+        replica.onDecision(decision);
+      }
+    }
+  }
+
+  @Override
+  public void onGap(long lastNumber) {
+    replicas.values().forEach(replica -> replica.onGap(lastNumber));
+  }
+
+  @Override
+  public void onRearranged() {
+    List<Topology.Placement> placements = feed.ledger().topology().shards();
+    for (int shard = 0; shard < placements.size(); shard++) {
+      boolean wanted = placements.get(shard).isOn(context.node());
+      if (wanted && !hosts(shard)) {
+        open(new ReplicaImage(shard, 0, 0, 0));
+      } else if (!wanted && hosts(shard)) {
+        replicas.remove(shard).drop();
+        leaving.add(shard);
+      }
+    }
+  }
+
+  public void onMessage(int from, ToShards message) {
+    switch (message) {
+      case PeerMessage.Stage stage -> stage(from, stage);
+      case PeerMessage.Unstage unstage -> {
+        if (unstage.identity() == feed.identity()) {
+          staging.take(unstage.shard(), unstage.key());
+        }
+      }
+      case PeerMessage.Pins wanted ->
+          Arrays.stream(wanted.snapshots())
+              .forEach(snapshot -> pins.put(snapshot, context.now() + PIN_MICROS));
+      case PeerMessage.Read read -> reads.onRead(from, read);
+    }
+  }
+
+  public void step() {
+    boolean mayCopy = hasSeenPresent && hasRoom(2);
+    for (Replica replica : replicas.values()) {
+      int applied = hasRoom(3) ? replica.apply(VERSIONS_PER_STEP) : 0;
+      if (applied > 0) {
+        context.count(Counter.VERSIONS_APPLIED, applied);
+      }
+      if (applied >= VERSIONS_PER_STEP) {
+        context.wakeBy(context.now());
+      }
+      if (hasSeenPresent) {
+        replica.catchUp();
+      }
+      mayCopy &= !replica.isCopyingRange();
+    }
+    // One range at a time leaves the peers' disks and the network to the workstations.
+    for (Iterator<Replica> each = replicas.values().iterator(); mayCopy && each.hasNext(); ) {
+      Replica replica = each.next();
+      replica.copyNextRange();
+      mayCopy = !replica.isCopyingRange();
+    }
+    reads.step();
+  }
+
+  public void tick() {
+    if (collecting.isDue(context.now())) {
+      pins.values().removeIf(lapse -> lapse < context.now());
+      history.collect(pins.keySet());
+      replicas.values().forEach(Replica::boundBacklog);
+      staging.expire(
+          shard ->
+              replicas.get(shard) instanceof Replica replica
+                  ? replica.appliedMillis()
+                  : feed.ledger().timeMillis());
+    }
+  }
+
+  /** Whether enough has been applied for a checkpoint, or something waits for one. */
+  public boolean needsCheckpoint() {
+    if (history.unsavedBytes() >= context.tuning().checkpointBytes()
+        || !leaving.isEmpty()
+        || !abandoned.isEmpty()) {
+      return true;
+    }
+    for (Replica replica : replicas.values()) {
+      Topology.Placement placement = feed.ledger().topology().shards().get(replica.shard());
+      if (replica.state() == Replica.State.SAVING
+          || (replica.isReady()
+              && replica.checkpointed() < placement.changedAt()
+              && replica.applied() >= placement.changedAt())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public boolean hasUnsavedVersions() {
+    return history.unsavedBytes() > 0;
+  }
+
+  /** Ends the current generation for a checkpoint. */
+  public Cut cut() {
+    List<ReplicaImage> images = replicas.values().stream().map(Replica::image).toList();
+    List<Runnable> afterwards = replicas.values().stream().map(Replica::afterCheckpoint).toList();
+    Map<Integer, Long> applied =
+        images.stream().collect(Collectors.toMap(ReplicaImage::shard, ReplicaImage::applied));
+    Generation generation = history.cut(applied);
+    // Objects go only once a stored checkpoint no longer claims them.
+    List<Integer> dropped = List.copyOf(abandoned);
+    abandoned.clear();
+    abandoned.addAll(leaving);
+    leaving.clear();
+    return new Cut(
+        new ShardsImage(images, List.copyOf(abandoned)),
+        dropped,
+        visitor -> generation.forEachNewest(applied::containsKey, visitor),
+        stored -> {
+          history.onStored(stored);
+          afterwards.forEach(Runnable::run);
+        });
+  }
+
+  /** Logs again what the checkpoint just started does not cover. */
+  public void rewriteStaged() {
+    staging.rewrite();
+  }
+
+  public List<ReplicaReport> reports() {
+    return replicas.values().stream()
+        .map(
+            replica ->
+                new ReplicaReport(
+                    replica.shard(),
+                    replica.isReady(),
+                    replica.checkpointed(),
+                    context.host().storedBytes(replica.shard())))
+        .toList();
+  }
+
+  /** What each replica that does not count yet is waiting for. */
+  public List<String> waiting() {
+    return replicas.values().stream()
+        .filter(replica -> !replica.isReady())
+        .map(
+            replica ->
+                "shard "
+                    + replica.shard()
+                    + switch (replica.state()) {
+                      case COPYING -> " is being copied from another replica";
+                      case SAVING -> " is saving what it got from other replicas";
+                      default ->
+                          hasSeenPresent
+                              ? " is fetching missed writes from other replicas, at commit "
+                                  + replica.applied()
+                              : " waits for the sequencer";
+                    })
+        .toList();
+  }
+
+  public List<NodeStatus.Measure> gauges() {
+    return List.of(
+        new NodeStatus.Measure("staged_bytes", staging.bytes()),
+        new NodeStatus.Measure("history_bytes", history.bytes()),
+        new NodeStatus.Measure("pinned_snapshots", pins.size()),
+        new NodeStatus.Measure(
+            "unapplied_decisions", replicas.values().stream().mapToLong(Replica::backlog).sum()));
+  }
+
+  private void open(ReplicaImage image) {
+    replicas.put(image.shard(), new Replica(image, context, feed, history, staging, peers));
+    leaving.remove(image.shard());
+    abandoned.remove(image.shard());
+  }
+
+  private void stage(int from, PeerMessage.Stage stage) {
+    Staged staged = stage.staged();
+    Replica replica = replicas.get(staged.shard());
+    Status status;
+    if (replica == null || stage.identity() != feed.identity()) {
+      status = Status.NOT_READY;
+    } else if (context.host().diskIsFull()) {
+      status = Status.DISK_FULL;
+    } else if (staging.bytes() > context.tuning().stagedBytes()
+        || !hasRoom(2)
+        || context.host().logBacklogBytes() > MOST_LOG_BACKLOG_BYTES) {
+      status = Status.BUSY;
+    } else {
+      // A replica that does not count yet still keeps the writes, which saves fetching them.
+      staging.write(staged);
+      status = replica.isReady() ? Status.OK : Status.NOT_READY;
+    }
+    StageResult result = new StageResult(staged.key(), staged.shard(), status);
+    if (status == Status.OK) {
+      context.whenDurable(() -> context.send(from, result));
+    } else {
+      context.count(Counter.STAGES_DECLINED);
+      context.send(from, result);
+    }
+  }
+
+  /** Whether less than this many checkpoints' worth is waiting to be stored. */
+  private boolean hasRoom(int checkpoints) {
+    return history.unsavedBytes() < checkpoints * context.tuning().checkpointBytes();
+  }
+}

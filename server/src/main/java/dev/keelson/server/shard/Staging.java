@@ -1,0 +1,76 @@
+package dev.keelson.server.shard;
+
+import dev.keelson.server.support.Context;
+import dev.keelson.server.support.Counter;
+import dev.keelson.server.wire.Staged;
+import dev.keelson.server.wire.WalRecord;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The writes on this node that are durable, or about to be, and wait for their decision. */
+final class Staging {
+  private final Context context;
+  private final Int2ObjectLinkedOpenHashMap<Long2ObjectLinkedOpenHashMap<Staged>> byShard =
+      new Int2ObjectLinkedOpenHashMap<>();
+  private long bytes;
+
+  Staging(Context context) {
+    this.context = context;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** Keeps and logs the writes, unless they are here already. */
+  void write(Staged staged) {
+    if (keep(staged)) {
+      context.log(new WalRecord.Stage(staged), staged.weight());
+    }
+  }
+
+  /** Keeps the writes in memory only. Returns whether they are new. */
+  boolean keep(Staged staged) {
+    boolean added = on(staged.shard()).putIfAbsent(staged.key(), staged) == null;
+    bytes += added ? staged.weight() : 0;
+    return added;
+  }
+
+  boolean has(int shard, long key) {
+    return on(shard).containsKey(key);
+  }
+
+  @Nullable Staged take(int shard, long key) {
+    Staged staged = on(shard).remove(key);
+    bytes -= staged == null ? 0 : staged.weight();
+    return staged;
+  }
+
+  /** Drops what can no longer commit, given the log's time up to which each shard has applied. */
+  void expire(IntToLongFunction appliedMillis) {
+    byShard.forEach(
+        (shard, waiting) -> {
+          long millis = appliedMillis.applyAsLong(shard);
+          while (!waiting.isEmpty()
+              && waiting.get(waiting.firstLongKey()).expiryMillis() < millis) {
+            bytes -= waiting.removeFirst().weight();
+            context.count(Counter.STAGES_EXPIRED);
+          }
+        });
+  }
+
+  /** Logs everything again, so that the log before a checkpoint can go. */
+  void rewrite() {
+    byShard
+        .values()
+        .forEach(
+            waiting ->
+                waiting.values().forEach(staged -> context.log(new WalRecord.Stage(staged), 0)));
+  }
+
+  private Long2ObjectLinkedOpenHashMap<Staged> on(int shard) {
+    return byShard.computeIfAbsent(shard, _ -> new Long2ObjectLinkedOpenHashMap<>());
+  }
+}
