@@ -1,0 +1,192 @@
+package dev.keelson.server.node.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HexFormat;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The right to use a data folder: its lock, and the marker that says whose it is.
+ *
+ * <p>A new folder's marker is first a draft, which gets its name once the folder is furnished. A
+ * crash on the way thus leaves a folder that can be told from a damaged one and from a stranger's.
+ */
+final class DataFolder implements Closeable {
+  /** Fills a new folder. */
+  interface Furnisher {
+    void furnish(DataFolder folder) throws IOException;
+  }
+
+  private static final int FORMAT = 1;
+  private static final Pattern VERSION = Pattern.compile("keelson data folder, format (\\d+)\n");
+  private static final Pattern OWNER =
+      Pattern.compile("node (\\d{1,10})\ndatabase (\\p{XDigit}{16})\n");
+
+  /** Closing any channel to a file drops the process's lock on it, so we never open a second. */
+  private static final Set<Path> OPEN_HERE = ConcurrentHashMap.newKeySet();
+
+  private final Path path;
+  private final int node;
+  private @Nullable FileChannel lock;
+  private volatile long database;
+
+  private DataFolder(Path path, int node, long database) {
+    this.path = path;
+    this.node = node;
+    this.database = database;
+  }
+
+  /**
+   * Locks a folder, furnishes it if it is unused, and checks that it is this node's.
+   *
+   * @param database the identity that it must have if it has any, or 0
+   */
+  static DataFolder open(Path path, int node, long database, Furnisher furnisher)
+      throws IOException {
+    DataFolder folder = new DataFolder(Files.createDirectories(path).toRealPath(), node, database);
+    if (!OPEN_HERE.add(folder.path)) {
+      throw folder.inUse();
+    }
+    try {
+      folder.claim(furnisher);
+      return folder;
+    } catch (IOException | RuntimeException e) {
+      folder.close();
+      throw e;
+    }
+  }
+
+  static boolean isUsed(Path path) {
+    return Files.exists(markerIn(path));
+  }
+
+  Path path() {
+    return path;
+  }
+
+  Path log() {
+    return path.resolve("log");
+  }
+
+  Path store() {
+    return path.resolve("store");
+  }
+
+  /** The identity of the database that the folder belongs to, or 0 if that is not known yet. */
+  long database() {
+    return database;
+  }
+
+  /** Ties the folder to a database for good. */
+  void belongTo(long identity) throws IOException {
+    if (database == 0) {
+      DurableFiles.replace(markerIn(path), marker(identity));
+      database = identity;
+    } else if (database != identity) {
+      throw new UnusableFolderException(
+          "%s belongs to database %016x, not to %016x".formatted(path, database, identity));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      if (lock != null) {
+        lock.close();
+      }
+    } finally {
+      OPEN_HERE.remove(path);
+    }
+  }
+
+  private void claim(Furnisher furnisher) throws IOException {
+    Path draft = DurableFiles.draftOf(markerIn(path));
+    if (!isUsed(path) && !Files.exists(draft)) {
+      checkEmpty();
+    }
+    if (path.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
+    }
+    lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
+    if (lock.tryLock() == null) {
+      throw inUse();
+    }
+    if (isUsed(path)) {
+      checkMarker();
+      return;
+    }
+    Files.write(draft, marker(database));
+    DurableFiles.syncFolderOf(draft);
+    emptyOut(log());
+    emptyOut(store());
+    furnisher.furnish(this);
+    DurableFiles.sync(path);
+    DurableFiles.publish(draft, markerIn(path));
+    DurableFiles.syncFolderOf(path);
+  }
+
+  private void checkEmpty() throws IOException {
+    for (Path entry : DurableFiles.list(path)) {
+      if (!entry.endsWith("lock") && !entry.endsWith("lost+found")) {
+        throw new UnusableFolderException(
+            "%s is not a Keelson data folder, and holds %s. Set `data` to an empty folder"
+                .formatted(path, entry.getFileName()));
+      }
+    }
+  }
+
+  private void checkMarker() throws IOException {
+    String text = Files.readString(markerIn(path), StandardCharsets.ISO_8859_1);
+    Matcher version = VERSION.matcher(text);
+    boolean hasVersion = version.lookingAt();
+    if (hasVersion && !version.group(1).equals(Integer.toString(FORMAT))) {
+      throw new UnusableFolderException(
+          "%s has format %s, and this version of Keelson reads only format %d"
+              .formatted(path, version.group(1), FORMAT));
+    }
+    Matcher owner = OWNER.matcher(hasVersion ? text.substring(version.end()) : "");
+    if (!owner.matches()) {
+      throw UnusableFolderException.damaged(markerIn(path), "it does not name its node");
+    } else if (Long.parseLong(owner.group(1)) != node) {
+      throw new UnusableFolderException(
+          "%s belongs to node %s, not to node %d".formatted(path, owner.group(1), node));
+    }
+    long expected = database;
+    database = HexFormat.fromHexDigitsToLong(owner.group(2));
+    if (expected != 0) {
+      belongTo(expected);
+    }
+  }
+
+  private byte[] marker(long identity) {
+    return "keelson data folder, format %s\nnode %s\ndatabase %016x\n"
+        .formatted(FORMAT, node, identity)
+        .getBytes(StandardCharsets.ISO_8859_1);
+  }
+
+  private UnusableFolderException inUse() {
+    return new UnusableFolderException(path + " is in use by a running node");
+  }
+
+  private static Path markerIn(Path path) {
+    return path.resolve("keelson-node");
+  }
+
+  private static void emptyOut(Path folder) throws IOException {
+    for (Path leftover : DurableFiles.list(Files.createDirectories(folder))) {
+      Files.delete(leftover);
+    }
+  }
+}

@@ -1,0 +1,249 @@
+package dev.keelson.server.node.disk;
+
+import dev.keelson.protocol.NodeStatus.Measure;
+import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.host.Recovered;
+import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.wire.WalRecord;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An open data folder, as the logic's thread sees it: no call waits for the disk. Behind it, one
+ * thread stores checkpoints and another keeps the figures fresh.
+ */
+public final class Disk implements Closeable {
+  /**
+   * Which folder, and whose.
+   *
+   * @param database the identity that the folder must have if it has any, or 0
+   * @param limitBytes the folder's size past which the disk counts as full
+   */
+  public record Settings(Path folder, int node, long database, long limitBytes) {
+    /** The log's preallocated files take a modest share of a small limit. */
+    private WriteAheadLog.Layout layout() {
+      int segmentBytes = Math.clamp(Long.highestOneBit(limitBytes / 32), 64 << 10, 16 << 20);
+      return new WriteAheadLog.Layout(
+          segmentBytes, Math.clamp(limitBytes / 8 / segmentBytes, 0, 32));
+    }
+  }
+
+  private record Job(
+      Checkpoint checkpoint, Future<LogPosition> cut, Consumer<StoredObjects> done) {}
+
+  /** A job, and what must be durable before it starts. */
+  private record Submitted(Job job, Future<LogPosition> endOfStep) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
+  private static final Duration WATCH_PERIOD = Duration.ofMillis(250);
+
+  private final Settings settings;
+  private final DataFolder folder;
+  private final FileStore device;
+  private final ObjectStore store;
+  private final RecoveredLog recoveredLog;
+  private final WriteAheadLog log;
+  private final Worker checkpointing;
+  private final Worker watching;
+  private final BlockingQueue<Submitted> jobs = new LinkedBlockingQueue<>(1);
+  private final Map<Integer, Long> shardBytes = new ConcurrentHashMap<>();
+  private final AtomicLong checkpoints = new AtomicLong();
+  private final AtomicLong checkpointNanos = new AtomicLong();
+  private @Nullable Job unsubmitted;
+  private volatile Space space;
+  private volatile List<Measure> storeGauges = List.of();
+  private volatile long joinedDatabase;
+
+  private Disk(
+      Settings settings,
+      DataFolder folder,
+      ObjectStore store,
+      LongConsumer onDurable,
+      Consumer<Throwable> halt)
+      throws IOException {
+    this.settings = settings;
+    this.folder = folder;
+    this.store = store;
+    device = Files.getFileStore(folder.path());
+    space = Space.measure(folder.path(), device, settings.limitBytes());
+    recoveredLog = new RecoveredLog(folder.log(), store.last().cut());
+    log = new WriteAheadLog(folder.log(), recoveredLog, settings.layout(), onDurable, halt);
+    checkpointing = new Worker("keelson-checkpoint", this::storeCheckpoints, halt);
+    watching = new Worker("keelson-disk-watch", this::watch, halt);
+    checkpointing.start();
+    watching.start();
+  }
+
+  /** Makes an unused folder into one whose log holds this record, all or nothing. */
+  public static void found(Settings settings, WalRecord genesis) throws IOException {
+    if (DataFolder.isUsed(settings.folder())) {
+      throw new UnusableFolderException(
+          settings.folder() + " has been used by a node. A new database needs an empty folder");
+    }
+    claim(settings, List.of(genesis)).close();
+  }
+
+  /**
+   * Opens a folder, which may be unused or missing.
+   *
+   * @param onDurable hears the log's tickets, on the log's thread
+   * @param halt hears of a failure after which the node must stop, on any thread
+   */
+  public static Disk open(Settings settings, LongConsumer onDurable, Consumer<Throwable> halt)
+      throws IOException {
+    DataFolder folder = claim(settings, List.of());
+    ObjectStore store = null;
+    try {
+      long cacheBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 8, 32L << 20, 2L << 30);
+      store = ObjectStore.open(folder.store(), cacheBytes);
+      return new Disk(settings, folder, store, onDurable, halt);
+    } catch (IOException | RuntimeException e) {
+      if (store != null) {
+        store.close();
+      }
+      folder.close();
+      throw e;
+    }
+  }
+
+  /** What the folder held when it was opened. Valid until the first checkpoint. */
+  public Recovered recovered() {
+    return new Recovered(store.last().state(), store.picture(), recoveredLog);
+  }
+
+  public long append(WalRecord record) {
+    return log.append(record);
+  }
+
+  public long logBacklogBytes() {
+    return log.backlogBytes();
+  }
+
+  /** Cuts the log here for a checkpoint. {@code done} runs on the thread that stored it. */
+  public void checkpoint(Checkpoint checkpoint, Consumer<StoredObjects> done) {
+    if (unsubmitted != null) {
+      throw new IllegalStateException("A checkpoint is already under way");
+    }
+    unsubmitted = new Job(checkpoint, log.cut(), done);
+  }
+
+  /** Sets going what this step has appended and asked for. */
+  public void endStep() {
+    if (unsubmitted != null) {
+      jobs.add(new Submitted(unsubmitted, log.cut()));
+      unsubmitted = null;
+    }
+    log.submit();
+  }
+
+  public boolean isFull() {
+    return space.isFull();
+  }
+
+  /** A recent estimate, which is 0 for a moment when a shard is first asked about. */
+  public long storedBytes(int shard) {
+    return shardBytes.computeIfAbsent(shard, _ -> 0L);
+  }
+
+  /** Ties the folder to the database that the node has joined, or halts if it has another. */
+  public void joined(long database) {
+    joinedDatabase = database;
+  }
+
+  public List<Measure> counters() {
+    WriteAheadLog.Totals totals = log.totals();
+    return List.of(
+        new Measure("wal_syncs", totals.syncs()),
+        new Measure("wal_bytes", totals.bytes()),
+        new Measure("wal_sync_micros", totals.nanos() / 1000),
+        new Measure("store_checkpoints", checkpoints.get()),
+        new Measure("store_checkpoint_micros", checkpointNanos.get() / 1000));
+  }
+
+  public List<Measure> gauges() {
+    List<Measure> gauges = new ArrayList<>(storeGauges);
+    gauges.add(new Measure("wal_backlog_bytes", log.backlogBytes()));
+    gauges.add(new Measure("disk_used_bytes", space.usedBytes()));
+    gauges.add(new Measure("disk_free_bytes", space.freeBytes()));
+    gauges.add(new Measure("disk_full", isFull() ? 1 : 0));
+    return gauges;
+  }
+
+  /** No read of a picture may be running. What is not durable yet may be lost, as in a crash. */
+  @Override
+  public void close() throws IOException {
+    watching.close();
+    checkpointing.close();
+    try (folder;
+        store) {
+      log.close();
+    }
+  }
+
+  private static DataFolder claim(Settings settings, List<WalRecord> firstRecords)
+      throws IOException {
+    return DataFolder.open(
+        settings.folder(),
+        settings.node(),
+        settings.database(),
+        unused -> {
+          ObjectStore.create(unused.store());
+          WriteAheadLog.create(unused.log(), settings.layout(), firstRecords);
+        });
+  }
+
+  private void storeCheckpoints() throws IOException, InterruptedException, ExecutionException {
+    while (true) {
+      Submitted next = jobs.take();
+      next.endOfStep().get();
+      Job job = next.job();
+      long start = System.nanoTime();
+      store.store(job.checkpoint(), job.cut().get());
+      log.discardBefore(job.cut().get());
+      checkpoints.incrementAndGet();
+      checkpointNanos.addAndGet(System.nanoTime() - start);
+      job.done().accept(store.picture());
+    }
+  }
+
+  private void watch() throws IOException, InterruptedException {
+    for (boolean wasFull = false; ; Thread.sleep(WATCH_PERIOD)) {
+      Space now = Space.measure(folder.path(), device, settings.limitBytes());
+      space = now;
+      if (now.isFull() && !wasFull) {
+        LOG.warn(
+            "Node {} refuses new writes: its data takes {} MiB, and its disk has {} MiB free",
+            settings.node(),
+            now.usedBytes() >> 20,
+            now.freeBytes() >> 20);
+      } else if (wasFull && !now.isFull()) {
+        LOG.info("Node {} has room for new writes again", settings.node());
+      }
+      wasFull = now.isFull();
+      store.freeReleased();
+      storeGauges = store.gauges();
+      shardBytes.replaceAll((shard, _) -> store.estimateBytes(shard));
+      if (joinedDatabase != 0) {
+        FullDisk.outlast("the folder's marker", () -> folder.belongTo(joinedDatabase));
+      }
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package dev.keelson.server.node.disk;
+
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+
+/**
+ * How much room a data folder takes and has.
+ *
+ * @param isFull whether new writes must be refused, so that what was accepted can still be stored
+ */
+record Space(long usedBytes, long freeBytes, boolean isFull) {
+  private static final long MAX_RESERVE_BYTES = 2L << 30;
+
+  static Space measure(Path folder, FileStore disk, long limitBytes) throws IOException {
+    long used = sizeOf(folder);
+    long free = disk.getUsableSpace();
+    long reserve = Math.min(MAX_RESERVE_BYTES, disk.getTotalSpace() / 10);
+    return new Space(used, free, free < reserve || used > limitBytes);
+  }
+
+  private static long sizeOf(Path folder) throws IOException {
+    var sum =
+        new SimpleFileVisitor<Path>() {
+          long bytes;
+
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            bytes += attributes.size();
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException deletedMeanwhile) {
+            return FileVisitResult.CONTINUE;
+          }
+        };
+    Files.walkFileTree(folder, sum);
+    return sum.bytes;
+  }
+}

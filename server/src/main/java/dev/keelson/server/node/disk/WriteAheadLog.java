@@ -1,0 +1,191 @@
+package dev.keelson.server.node.disk;
+
+import dev.keelson.protocol.Output;
+import dev.keelson.server.wire.LogEntry;
+import dev.keelson.server.wire.WalRecord;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write-ahead log, with group commit. The logic's thread appends records and submits them once
+ * a step. The log's thread encodes all that has been submitted into one batch, and syncs it.
+ */
+final class WriteAheadLog implements Closeable {
+  /** The size of the log's files, and how many discarded ones are kept for reuse. */
+  record Layout(int segmentBytes, int maxSpares) {}
+
+  /** Records with the totals up to their end, and perhaps a wish to know where that end is. */
+  private record Group(
+      List<WalRecord> records,
+      long ticket,
+      long weight,
+      @Nullable CompletableFuture<LogPosition> cut) {}
+
+  /** A batch takes no more groups past this, which keeps its buffer small enough to be reused. */
+  private static final int BATCH_BYTES = 512 << 10;
+
+  /** How far a segment may outgrow its size while the next is not ready. */
+  private static final int OVERRUN_BYTES = 256 << 20;
+
+  private final int segmentBytes;
+  private final SegmentSupply supply;
+  private final SegmentWriter writer;
+  private final LongConsumer onDurable;
+  private final Worker writing;
+  private final Worker supplying;
+
+  /** The logic bounds this, by {@link #backlogBytes}. */
+  private final BlockingQueue<Group> submitted = new LinkedBlockingQueue<>();
+
+  // Of the logic's thread.
+  private final List<Group> unsubmitted = new ArrayList<>();
+  private List<WalRecord> appended = new ArrayList<>();
+  private long lastTicket;
+  private long appendedWeight;
+
+  // Written by the log's thread.
+  private volatile long durableWeight;
+  private volatile Totals totals = new Totals(0, 0, 0);
+
+  /** What has been written since the start. */
+  record Totals(long syncs, long bytes, long nanos) {}
+
+  /** Goes on from the end of a recovered log. {@code onDurable} runs on the log's thread. */
+  WriteAheadLog(
+      Path folder,
+      RecoveredLog log,
+      Layout layout,
+      LongConsumer onDurable,
+      Consumer<Throwable> halt)
+      throws IOException {
+    this.onDurable = onDurable;
+    segmentBytes = layout.segmentBytes();
+    supply = new SegmentSupply(folder, log, segmentBytes, layout.maxSpares());
+    writer = new SegmentWriter(log.unfilled().getFirst(), log.end());
+    writing = new Worker("keelson-log", this::writeBatches, halt);
+    supplying = new Worker("keelson-log-supply", supply::run, halt);
+    writing.start();
+    supplying.start();
+  }
+
+  /** Makes a new log in an empty folder, which durably holds these records. */
+  static void create(Path folder, Layout layout, List<WalRecord> records) throws IOException {
+    Segment first = SegmentSupply.begin(folder, layout.segmentBytes());
+    Output batch = new Output();
+    records.forEach(record -> WalRecord.CODEC.writeFrame(record, batch));
+    try (SegmentWriter writer = new SegmentWriter(first, LogPosition.START)) {
+      writer.write(batch.array(), batch.size());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("Interrupted while waiting for disk space", e);
+    }
+  }
+
+  /** Returns the record's ticket. It is not written before {@link #submit}. */
+  long append(WalRecord record) {
+    appended.add(record);
+    appendedWeight += weight(record);
+    return ++lastTicket;
+  }
+
+  /** Hands what has been appended to the log's thread. */
+  void submit() {
+    if (!appended.isEmpty()) {
+      endGroup(null);
+    }
+    submitted.addAll(unsubmitted);
+    unsubmitted.clear();
+  }
+
+  /** About how many bytes have been appended and are not durable yet. */
+  long backlogBytes() {
+    return appendedWeight - durableWeight;
+  }
+
+  /** The place after what has been appended so far, known once all of that is durable. */
+  CompletableFuture<LogPosition> cut() {
+    CompletableFuture<LogPosition> cut = new CompletableFuture<>();
+    endGroup(cut);
+    return cut;
+  }
+
+  void discardBefore(LogPosition cut) throws IOException {
+    supply.discardBefore(cut.segment());
+  }
+
+  Totals totals() {
+    return totals;
+  }
+
+  /** Stops as a crash would: what is not durable yet may be lost. */
+  @Override
+  public void close() throws IOException {
+    writing.close();
+    supplying.close();
+    writer.close();
+  }
+
+  private void endGroup(@Nullable CompletableFuture<LogPosition> cut) {
+    unsubmitted.add(new Group(appended, lastTicket, appendedWeight, cut));
+    appended = new ArrayList<>();
+  }
+
+  private void writeBatches() throws IOException, InterruptedException {
+    Output batch = new Output();
+    while (true) {
+      Group last = encodeSubmitted(batch);
+      if (batch.size() > 0) {
+        write(batch);
+        batch.clear();
+        durableWeight = last.weight();
+        onDurable.accept(last.ticket());
+      }
+      if (last.cut() != null) {
+        last.cut().complete(writer.end());
+      }
+    }
+  }
+
+  /** Waits for a group, encodes it and those behind it up to any cut, and returns the last. */
+  private Group encodeSubmitted(Output batch) throws InterruptedException {
+    while (true) {
+      Group group = submitted.take();
+      group.records().forEach(record -> WalRecord.CODEC.writeFrame(record, batch));
+      if (group.cut() != null || batch.size() >= BATCH_BYTES || submitted.isEmpty()) {
+        return group;
+      }
+    }
+  }
+
+  private void write(Output batch) throws IOException, InterruptedException {
+    long start = System.nanoTime();
+    int offset = writer.end().offset();
+    boolean fits = offset + Segment.batchBytes(batch.size()) <= segmentBytes;
+    if (!fits && offset > Segment.FIRST_OFFSET && (supply.hasNext() || offset > OVERRUN_BYTES)) {
+      writer.moveTo(supply.next());
+    }
+    writer.write(batch.array(), batch.size());
+    Totals before = totals;
+    long nanos = System.nanoTime() - start;
+    totals = new Totals(before.syncs + 1, before.bytes + batch.size(), before.nanos + nanos);
+  }
+
+  private static long weight(WalRecord record) {
+    return switch (record) {
+      case WalRecord.Term _ -> 16;
+      case WalRecord.Entries entries ->
+          entries.entries().stream().mapToLong(LogEntry::weight).sum();
+      case WalRecord.Snapshot snapshot -> snapshot.snapshot().state().length;
+      case WalRecord.Stage stage -> stage.staged().weight();
+    };
+  }
+}
