@@ -1,0 +1,125 @@
+package dev.keelson.server.node.net;
+
+import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.Output;
+import dev.keelson.protocol.Wire;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The start of a connection, at either end: the preamble and the hello, under a deadline. It runs
+ * on a door thread, as the TLS handshake does, so that strangers and crowds cannot stall the logic.
+ * It ends by moving the connection to the logic's thread.
+ */
+abstract class Greeting extends ChannelInboundHandlerAdapter {
+  private static final int MAX_HELLO_BYTES = 2048;
+
+  private final EventLoop destination;
+  private final Complaints complaints;
+  private final Duration patience;
+  private final ByteBuf received = Unpooled.buffer(64);
+  private @Nullable Future<?> deadline;
+  private boolean heardPreamble;
+  private boolean heardHello;
+
+  Greeting(Loop loop, Complaints complaints, Duration patience) {
+    this.destination = loop.io();
+    this.complaints = complaints;
+    this.patience = patience;
+  }
+
+  /** The other side's first bytes are here. Returns false if they were given to another handler. */
+  abstract boolean onPreamble(ChannelHandlerContext context, ByteBuf received) throws IOException;
+
+  /**
+   * Throws to refuse the other side, or returns what makes the connection on the logic's thread.
+   */
+  abstract Supplier<Connection> onHello(Channel channel, Hello hello) throws IOException;
+
+  static void send(Channel channel, byte[] bytes) {
+    var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(bytes));
+  }
+
+  static void send(Channel channel, Hello hello) {
+    Output frame = new Output();
+    Wire.HELLO.writeFrame(hello, frame);
+    send(channel, frame.toArray());
+  }
+
+  @Override
+  public final void handlerAdded(ChannelHandlerContext context) {
+    Runnable giveUp = () -> complaints.close(context.channel(), "no hello came in time");
+    deadline = context.executor().schedule(giveUp, patience.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public final void handlerRemoved(ChannelHandlerContext context) {
+    Objects.requireNonNull(deadline).cancel(false);
+  }
+
+  @Override
+  public final void channelRead(ChannelHandlerContext context, Object message) throws IOException {
+    ByteBuf bytes = (ByteBuf) message;
+    received.writeBytes(bytes);
+    bytes.release();
+    if (!context.channel().isOpen()) {
+      return;
+    }
+    if (!heardPreamble && received.readableBytes() >= Wire.PREAMBLE_BYTES) {
+      if (!onPreamble(context, received)) {
+        return;
+      }
+      Wire.checkPreamble(ByteBufUtil.getBytes(received.readSlice(Wire.PREAMBLE_BYTES)));
+      heardPreamble = true;
+    }
+    if (heardPreamble && !heardHello && received.readableBytes() >= Integer.BYTES) {
+      readHello(context.channel());
+    }
+  }
+
+  @Override
+  public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    complaints.close(context.channel(), cause);
+  }
+
+  private void readHello(Channel channel) throws IOException {
+    int length = received.getInt(received.readerIndex());
+    if (length < 0 || length > MAX_HELLO_BYTES) {
+      throw new MalformedException("a hello cannot be " + length + " bytes long");
+    } else if (received.readableBytes() < Integer.BYTES + length) {
+      return;
+    }
+    byte[] frame = ByteBufUtil.getBytes(received.skipBytes(Integer.BYTES).readSlice(length));
+    Supplier<Connection> connection = onHello(channel, Wire.HELLO.decode(frame));
+    heardHello = true;
+    Objects.requireNonNull(deadline).cancel(false);
+    channel.config().setAutoRead(false);
+    channel
+        .deregister()
+        .addListener(
+            _ -> destination.register(channel).addListener(_ -> arrive(channel, connection)));
+  }
+
+  /** On the logic's thread. What came behind the hello is the connection's first input. */
+  private void arrive(Channel channel, Supplier<Connection> connection) {
+    if (channel.isActive()) {
+      Connection opened = connection.get();
+      channel.pipeline().replace(this, null, opened);
+      channel.config().setAutoRead(true);
+      opened.read(received);
+    }
+  }
+}

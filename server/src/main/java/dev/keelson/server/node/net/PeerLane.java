@@ -1,0 +1,118 @@
+package dev.keelson.server.node.net;
+
+import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.Output;
+import dev.keelson.server.wire.PeerMessage;
+import io.netty.channel.Channel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One of the two send-only connections to another node. It is dialed when there is something to
+ * send, and what is sent meanwhile waits for that one attempt.
+ */
+final class PeerLane {
+  /** Makes one attempt, which ends in {@link #onConnected} or {@link #onFailed}. */
+  interface Dialer {
+    void dial(PeerLane lane);
+  }
+
+  private static final long REDIAL_NANOS = 100_000_000;
+
+  /** Past these, messages are dropped. Below them, a message of any size is taken. */
+  private static final long CONTROL_BACKLOG_BYTES = 32 << 20;
+
+  private static final long BULK_BACKLOG_BYTES = 96 << 20;
+
+  final int node;
+  final boolean bulk;
+  private final Traffic traffic;
+  private final Dialer dialer;
+  private final Runnable onDown;
+  private final List<byte[]> waiting = new ArrayList<>();
+  private long waitingBytes;
+  private @Nullable Connection connection;
+  private boolean dialing;
+  private long lastDialNanos = System.nanoTime() - REDIAL_NANOS;
+
+  PeerLane(int node, boolean bulk, Traffic traffic, Dialer dialer, Runnable onDown) {
+    this.node = node;
+    this.bulk = bulk;
+    this.traffic = traffic;
+    this.dialer = dialer;
+    this.onDown = onDown;
+  }
+
+  long backlogBytes() {
+    return connection == null ? waitingBytes : connection.backlogBytes();
+  }
+
+  /** Returns false if the message was dropped because the other node is too far behind. */
+  boolean send(PeerMessage message) {
+    if (backlogBytes() >= (bulk ? BULK_BACKLOG_BYTES : CONTROL_BACKLOG_BYTES)) {
+      return false;
+    }
+    Output frame = traffic.encode(PeerMessage.CODEC, message);
+    if (connection != null) {
+      connection.send(frame.array(), frame.size());
+    } else {
+      waiting.add(frame.toArray());
+      waitingBytes += frame.size();
+      dialSoon();
+    }
+    return true;
+  }
+
+  Connection onConnected(Channel channel) {
+    Connection opened = new Outbound(channel);
+    waiting.forEach(frame -> opened.send(frame, frame.length));
+    endAttempt();
+    connection = opened;
+    return opened;
+  }
+
+  void onFailed() {
+    endAttempt();
+    onDown.run();
+  }
+
+  void disconnect() {
+    if (connection != null) {
+      connection.end();
+    }
+  }
+
+  private void dialSoon() {
+    if (!dialing) {
+      dialing = true;
+      long delay = Math.max(0, lastDialNanos + REDIAL_NANOS - System.nanoTime());
+      lastDialNanos = System.nanoTime() + delay;
+      var _ = traffic.loop.io().schedule(() -> dialer.dial(this), delay, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void endAttempt() {
+    dialing = false;
+    waiting.clear();
+    waitingBytes = 0;
+  }
+
+  private final class Outbound extends Connection {
+    Outbound(Channel channel) {
+      super(channel, PeerLane.this.traffic);
+    }
+
+    @Override
+    void onFrame(byte[] bytes, int length) {
+      throw new MalformedException("node " + node + " wrote to a one-way connection");
+    }
+
+    @Override
+    void onEnd() {
+      connection = null;
+      onDown.run();
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package dev.keelson.server.node.net;
+
+import dev.keelson.protocol.Hello;
+import dev.keelson.server.host.NodeLogic;
+import dev.keelson.server.wire.PeerMessage;
+import io.netty.channel.Channel;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The links to and from the other nodes. */
+final class Peers {
+  private static final int SILENCE_SECONDS = 2;
+
+  private final Traffic traffic;
+  private final Supplier<NodeLogic> logic;
+  private final Door door;
+  private final Int2ObjectOpenHashMap<Peer> peers = new Int2ObjectOpenHashMap<>();
+  private long droppedMessages;
+
+  Peers(Traffic traffic, Supplier<NodeLogic> logic, Door door) {
+    this.traffic = traffic;
+    this.logic = logic;
+    this.door = door;
+  }
+
+  void send(int node, PeerMessage message) {
+    Peer peer = peer(node);
+    if (peer.address == null || !(message.bulk() ? peer.bulk : peer.control).send(message)) {
+      droppedMessages++;
+    }
+  }
+
+  void locate(int node, String address) {
+    Peer peer = peer(node);
+    peer.located = true;
+    peer.moveTo(address);
+  }
+
+  /** Takes a node's connection in place of its last, from which nothing more is heard. */
+  Connection add(Channel channel, Hello.Peer hello) {
+    Transport.breakAfterSilence(channel, SILENCE_SECONDS);
+    Peer peer = peer(hello.node());
+    if (!peer.located) {
+      peer.moveTo(hello.address());
+    }
+    Inbound connection = new Inbound(channel, peer);
+    Inbound old = peer.inbound.put(hello.bulk(), connection);
+    if (old != null) {
+      old.end();
+    }
+    return connection;
+  }
+
+  long droppedMessages() {
+    return droppedMessages;
+  }
+
+  long backlogBytes() {
+    return peers.values().stream()
+        .mapToLong(peer -> peer.control.backlogBytes() + peer.bulk.backlogBytes())
+        .sum();
+  }
+
+  private Peer peer(int node) {
+    Peer peer = peers.get(node);
+    if (peer == null) {
+      peer = new Peer(node);
+      peers.put(node, peer);
+    }
+    return peer;
+  }
+
+  private final class Peer {
+    final int node;
+    final PeerLane control;
+    final PeerLane bulk;
+
+    /** By whether it is the bulk lane. */
+    final Map<Boolean, Inbound> inbound = new HashMap<>();
+
+    @Nullable String address;
+
+    /** Whether the logic gave the address, which then overrides the node's own word. */
+    boolean located;
+
+    Peer(int node) {
+      this.node = node;
+      control = new PeerLane(node, false, traffic, this::dial, this::reportDown);
+      bulk = new PeerLane(node, true, traffic, this::dial, this::reportDown);
+    }
+
+    void moveTo(String newAddress) {
+      if (!newAddress.equals(address)) {
+        address = newAddress;
+        control.disconnect();
+        bulk.disconnect();
+      }
+    }
+
+    void dial(PeerLane lane) {
+      Function<Channel, Connection> onConnected =
+          channel -> {
+            Transport.breakAfterSilence(channel, SILENCE_SECONDS);
+            return lane.onConnected(channel);
+          };
+      door.dial(node, Objects.requireNonNull(address), lane.bulk, onConnected, lane::onFailed);
+    }
+
+    void reportDown() {
+      traffic.loop.post(() -> logic.get().onLinkDown(node));
+    }
+  }
+
+  private final class Inbound extends Connection {
+    private final Peer peer;
+
+    Inbound(Channel channel, Peer peer) {
+      super(channel, Peers.this.traffic);
+      this.peer = peer;
+    }
+
+    @Override
+    void onFrame(byte[] bytes, int length) {
+      PeerMessage message = PeerMessage.CODEC.decode(bytes, 0, length);
+      traffic.loop.post(() -> logic.get().onMessage(peer.node, message));
+    }
+
+    @Override
+    void onEnd() {
+      peer.inbound.values().remove(this);
+      peer.reportDown();
+    }
+  }
+}

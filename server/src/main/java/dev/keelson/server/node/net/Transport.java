@@ -1,0 +1,53 @@
+package dev.keelson.server.node.net;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import jdk.net.ExtendedSocketOptions;
+
+/** Sockets on epoll where there is epoll, and on NIO elsewhere. */
+final class Transport {
+  private static final boolean EPOLL = Epoll.isAvailable();
+
+  private Transport() {}
+
+  static IoHandlerFactory handlers() {
+    return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  static ChannelFactory<ServerChannel> listeners() {
+    return EPOLL ? EpollServerSocketChannel::new : NioServerSocketChannel::new;
+  }
+
+  static ChannelFactory<Channel> sockets() {
+    return EPOLL ? EpollSocketChannel::new : NioSocketChannel::new;
+  }
+
+  /**
+   * Breaks the connection once the other machine has acknowledged nothing for about this long.
+   * Otherwise TCP backs off for minutes, and a link stays dead long after a partition has healed.
+   */
+  static void breakAfterSilence(Channel channel, int seconds) {
+    int probeSeconds = seconds / 3 + 1;
+    channel.setOption(ChannelOption.SO_KEEPALIVE, true);
+    if (EPOLL) {
+      channel.setOption(EpollChannelOption.TCP_USER_TIMEOUT, seconds * 1000);
+      channel.setOption(EpollChannelOption.TCP_KEEPIDLE, probeSeconds);
+      channel.setOption(EpollChannelOption.TCP_KEEPINTVL, probeSeconds);
+    } else {
+      channel.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), probeSeconds);
+      channel.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), probeSeconds);
+    }
+  }
+}
