@@ -1,33 +1,182 @@
 package dev.keelson.server.node;
 
+import dev.keelson.server.host.Host;
+import dev.keelson.server.host.NodeLogic;
+import dev.keelson.server.host.Recovered;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.node.disk.Disk;
+import dev.keelson.server.node.disk.UnusableFolderException;
+import dev.keelson.server.node.net.Addresses;
+import dev.keelson.server.node.net.Loop;
+import dev.keelson.server.node.net.Network;
+import dev.keelson.server.node.net.Tls;
 import dev.keelson.server.wire.Topology;
+import dev.keelson.server.wire.WalRecord;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.FileSystemException;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A running node. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * A running node. It stops when it is closed, or halts when its logic throws or its disk fails.
+ * Either way its port and its folder are freed, and the process lives on.
+ */
 public final class Node implements AutoCloseable {
-  private Node() {}
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  private final NodeConfig config;
+  private final Thread thread;
+  private final Loop loop;
+  private final CompletableFuture<Boolean> started = new CompletableFuture<>();
+
+  /** The first reason to stop: a failure, or nothing if the node was closed. */
+  private final CompletableFuture<Optional<Throwable>> stopping = new CompletableFuture<>();
+
+  private final CompletableFuture<Optional<Throwable>> stopped = new CompletableFuture<>();
+
+  private Node(NodeConfig config, BiFunction<Host, Recovered, NodeLogic> logic) {
+    this.config = config;
+    Network.Settings port = portOf(config);
+    thread =
+        Thread.ofPlatform()
+            .name("keelson-node-" + config.node())
+            .daemon(false)
+            .unstarted(() -> live(port, logic));
+    loop = new Loop(thread);
+  }
 
   /**
-   * Founds a database in this node's unused folder, and returns its identity: the one in the
-   * settings, or else a random one.
+   * Founds a database in this node's unused folder. The other nodes start with empty folders.
+   *
+   * @return the database's identity: the one in the settings, or else a random one
+   * @throws StartupException if the folder has been used or cannot be written
    */
   public static long found(
       NodeConfig config, List<Topology.Node> nodes, int shards, int replication) {
-    throw new UnsupportedOperationException("not built yet");
+    long identity =
+        config.database() == 0 ? new SecureRandom().nextLong(1, Long.MAX_VALUE) : config.database();
+    WalRecord genesis = notWired();
+    try {
+      Disk.found(folderOf(config.withDatabase(identity)), genesis);
+      return identity;
+    } catch (IOException e) {
+      throw cannotStart(config, e);
+    }
   }
 
-  /** Starts a node, or throws {@link StartupException}. */
+  /**
+   * Starts a node, and returns once it has recovered its folder and is listening.
+   *
+   * @throws StartupException if its settings, credentials, folder or port do not allow that
+   */
   public static Node start(NodeConfig config) {
-    throw new UnsupportedOperationException("not built yet");
+    return start(config, Tuning.forHeap(Runtime.getRuntime().maxMemory()));
+  }
+
+  /** Like {@link #start(NodeConfig)}, for a node that does not have the heap to itself. */
+  public static Node start(NodeConfig config, Tuning tuning) {
+    return start(config, (host, disk) -> notWired());
+  }
+
+  static Node start(NodeConfig config, BiFunction<Host, Recovered, NodeLogic> logic) {
+    Node node = new Node(config, logic);
+    node.thread.start();
+    if (!node.started.join()) {
+      throw cannotStart(config, node.awaitStop().orElseThrow());
+    }
+    return node;
   }
 
   /** Waits until the node has stopped, and returns what halted it unless it was closed. */
   public Optional<Throwable> awaitStop() {
+    return stopped.join();
+  }
+
+  /** Stops the node, and waits for that. Nothing that it has acknowledged is lost. */
+  @Override
+  public void close() {
+    stop(Optional.empty());
+    stopped.join();
+  }
+
+  // Becomes Genesis.create(identity, nodes, shards, replication) in found, and
+  // new NodeCore(config.node(), tuning, host, disk) in start.
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  private static <T> T notWired() {
     throw new UnsupportedOperationException("not built yet");
   }
 
-  @Override
-  public void close() {}
+  private void live(Network.Settings port, BiFunction<Host, Recovered, NodeLogic> logic) {
+    try (RealHost host = new RealHost(folderOf(config), port, loop, this::halt)) {
+      host.start(logic);
+      LOG.info("Node {} is listening on {}", config.node(), config.listen());
+      started.complete(true);
+      host.run(() -> !stopping.isDone());
+    } catch (Throwable e) {
+      halt(e);
+    } finally {
+      started.complete(false);
+      stopped.complete(stopping.getNow(Optional.empty()));
+      loop.stop();
+    }
+  }
+
+  private void halt(Throwable failure) {
+    if (stop(Optional.of(failure)) && started.isDone()) {
+      Throwable cause = unwrap(failure);
+      if (cause instanceof UnusableFolderException) {
+        LOG.error("Node {} halts: {}", config.node(), cause.getMessage());
+      } else {
+        LOG.error("Node {} halts rather than risk a wrong answer", config.node(), cause);
+      }
+    }
+  }
+
+  private boolean stop(Optional<Throwable> reason) {
+    boolean first = stopping.complete(reason);
+    loop.submit(() -> {});
+    return first;
+  }
+
+  private static Disk.Settings folderOf(NodeConfig config) {
+    return new Disk.Settings(
+        config.data(), config.node(), config.database(), config.diskLimitBytes());
+  }
+
+  private static Network.Settings portOf(NodeConfig config) {
+    try {
+      InetSocketAddress listen = Addresses.resolve(config.listen());
+      if (listen.isUnresolved()) {
+        throw new IOException("`listen` names an unknown host, " + listen.getHostString());
+      } else if (config.credentials() == null && !listen.getAddress().isLoopbackAddress()) {
+        throw new IOException(
+            "other machines can reach " + config.listen() + ", so `credentials` must be set");
+      }
+      Tls tls = config.credentials() == null ? null : Tls.load(config.credentials(), config.node());
+      return new Network.Settings(config.node(), listen, config.advertise(), tls);
+    } catch (IOException e) {
+      throw cannotStart(config, e);
+    }
+  }
+
+  private static StartupException cannotStart(NodeConfig config, Throwable failure) {
+    Throwable cause = unwrap(failure);
+    // The message of a FileSystemException is often only a path.
+    boolean readable = cause instanceof IOException && !(cause instanceof FileSystemException);
+    String why = readable ? cause.getMessage() : cause.toString();
+    return new StartupException("Node " + config.node() + " cannot start: " + why, cause);
+  }
+
+  private static Throwable unwrap(Throwable failure) {
+    return failure instanceof UncheckedIOException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
+  }
 }

@@ -1,0 +1,175 @@
+package dev.keelson.server.node;
+
+import dev.keelson.protocol.NodeStatus.Measure;
+import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.host.Host;
+import dev.keelson.server.host.NodeLogic;
+import dev.keelson.server.host.Recovered;
+import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.node.disk.Disk;
+import dev.keelson.server.node.net.Loop;
+import dev.keelson.server.node.net.Network;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.WalRecord;
+import java.io.Closeable;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The host of a real node. It belongs to the logic's thread, whose every turn polls the sockets,
+ * delivers the events, calls {@link NodeLogic#step}, and then flushes the log and the sockets.
+ */
+final class RealHost implements Host, Closeable {
+  private static final long MAX_SLEEP_MICROS = 1_000_000;
+  private static final long IDENTITY_CHECK_MICROS = 250_000;
+
+  private final long startNanos = System.nanoTime();
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final Loop loop;
+  private final Consumer<Throwable> halt;
+  private final Disk disk;
+  private final Network network;
+  private final ExecutorService readers;
+  private @Nullable NodeLogic logic;
+  private boolean joined;
+  private long nextIdentityCheckMicros;
+
+  /** Opens the data folder. {@code halt} hears of other threads' fatal failures. */
+  RealHost(Disk.Settings folder, Network.Settings port, Loop loop, Consumer<Throwable> halt)
+      throws IOException {
+    this.loop = loop;
+    this.halt = halt;
+    disk = Disk.open(folder, ticket -> loop.submit(() -> logic().onDurable(ticket)), halt);
+    network = new Network(port, loop, this::logic);
+    readers =
+        Executors.newFixedThreadPool(
+            Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 16),
+            Thread.ofPlatform().name("keelson-read-", 1).daemon().factory());
+  }
+
+  /** Has the logic recover from the disk, and then opens the port. */
+  void start(BiFunction<Host, Recovered, NodeLogic> factory) throws IOException {
+    logic = factory.apply(this, disk.recovered());
+    network.listen(
+        (channel, _) -> {
+          var _ = channel.close();
+        });
+  }
+
+  /** Takes turns for as long as the node is running. */
+  void run(BooleanSupplier running) {
+    while (running.getAsBoolean()) {
+      long dueMicros = logic().step();
+      disk.endStep();
+      network.flush();
+      noteIdentity();
+      loop.turn(startNanos + 1000 * Math.clamp(dueMicros, 0, nowMicros() + MAX_SLEEP_MICROS));
+    }
+  }
+
+  @Override
+  public long nowMicros() {
+    return (System.nanoTime() - startNanos) / 1000;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void send(int node, PeerMessage message) {
+    network.send(node, message);
+  }
+
+  @Override
+  public void locate(int node, String address) {
+    network.locate(node, address);
+  }
+
+  @Override
+  public long append(WalRecord record) {
+    return disk.append(record);
+  }
+
+  @Override
+  public long logBacklogBytes() {
+    return disk.logBacklogBytes();
+  }
+
+  @Override
+  public void checkpoint(Checkpoint checkpoint, Consumer<StoredObjects> done) {
+    disk.checkpoint(checkpoint, picture -> loop.submit(() -> done.accept(picture)));
+  }
+
+  @Override
+  public <T> void read(Supplier<T> work, Consumer<T> then) {
+    readers.execute(
+        () -> {
+          try {
+            T result = work.get();
+            loop.submit(() -> then.accept(result));
+          } catch (Throwable e) {
+            halt.accept(e);
+          }
+        });
+  }
+
+  @Override
+  public boolean diskIsFull() {
+    return disk.isFull();
+  }
+
+  @Override
+  public long storedBytes(int shard) {
+    return disk.storedBytes(shard);
+  }
+
+  List<Measure> counters() {
+    List<Measure> own = List.of(new Measure("loop_turns", loop.turns()));
+    return Stream.of(own, network.counters(), disk.counters(), Jvm.counters())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  List<Measure> gauges() {
+    return Stream.of(network.gauges(), disk.gauges(), Jvm.gauges()).flatMap(List::stream).toList();
+  }
+
+  /** Stops as a crash would, except that every thread, socket and file is freed. */
+  @Override
+  public void close() throws IOException {
+    try (disk;
+        readers) {
+      network.close();
+      loop.stop();
+      readers.shutdownNow();
+    }
+  }
+
+  private NodeLogic logic() {
+    return Objects.requireNonNull(logic);
+  }
+
+  /** A node that starts with an empty folder learns its database's identity from the others. */
+  private void noteIdentity() {
+    if (!joined && nowMicros() >= nextIdentityCheckMicros) {
+      nextIdentityCheckMicros = nowMicros() + IDENTITY_CHECK_MICROS;
+      long identity = logic().status().identity();
+      joined = identity != 0;
+      disk.joined(identity);
+    }
+  }
+}
