@@ -1,0 +1,103 @@
+package dev.keelson.torture.check;
+
+import dev.keelson.torture.history.Event;
+import dev.keelson.torture.history.Event.Fault;
+import dev.keelson.torture.history.Event.Span;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Measures how long commits paused in each kind of fault, and finds errors that none excuses. */
+final class Availability {
+  /** Shorter gaps between commits are not worth attributing. */
+  private static final long NOTICEABLE_MICROS = 20_000;
+
+  private final History history;
+  private final List<Fault> faults;
+
+  Availability(History history) {
+    this.history = history;
+    this.faults = history.events(Fault.class);
+  }
+
+  void checkErrors(Findings findings) {
+    if (history.events(Event.Supervised.class).isEmpty()) {
+      return;
+    }
+    for (History.Recorded<Event.Ended> error : history.recorded(Event.Ended.class)) {
+      Span call = new Span(error.event().called(), error.event().to());
+      List<Fault> during = during(call);
+      if (during.stream().noneMatch(fault -> excuses(fault, error.client()))) {
+        findings.add(
+            Anomaly.CALLER_ERROR,
+            () -> error.client() + " in " + call + ": " + error.event().detail() + " " + during);
+      }
+    }
+  }
+
+  /** For each fault, the longest time in which one client had no update acknowledged. */
+  Map<Fault, Long> clientPauses() {
+    Map<Fault, Long> pauses = noPauses();
+    updates()
+        .collect(Collectors.groupingBy(run -> run.source.client()))
+        .forEach((client, runs) -> attributeGaps(runs.stream(), client, pauses));
+    return pauses;
+  }
+
+  /** For each fault, the longest time in which no client had an update acknowledged. */
+  Map<Fault, Long> clusterPauses() {
+    Map<Fault, Long> pauses = noPauses();
+    attributeGaps(updates(), "every client", pauses);
+    return pauses;
+  }
+
+  /** The longest time without any acknowledged update, whatever the cause. */
+  long longestGapMicros() {
+    return gaps(updates()).mapToLong(Span::micros).max().orElse(0);
+  }
+
+  private Map<Fault, Long> noPauses() {
+    Map<Fault, Long> pauses = new LinkedHashMap<>();
+    faults.forEach(fault -> pauses.put(fault, 0L));
+    return pauses;
+  }
+
+  /** Updates whose own process got the acknowledgement. */
+  private Stream<Run> updates() {
+    LongOpenHashSet doubted = new LongOpenHashSet();
+    history.events(Event.Resolved.class).forEach(resolved -> doubted.add(resolved.run()));
+    return history.runs.stream()
+        .filter(run -> run.acknowledged() && run.writes.length > 0 && !doubted.contains(run.id));
+  }
+
+  private void attributeGaps(Stream<Run> updates, String client, Map<Fault, Long> pauses) {
+    for (Span gap : gaps(updates).toList()) {
+      List<Fault> during = during(gap);
+      if (during.stream().noneMatch(fault -> fault.client().equals(client))) {
+        boolean outage = during.stream().anyMatch(fault -> !fault.tolerated());
+        during.stream()
+            .filter(fault -> fault.tolerated() != outage)
+            .forEach(fault -> pauses.merge(fault, gap.micros(), Math::max));
+      }
+    }
+  }
+
+  private static Stream<Span> gaps(Stream<Run> updates) {
+    long[] times = updates.mapToLong(run -> run.to).sorted().toArray();
+    return IntStream.range(1, times.length)
+        .filter(i -> times[i] - times[i - 1] >= NOTICEABLE_MICROS)
+        .mapToObj(i -> new Span(times[i - 1], times[i]));
+  }
+
+  private List<Fault> during(Span span) {
+    return faults.stream().filter(fault -> fault.span().overlaps(span)).toList();
+  }
+
+  private static boolean excuses(Fault fault, String client) {
+    return !fault.tolerated() || fault.client().equals(client);
+  }
+}

@@ -1,0 +1,135 @@
+package dev.keelson.torture.history;
+
+import dev.keelson.protocol.Tag;
+import java.util.List;
+
+/** One entry of a history. Times are microseconds on the {@link Clock} of the recording machine. */
+public sealed interface Event {
+  /** The first entry of a file. Files with the same {@code clock} share one clock exactly. */
+  @Tag(1)
+  record Opened(int format, String client, long clock) implements Event {}
+
+  /** One run of a transaction's body, recorded before its commit can be sent. */
+  @Tag(2)
+  record Ran(long run, List<Read> reads, List<Write> writes) implements Event {}
+
+  /**
+   * What the application learned about a run. A run whose process died has no such entry.
+   *
+   * @param called when the application's call began
+   * @param from with {@code to}, the span in which the run must take its place in the order
+   * @param number the commit number that it was told, or 0
+   * @param detail the error, if there was one
+   */
+  @Tag(3)
+  record Ended(long run, Result result, long called, long from, long to, long number, String detail)
+      implements Event {}
+
+  /** Another process settled a run: committed, aborted, or still in doubt if it was forgotten. */
+  @Tag(4)
+  record Resolved(long run, Result result, long number, long at) implements Event {}
+
+  /** This file's client was told that it held a lock on these objects throughout the span. */
+  @Tag(5)
+  record Held(long[] keys, Span span) implements Event {}
+
+  /** Asked during the span, the cluster named this client as the holder of a lock. */
+  @Tag(6)
+  record HolderSeen(String holder, Span span) implements Event {}
+
+  /**
+   * A watch from start to end.
+   *
+   * @param before the lists' lengths as read just after the watch began
+   * @param after their lengths as read later, which the watch was then given time to report
+   */
+  @Tag(7)
+  record Watched(long[] keys, long[] before, long[] after, List<Delivery> deliveries)
+      implements Event {}
+
+  /**
+   * A fault, from its start until the cluster had recovered.
+   *
+   * @param tolerated whether callers are promised no error, as when one node is lost
+   * @param client the client that it struck, to which that promise does not extend, or empty
+   */
+  @Tag(8)
+  record Fault(String kind, String detail, Span span, boolean tolerated, String client)
+      implements Event {}
+
+  /** Nothing that this client sent during the span reached a node before its end. */
+  @Tag(9)
+  record Silenced(String client, Span span) implements Event {}
+
+  /** Something seen to be wrong on the spot, such as a crash or a hang. */
+  @Tag(10)
+  record Incident(String description) implements Event {}
+
+  /** Every fault of this history is on record, so an error outside them is a violation. */
+  @Tag(11)
+  record Supervised() implements Event {}
+
+  /**
+   * A value that was read.
+   *
+   * @param writer the run that the value names as its writer, or 0 if the object was absent
+   * @param number the commit number that the cluster gave for it, or 0 if it gave none
+   */
+  record Read(long key, long writer, int checksum, long number) {}
+
+  /** A value that was to be written. */
+  record Write(long key, Change change, int checksum) {}
+
+  /** A change that a watch reported, with the list's length. */
+  record Delivery(long key, long length, long number) {}
+
+  /** A stretch of time, with both ends. */
+  record Span(long from, long to) {
+    public long micros() {
+      return to - from;
+    }
+
+    @Override
+    public String toString() {
+      return Clock.format(from) + " to " + Clock.format(to);
+    }
+
+    public boolean contains(Span other) {
+      return from <= other.from && other.to <= to;
+    }
+
+    public boolean overlaps(Span other) {
+      return from <= other.to && other.from <= to;
+    }
+
+    /** What is left when each end is uncertain by this much. It may be empty. */
+    public Span narrowed(long micros) {
+      return new Span(from + micros, to - micros);
+    }
+  }
+
+  /** How a write relates to the version before it. */
+  enum Change {
+    CREATE,
+    /** Extends the list that the same run read. */
+    APPEND,
+    /** Replaces a value unseen. */
+    OVERWRITE,
+    /** Removes the value that the same run read. */
+    DELETE
+  }
+
+  /** How a run ended. */
+  enum Result {
+    COMMITTED,
+    /** A committed reading of every object by a new client, once the work was over. */
+    AUDITED,
+    /** The body threw and its exception reached the caller: no effect, but a fresh picture. */
+    THREW,
+    /** Rerun, conflicted, fenced, given up or offline: no effect, and a consistent picture. */
+    ABORTED,
+    /** Like {@link #ABORTED}, with an error that reached the caller. */
+    FAILED,
+    IN_DOUBT
+  }
+}
