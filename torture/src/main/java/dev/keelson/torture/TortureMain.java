@@ -1,0 +1,144 @@
+package dev.keelson.torture;
+
+import dev.keelson.cli.Main;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.torture.check.Checker;
+import dev.keelson.torture.check.Report;
+import dev.keelson.torture.fault.Disks;
+import dev.keelson.torture.fault.FaultKind;
+import dev.keelson.torture.fault.Nemesis;
+import dev.keelson.torture.fault.Rig;
+import dev.keelson.torture.history.Clock;
+import dev.keelson.torture.history.Event;
+import dev.keelson.torture.history.HistoryFile;
+import dev.keelson.torture.workload.Fleet;
+import dev.keelson.torture.workload.Supervisor;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code keelson torture} command. */
+@Command(
+    name = "keelson torture",
+    description = "Run workstations against a local cluster under faults, and check what they saw.",
+    subcommands = {RecordCommand.class, CheckCommand.class},
+    showDefaultValues = true,
+    sortOptions = false)
+public final class TortureMain implements Callable<Integer> {
+  private static final String DATASET = "torture";
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "NAME",
+      completionCandidates = FaultNames.class,
+      description = "all, none, or some of: ${COMPLETION-CANDIDATES}.")
+  List<String> faults = List.of("all");
+
+  @Option(names = "--nodes", paramLabel = "N", description = "Server nodes, at least 3.")
+  int nodes = 3;
+
+  @Option(names = "--replication", paramLabel = "3|5", description = "Replicas of each shard.")
+  int replication = 3;
+
+  @Mixin WorkloadOptions workload = new WorkloadOptions();
+
+  @Option(
+      names = "--folder",
+      paramLabel = "FOLDER",
+      description =
+          "A new folder to keep disks, logs and histories in. Without it they are kept only after a violation.")
+  @Nullable Path folder;
+
+  @Mixin ReportOptions output = new ReportOptions();
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  static final class FaultNames implements Iterable<String> {
+    @Override
+    public Iterator<String> iterator() {
+      return Arrays.stream(FaultKind.values()).map(FaultKind::label).iterator();
+    }
+  }
+
+  public static void main(String[] arguments) {
+    System.exit(Main.commandLine(new TortureMain()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    List<FaultKind> kinds = faults.stream().flatMap(TortureMain::kindsNamed).distinct().toList();
+    workload.validate();
+    if ((replication != 3 && replication != 5) || nodes < replication) {
+      throw new IllegalArgumentException("Give 3 or 5 replicas, and at least as many nodes");
+    }
+    Path root =
+        folder == null
+            ? Files.createTempDirectory("keelson-torture")
+            : Files.createDirectory(folder);
+    output
+        .log()
+        .printf("Seed %d, %d nodes, %d replicas, in %s%n", workload.seed, nodes, replication, root);
+    Path histories = root.resolve("history");
+    torture(root, histories, kinds);
+    Report report = Checker.check(List.of(histories), Duration.ZERO);
+    if (report.violations() == 0 && folder == null) {
+      Disks.wipe(root);
+      Files.delete(root);
+    }
+    return output.print(report);
+  }
+
+  private void torture(Path root, Path histories, List<FaultKind> kinds)
+      throws IOException, InterruptedException {
+    try (HistoryFile history = new HistoryFile(histories, "supervisor", Clock.system());
+        Rig rig = new Rig(root, nodes, replication)) {
+      history.add(new Event.Supervised());
+      rig.start();
+      ClientOptions options = ClientOptions.of(rig.addresses().toArray(String[]::new));
+      try (Supervisor supervisor = new Supervisor(options, DATASET, history);
+          Fleet fleet = workload.start(supervisor, histories, "w", rig.addresses())) {
+        try {
+          new Nemesis(rig, fleet, supervisor, history, kinds, workload.seed, output.log())
+              .run(Duration.ofSeconds(workload.seconds));
+        } catch (Rig.StuckException e) {
+          output.log().println(e);
+          history.add(new Event.Incident(e.toString()));
+        }
+        fleet.finish();
+        supervisor.audit(rig.addresses());
+      }
+    }
+  }
+
+  private static Stream<FaultKind> kindsNamed(String name) {
+    List<FaultKind> named =
+        Arrays.stream(FaultKind.values())
+            .filter(kind -> name.equals("all") || name.equals(kind.label()))
+            .toList();
+    if (named.isEmpty() && !name.equals("none")) {
+      throw new IllegalArgumentException(
+          "There is no fault '"
+              + name
+              + "'. Give all, none, or some of: "
+              + String.join(", ", new FaultNames()));
+    }
+    return named.stream();
+  }
+}

@@ -1,0 +1,65 @@
+package dev.keelson.torture.fault;
+
+import java.util.Locale;
+
+/** The faults that can be dealt. {@link Strike} carries them out. */
+public enum FaultKind {
+  /** A node gets kill -9. */
+  KILL(Target.NODE),
+  /** A node is shut down in good order. */
+  RESTART(Target.NODE),
+  KILL_ALL(Target.CLUSTER),
+  /** A node is frozen. */
+  PAUSE(Target.NODE),
+  /** A node is cut off from the others, and perhaps from its clients. */
+  ISOLATE(Target.NODE),
+  /** The nodes are parted into two sides at random. */
+  SPLIT(Target.NODE),
+  /** A node can only hear, or only be heard. */
+  ONE_WAY(Target.NODE),
+  /** Two nodes lose each other and nobody else. */
+  CUT_LINK(Target.NODE),
+  /** Everything to and from a node is late. */
+  DELAY(Target.NODE),
+  /** A gateway's replies vanish. */
+  DROP_REPLIES(Target.NODE),
+  /** A gateway and its clients lose each other, one way or both. */
+  CUT_GATEWAY(Target.NODE),
+  WIPE(Target.DISK),
+  /** A node restarts from an old copy of its disk. */
+  ROLL_BACK(Target.DISK),
+  CORRUPT(Target.DISK),
+  FULL_DISK(Target.NODE),
+  KILL_CLIENT(Target.CLIENT),
+  PAUSE_CLIENT(Target.CLIENT),
+  /** A client loses every node, one way or both. */
+  CUT_CLIENT(Target.CLIENT),
+  /** A node joins, and one is killed while shards move. */
+  ADD_NODE(Target.MEMBERSHIP),
+  /** A node is drained, and one is killed while shards move. */
+  DRAIN_NODE(Target.MEMBERSHIP),
+  /** A node is killed during a backup. */
+  BACKUP(Target.NODE);
+
+  /** What a fault needs for itself while others overlap it. */
+  enum Target {
+    NODE,
+    /** A node whose disk is lost, which only a minority may be at a time. */
+    DISK,
+    CLIENT,
+    /** Every node that no other fault has. */
+    CLUSTER,
+    MEMBERSHIP
+  }
+
+  final Target target;
+
+  FaultKind(Target target) {
+    this.target = target;
+  }
+
+  /** Its name on the command line and in reports. */
+  public String label() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,182 @@
+package dev.keelson.torture.fault;
+
+import dev.keelson.torture.fault.FaultKind.Target;
+import dev.keelson.torture.history.Clock;
+import dev.keelson.torture.history.Event;
+import dev.keelson.torture.history.Event.Span;
+import dev.keelson.torture.history.HistoryFile;
+import dev.keelson.torture.workload.Fleet;
+import dev.keelson.torture.workload.Supervisor;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+
+/**
+ * Deals faults from a shuffled deck, so that every kind comes equally often, in episodes: one fault
+ * or a few at once, half of the time aimed at the leader, and then a wait until the cluster is
+ * whole and every workstation commits again.
+ */
+public final class Nemesis {
+  private static final int OVERLAP_PERCENT = 25;
+  private static final long CALM_MILLIS = 500;
+  private static final Executor THREAD_EACH = work -> Thread.ofPlatform().daemon().start(work);
+
+  private final Strike.Scene scene;
+  private final Rig rig;
+  private final List<FaultKind> kinds;
+  private final SplittableRandom random;
+  private final PrintWriter log;
+  private final List<FaultKind> deck = new ArrayList<>();
+
+  public Nemesis(
+      Rig rig,
+      Fleet fleet,
+      Supervisor supervisor,
+      HistoryFile history,
+      List<FaultKind> kinds,
+      long seed,
+      PrintWriter log) {
+    this.scene = new Strike.Scene(rig, fleet, supervisor, history);
+    this.rig = rig;
+    this.kinds = kinds;
+    this.random = new SplittableRandom(seed);
+    this.log = log;
+  }
+
+  /**
+   * Starts episodes until the time is up.
+   *
+   * @throws Rig.StuckException if the cluster does not recover from one
+   */
+  public void run(Duration duration) throws InterruptedException {
+    awaitRecovery();
+    long end = scene.history().now() + duration.toNanos() / 1000;
+    while (scene.history().now() < end) {
+      Thread.sleep(CALM_MILLIS);
+      if (!kinds.isEmpty()) {
+        episode();
+      }
+    }
+  }
+
+  private void episode() throws InterruptedException {
+    int leader = rig.leader();
+    List<Integer> nodes = new ArrayList<>(rig.members);
+    Collections.shuffle(nodes, random);
+    if (random.nextBoolean()) {
+      Collections.swap(nodes, 0, nodes.indexOf(leader));
+    }
+    List<Strike> strikes = deal(nodes);
+    long start = scene.history().now();
+    try {
+      carryOut(strikes, nodes);
+      awaitRecovery();
+    } finally {
+      Span span = new Span(start, scene.history().now());
+      for (Strike strike : strikes) {
+        record(strike, span, leader, strikes.size() > 1);
+      }
+    }
+  }
+
+  /** Takes each fault's victim from the list, which leaves the bystanders. */
+  private List<Strike> deal(List<Integer> nodes) {
+    if (deck.isEmpty()) {
+      deck.addAll(kinds);
+      Collections.shuffle(deck, random);
+    }
+    int wanted = random.nextInt(100) < OVERLAP_PERCENT ? random.nextInt(2, 4) : 1;
+    List<Strike> strikes = new ArrayList<>();
+    while (strikes.size() < wanted && !deck.isEmpty() && !nodes.isEmpty()) {
+      if (!fits(deck.getLast(), strikes)) {
+        break;
+      }
+      FaultKind kind = keepingSize(deck.removeLast());
+      int victim =
+          kind.target == Target.CLIENT ? random.nextInt(scene.fleet().size()) : nodes.removeFirst();
+      strikes.add(new Strike(scene, kind, victim, random.split()));
+    }
+    return strikes;
+  }
+
+  /** The promises hold while only a minority of each group has lost its disk. */
+  private boolean fits(FaultKind kind, List<Strike> others) {
+    long alike = others.stream().filter(other -> other.kind.target == kind.target).count();
+    boolean sharesBystanders = others.stream().anyMatch(other -> touchesBystanders(other.kind));
+    return switch (kind.target) {
+      case DISK -> alike < Math.max(1, (rig.replication - 1) / 2);
+      case CLIENT -> alike == 0;
+      case NODE, CLUSTER, MEMBERSHIP -> !(touchesBystanders(kind) && sharesBystanders);
+    };
+  }
+
+  private static boolean touchesBystanders(FaultKind kind) {
+    return kind.target == Target.CLUSTER
+        || kind.target == Target.MEMBERSHIP
+        || kind == FaultKind.FULL_DISK;
+  }
+
+  /** Adds and drains by turns, whichever was drawn. */
+  private FaultKind keepingSize(FaultKind kind) {
+    if (kind.target != Target.MEMBERSHIP) {
+      return kind;
+    }
+    return rig.members.size() > rig.founders ? FaultKind.DRAIN_NODE : FaultKind.ADD_NODE;
+  }
+
+  private void carryOut(List<Strike> strikes, List<Integer> bystanders) {
+    List<CompletableFuture<Void>> running = new ArrayList<>();
+    for (Strike strike : strikes) {
+      long delayMillis = running.isEmpty() ? 0 : random.nextLong(1500);
+      running.add(
+          CompletableFuture.runAsync(() -> carryOut(strike, delayMillis, bystanders), THREAD_EACH));
+    }
+    try {
+      CompletableFuture.allOf(running.toArray(CompletableFuture[]::new)).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private static void carryOut(Strike strike, long delayMillis, List<Integer> bystanders) {
+    try {
+      Thread.sleep(delayMillis);
+      strike.run(bystanders);
+    } catch (IOException | InterruptedException e) {
+      throw new IllegalStateException("Could not carry out " + strike.kind.label() + ": " + e, e);
+    }
+  }
+
+  private void awaitRecovery() throws InterruptedException {
+    Rig.await("the cluster to recover", rig::complaints);
+    long whole = scene.history().now();
+    Rig.await("workstations to commit", () -> scene.fleet().idleSince(whole));
+  }
+
+  private void record(Strike strike, Span span, int leader, boolean overlapped) {
+    List<String> words = new ArrayList<>(strike.notes);
+    boolean atClient = strike.kind.target == Target.CLIENT;
+    words.addFirst(
+        atClient ? strike.client : (strike.victim == leader ? "leader " : "node ") + strike.victim);
+    if (overlapped) {
+      words.add("overlapping");
+    }
+    String detail = String.join(", ", words);
+    scene
+        .history()
+        .add(
+            new Event.Fault(
+                strike.kind.label(), detail, span, strike.tolerated && !overlapped, strike.client));
+    log.printf(
+        "%s %5.1f s  %-13s %s%n",
+        Clock.format(span.from()), span.micros() / 1e6, strike.kind.label(), detail);
+    log.flush();
+  }
+}

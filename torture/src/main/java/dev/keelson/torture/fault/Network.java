@@ -1,0 +1,229 @@
+package dev.keelson.torture.fault;
+
+import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.Output;
+import dev.keelson.protocol.Wire;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiPredicate;
+
+/**
+ * A loopback proxy in front of each node. It learns from a connection's first frame who is calling,
+ * so that a rule can disturb the bytes from any party to any other. A party is a client's name or
+ * what {@link #node} returns.
+ */
+public final class Network implements AutoCloseable {
+  private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
+  private static final int LONGEST_HELLO = 4096;
+
+  /** What a rule does to bytes. */
+  sealed interface Effect {
+    /** They wait, as in a partition that TCP rides out, even if their sender has hung up. */
+    record Hold() implements Effect {}
+
+    /** They vanish, and the connection is reset when the rule ends. */
+    record Drop() implements Effect {}
+
+    /** Each piece waits up to this long. */
+    record Delay(int millis) implements Effect {}
+  }
+
+  /** In force until it is closed. */
+  final class Rule implements AutoCloseable {
+    private final BiPredicate<String, String> fromTo;
+    private final Effect effect;
+
+    private Rule(BiPredicate<String, String> fromTo, Effect effect) {
+      this.fromTo = fromTo;
+      this.effect = effect;
+    }
+
+    @Override
+    public void close() {
+      rules.remove(this);
+      if (effect instanceof Effect.Drop) {
+        connections.stream().filter(open -> open.damaged).forEach(Connection::close);
+      }
+    }
+  }
+
+  private final List<ServerSocket> proxies = new CopyOnWriteArrayList<>();
+  private final List<Rule> rules = new CopyOnWriteArrayList<>();
+  private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+
+  static String node(int node) {
+    return "node " + node;
+  }
+
+  static boolean isNode(String party) {
+    return party.startsWith("node ");
+  }
+
+  /** Opens the proxy of the next node, counting from 1, and returns its address. */
+  public String proxy(String listenAddress) {
+    int port = Integer.parseInt(listenAddress.substring(listenAddress.lastIndexOf(':') + 1));
+    try {
+      ServerSocket proxy = new ServerSocket(0, 1024, LOOPBACK);
+      proxies.add(proxy);
+      String callee = node(proxies.size());
+      start(() -> accept(proxy, callee, port));
+      return LOOPBACK.getHostAddress() + ":" + proxy.getLocalPort();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  Rule disturb(BiPredicate<String, String> fromTo, Effect effect) {
+    Rule rule = new Rule(fromTo, effect);
+    rules.add(rule);
+    return rule;
+  }
+
+  private void accept(ServerSocket proxy, String callee, int port) {
+    try {
+      while (true) {
+        Connection connection = new Connection(proxy.accept(), callee);
+        connections.add(connection);
+        start(() -> connection.serve(port));
+      }
+    } catch (IOException e) {
+      if (!proxy.isClosed()) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private static void start(Runnable work) {
+    Thread.ofPlatform().daemon().name("proxy").start(work);
+  }
+
+  @Override
+  public void close() throws IOException {
+    rules.clear();
+    for (ServerSocket proxy : proxies) {
+      proxy.close();
+    }
+    connections.forEach(Connection::close);
+  }
+
+  private final class Connection {
+    private final Socket front;
+    private final Socket back = new Socket();
+    private final String callee;
+    private volatile String caller = "";
+
+    /** Once bytes were dropped, none may follow them. */
+    private volatile boolean damaged;
+
+    Connection(Socket front, String callee) {
+      this.front = front;
+      this.callee = callee;
+    }
+
+    void serve(int port) {
+      try {
+        back.connect(new InetSocketAddress(LOOPBACK, port));
+        front.setTcpNoDelay(true);
+        back.setTcpNoDelay(true);
+        DataInputStream in = new DataInputStream(front.getInputStream());
+        back.getOutputStream().write(in.readNBytes(Wire.PREAMBLE_BYTES));
+        front.getOutputStream().write(back.getInputStream().readNBytes(Wire.PREAMBLE_BYTES));
+        Hello hello = Wire.HELLO.decode(in.readNBytes(Math.clamp(in.readInt(), 0, LONGEST_HELLO)));
+        caller =
+            switch (hello) {
+              case Hello.Client client -> client.name();
+              case Hello.Peer peer -> node(peer.node());
+            };
+        Output frame = new Output();
+        Wire.HELLO.writeFrame(hello, frame);
+        start(() -> pump(back, front, callee, caller, new byte[0]));
+        pump(front, back, caller, callee, frame.toArray());
+      } catch (IOException | MalformedException nodeIsDownOrCallerLeft) {
+        close();
+      }
+    }
+
+    private void pump(Socket source, Socket sink, String from, String to, byte[] first) {
+      byte[] buffer = Arrays.copyOf(first, 1 << 16);
+      boolean dropping = false;
+      try {
+        InputStream in = source.getInputStream();
+        OutputStream out = sink.getOutputStream();
+        for (int count = first.length; count >= 0; count = read(in, buffer)) {
+          dropping |= count > 0 && !admit(from, to);
+          if (!dropping) {
+            out.write(buffer, 0, count);
+          } else if (rules.stream().noneMatch(rule -> rule.fromTo.test(from, to))) {
+            break;
+          }
+        }
+        // The end of a connection travels as bytes do.
+        while (rules.stream().anyMatch(rule -> rule.fromTo.test(from, to) && blocks(rule))) {
+          Thread.sleep(5);
+        }
+      } catch (IOException | InterruptedException sinkIsGone) {
+        // Closing both sides passes the news on.
+      } finally {
+        close();
+      }
+    }
+
+    /** Waits as long as the rules say, and returns whether the bytes then pass. */
+    private boolean admit(String from, String to) throws InterruptedException {
+      for (Rule rule : rules) {
+        if (rule.fromTo.test(from, to)) {
+          switch (rule.effect) {
+            case Effect.Delay(int millis) ->
+                Thread.sleep(ThreadLocalRandom.current().nextInt(millis + 1));
+            case Effect.Hold _ -> {
+              while (rules.contains(rule)) {
+                Thread.sleep(5);
+              }
+            }
+            case Effect.Drop _ -> {
+              damaged = true;
+              return false;
+            }
+          }
+        }
+      }
+      return true;
+    }
+
+    private static boolean blocks(Rule rule) {
+      return !(rule.effect instanceof Effect.Delay);
+    }
+
+    private static int read(InputStream in, byte[] buffer) {
+      try {
+        return in.read(buffer);
+      } catch (IOException reset) {
+        return -1;
+      }
+    }
+
+    void close() {
+      connections.remove(this);
+      try (front;
+          back) {
+        damaged = true;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.keelson.torture.fault;
+
+import dev.keelson.cli.LocalCluster;
+import dev.keelson.client.Admin;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.protocol.NodeStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Supplier;
+
+/** The cluster under test with its network, as an operator sees and handles it. */
+public final class Rig implements AutoCloseable {
+  static final long DISK_LIMIT_BYTES = 2L << 30;
+
+  /** Small, so that checkpoints and the collection of old versions happen all the time. */
+  private static final int HEAP_MEGABYTES = 512;
+
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  /** The cluster did not get where it should have, or a node died unasked. */
+  public static final class StuckException extends RuntimeException {
+    StuckException(String message) {
+      super(message);
+    }
+  }
+
+  final Network network = new Network();
+  final LocalCluster cluster;
+  final Admin admin;
+  final Path folder;
+  final int founders;
+  final int replication;
+
+  /** The nodes that should be running whenever no fault is in force. */
+  final Set<Integer> members = new ConcurrentSkipListSet<>();
+
+  /** Makes a cluster in the folder, and starts nothing. */
+  public Rig(Path folder, int nodes, int replication) {
+    this.folder = folder;
+    this.founders = nodes;
+    this.replication = replication;
+    cluster =
+        LocalCluster.create(
+            folder.resolve("cluster"),
+            LocalCluster.Spec.of(nodes)
+                .withReplication(replication)
+                .withHeapMegabytes(HEAP_MEGABYTES)
+                .withDiskLimitBytes(DISK_LIMIT_BYTES)
+                .withAdvertise(network::proxy));
+    members.addAll(cluster.nodes());
+    admin =
+        Admin.connect(
+            cluster.clientOptions().withName("operator").withTimeout(Duration.ofSeconds(3)));
+  }
+
+  /** Starts the nodes, and waits until they all count. */
+  public void start() throws InterruptedException {
+    cluster.start();
+    await("the cluster to form", this::complaints);
+  }
+
+  public List<String> addresses() {
+    return members.stream().map(cluster::address).toList();
+  }
+
+  Optional<NodeStatus> status(int node) {
+    try {
+      return Optional.of(admin.status(cluster.listenAddress(node)));
+    } catch (KeelsonException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** The sequencer's leader in a healthy cluster, or else any member. */
+  int leader() {
+    int any = members.iterator().next();
+    return status(any).map(NodeStatus::leader).filter(members::contains).orElse(any);
+  }
+
+  /** Why the cluster is not whole. Empty once every node counts and no shard is moving. */
+  List<String> complaints() {
+    List<String> complaints = new ArrayList<>();
+    for (int node : members) {
+      if (!cluster.isRunning(node)) {
+        throw new StuckException("Node " + node + " died unasked; see " + cluster.logFile(node));
+      }
+      NodeStatus status = status(node).orElse(null);
+      if (status == null) {
+        complaints.add("node " + node + " does not answer");
+      } else if (!status.waiting().isEmpty()) {
+        complaints.add("node " + node + " waits: " + status.waiting());
+      } else if (status.leader() == 0) {
+        complaints.add("node " + node + " knows no leader");
+      } else if (status.shards().stream().anyMatch(shard -> shard.moving() != 0)) {
+        complaints.add("node " + node + " sees shards move: " + status.shards());
+      }
+    }
+    return complaints;
+  }
+
+  /** Waits until there is nothing to complain of. */
+  static void await(String goal, Supplier<List<String>> complaints) throws InterruptedException {
+    long start = System.nanoTime();
+    for (List<String> open = complaints.get(); !open.isEmpty(); open = complaints.get()) {
+      Thread.sleep(50);
+      if (System.nanoTime() - start > PATIENCE.toNanos()) {
+        throw new StuckException("Waited " + PATIENCE.toSeconds() + " s for " + goal + ": " + open);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (network;
+        cluster) {
+      admin.close();
+    }
+  }
+}

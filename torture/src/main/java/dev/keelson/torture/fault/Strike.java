@@ -1,0 +1,390 @@
+package dev.keelson.torture.fault;
+
+import dev.keelson.cli.LocalCluster;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.torture.fault.Network.Effect;
+import dev.keelson.torture.history.Event;
+import dev.keelson.torture.history.Event.Span;
+import dev.keelson.torture.history.HistoryFile;
+import dev.keelson.torture.workload.Fleet;
+import dev.keelson.torture.workload.Supervisor;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** One fault, from its start until its cause has been removed. */
+final class Strike {
+  /** What faults act on. */
+  record Scene(Rig rig, Fleet fleet, Supervisor supervisor, HistoryFile history) {}
+
+  /** Longer than a lease. */
+  private static final long LONG_SILENCE_MILLIS = 11_500;
+
+  final FaultKind kind;
+
+  /** A node or, for a client's fault, a desk. */
+  final int victim;
+
+  /** Whether callers are promised no error, if no other fault overlaps. */
+  boolean tolerated = true;
+
+  String client = "";
+  final List<String> notes = new ArrayList<>();
+
+  private final Scene scene;
+  private final Rig rig;
+  private final LocalCluster cluster;
+  private final RandomGenerator random;
+  private final String node;
+
+  /** The nodes that no fault of this episode has for its victim. */
+  private List<Integer> bystanders = List.of();
+
+  Strike(Scene scene, FaultKind kind, int victim, RandomGenerator random) {
+    this.scene = scene;
+    this.rig = scene.rig;
+    this.cluster = rig.cluster;
+    this.kind = kind;
+    this.victim = victim;
+    this.random = random;
+    this.node = Network.node(victim);
+  }
+
+  void run(List<Integer> bystanders) throws IOException, InterruptedException {
+    this.bystanders = bystanders;
+    switch (kind) {
+      case KILL -> crash(victim);
+      case RESTART -> restart();
+      case KILL_ALL -> killAll();
+      case PAUSE -> freeze(cluster.pid(victim), shortWhile());
+      case ISOLATE -> isolate();
+      case SPLIT -> split();
+      case ONE_WAY -> oneWay();
+      case CUT_LINK -> cutLink();
+      case DELAY -> delay();
+      case DROP_REPLIES ->
+          disturb((from, to) -> from.equals(node) && isWorkstation(to), new Effect.Drop());
+      case CUT_GATEWAY -> cut(anyWay(node::equals, Strike::isWorkstation));
+      case WIPE -> wipe();
+      case ROLL_BACK -> rollBack();
+      case CORRUPT -> corrupt();
+      case FULL_DISK -> fillDisks();
+      case KILL_CLIENT -> killClient();
+      case PAUSE_CLIENT -> pauseClient();
+      case CUT_CLIENT -> cutClient();
+      case ADD_NODE -> addNode();
+      case DRAIN_NODE -> drainNode();
+      case BACKUP -> backUp();
+    }
+  }
+
+  // Processes
+
+  private void crash(int target) throws InterruptedException {
+    cluster.kill(target);
+    Thread.sleep(random.nextLong(2500));
+    cluster.start(target);
+  }
+
+  private void restart() {
+    cluster.stop(victim);
+    cluster.start(victim);
+  }
+
+  private void killAll() throws IOException, InterruptedException {
+    tolerated = false;
+    List<Integer> nodes = everyNodeLeft();
+    signal("KILL", nodes.stream().mapToLong(cluster::pid).toArray());
+    nodes.forEach(cluster::kill);
+    Thread.sleep(random.nextLong(3000));
+    for (int target : nodes) {
+      cluster.start(target);
+      Thread.sleep(random.nextLong(300));
+    }
+  }
+
+  private Span freeze(long pid, long millis) throws IOException, InterruptedException {
+    signal("STOP", pid);
+    try {
+      return sleep(millis);
+    } finally {
+      signal("CONT", pid);
+    }
+  }
+
+  private static void signal(String name, long... pids) throws IOException, InterruptedException {
+    String targets = Arrays.stream(pids).mapToObj(Long::toString).collect(Collectors.joining(" "));
+    if (new ProcessBuilder("sh", "-c", "kill -" + name + " " + targets).start().waitFor() != 0) {
+      throw new Rig.StuckException("Process " + targets + " died unasked");
+    }
+  }
+
+  // The network
+
+  private void isolate() throws InterruptedException {
+    boolean clientsToo = choose("from clients too");
+    cut(
+        between(
+            node::equals, other -> Network.isNode(other) || (clientsToo && isWorkstation(other))));
+  }
+
+  private void split() throws InterruptedException {
+    tolerated = false;
+    List<Integer> others = new ArrayList<>(rig.members);
+    others.removeIf(other -> other == victim);
+    Collections.shuffle(others, random);
+    Set<String> side = new TreeSet<>(Set.of(node));
+    others.stream()
+        .limit(random.nextInt(1, Math.max(2, others.size())))
+        .map(Network::node)
+        .forEach(side::add);
+    notes.add("with " + side);
+    cut(anyWay(side::contains, other -> Network.isNode(other) && !side.contains(other)));
+  }
+
+  private void oneWay() throws InterruptedException {
+    cut(
+        choose("deaf")
+            ? (from, to) -> to.equals(node) && Network.isNode(from)
+            : (from, to) -> from.equals(node) && Network.isNode(to));
+  }
+
+  private void cutLink() throws InterruptedException {
+    List<Integer> others = rig.members.stream().filter(other -> other != victim).toList();
+    String other = Network.node(others.get(random.nextInt(others.size())));
+    notes.add("and " + other);
+    cut(anyWay(node::equals, other::equals));
+  }
+
+  private void delay() throws InterruptedException {
+    int millis = 10 << random.nextInt(5);
+    notes.add("by up to " + millis + " ms");
+    disturb(between(node::equals, _ -> true), new Effect.Delay(millis));
+  }
+
+  private void cut(BiPredicate<String, String> fromTo) throws InterruptedException {
+    disturb(fromTo, blockage());
+  }
+
+  private void disturb(BiPredicate<String, String> fromTo, Effect effect)
+      throws InterruptedException {
+    try (Network.Rule _ = rig.network.disturb(fromTo, effect)) {
+      Thread.sleep(shortWhile());
+    }
+  }
+
+  private Effect blockage() {
+    return choose("then reset") ? new Effect.Drop() : new Effect.Hold();
+  }
+
+  private BiPredicate<String, String> anyWay(Predicate<String> one, Predicate<String> other) {
+    if (choose("both ways")) {
+      return between(one, other);
+    }
+    return choose("outwards")
+        ? (from, to) -> one.test(from) && other.test(to)
+        : (from, to) -> other.test(from) && one.test(to);
+  }
+
+  private static BiPredicate<String, String> between(
+      Predicate<String> one, Predicate<String> other) {
+    return (from, to) -> (one.test(from) && other.test(to)) || (other.test(from) && one.test(to));
+  }
+
+  private static boolean isWorkstation(String party) {
+    return !Network.isNode(party) && !party.equals("operator");
+  }
+
+  // Disks
+
+  private void wipe() throws IOException, InterruptedException {
+    cluster.kill(victim);
+    Disks.wipe(cluster.dataFolder(victim));
+    crash(victim);
+  }
+
+  private void rollBack() throws IOException, InterruptedException {
+    Path data = cluster.dataFolder(victim);
+    Path copy = Files.createTempDirectory(rig.folder, "old-disk");
+    long pid = cluster.pid(victim);
+    signal("STOP", pid);
+    Disks.copy(data, copy);
+    signal("CONT", pid);
+    Thread.sleep(shortWhile());
+    cluster.kill(victim);
+    Disks.wipe(data);
+    Disks.copy(copy, data);
+    Disks.wipe(copy);
+    Files.delete(copy);
+    cluster.start(victim);
+  }
+
+  /**
+   * The node may refuse to start, stop later, or find the damage harmless. The values will tell.
+   */
+  private void corrupt() throws IOException, InterruptedException {
+    cluster.kill(victim);
+    notes.add(Disks.corrupt(cluster.dataFolder(victim), random));
+    cluster.start(victim);
+    for (int polls = 0; polls < 50 && cluster.isRunning(victim); polls++) {
+      Thread.sleep(100);
+    }
+    notes.add(cluster.isRunning(victim) ? "ran" : "refused");
+    wipe();
+  }
+
+  private void fillDisks() throws IOException, InterruptedException {
+    tolerated = random.nextInt(3) > 0;
+    List<Integer> nodes = tolerated ? List.of(victim) : everyNodeLeft();
+    notes.add("on " + nodes);
+    for (int target : nodes) {
+      Disks.fill(cluster.dataFolder(target), Rig.DISK_LIMIT_BYTES);
+    }
+    Thread.sleep(2000 + shortWhile());
+    for (int target : nodes) {
+      Disks.makeRoom(cluster.dataFolder(target));
+    }
+  }
+
+  // Clients
+
+  private void killClient() throws IOException, InterruptedException {
+    client = scene.fleet.at(victim).name();
+    if (random.nextInt(3) == 0) {
+      // Only a client that has ended in good order is sure to leave a cache file behind.
+      notes.add("after a restart");
+      scene.fleet.finish(victim);
+      scene.fleet.start(victim, rig.addresses());
+      client = scene.fleet.at(victim).name();
+      Thread.sleep(shortWhile());
+    }
+    scene.fleet.kill(victim);
+    silenced(new Span(scene.history.now(), Long.MAX_VALUE));
+    Thread.sleep(random.nextLong(1500));
+    scene.fleet.start(victim, rig.addresses());
+  }
+
+  private void pauseClient() throws IOException, InterruptedException {
+    client = scene.fleet.at(victim).name();
+    silenced(freeze(scene.fleet.at(victim).pid(), anyWhile()));
+  }
+
+  private void cutClient() throws InterruptedException {
+    client = scene.fleet.at(victim).name();
+    BiPredicate<String, String> fromTo = anyWay(client::equals, Network::isNode);
+    try (Network.Rule _ = rig.network.disturb(fromTo, blockage())) {
+      Span span = sleep(anyWhile());
+      if (fromTo.test(client, Network.node(1))) {
+        silenced(span);
+      }
+    }
+  }
+
+  private void silenced(Span span) {
+    scene.history.add(new Event.Silenced(client, span));
+  }
+
+  // Operations
+
+  private void addNode() throws InterruptedException {
+    int added = cluster.prepareNode();
+    notes.add("adding node " + added);
+    cluster.start(added);
+    Rig.await(
+        "a new node to start", () -> rig.status(added).isPresent() ? List.of() : List.of("silent"));
+    insist(() -> rig.admin.addNode(added, cluster.address(added), ""));
+    rig.members.add(added);
+    Thread.sleep(random.nextLong(1000));
+    crash(choose("killing the new one") ? added : victim);
+  }
+
+  private void drainNode() throws InterruptedException {
+    insist(() -> rig.admin.drainNode(victim));
+    Thread.sleep(random.nextLong(300));
+    if (bystanders.isEmpty() || choose("killing it")) {
+      cluster.kill(victim);
+    } else {
+      crash(bystanders.get(random.nextInt(bystanders.size())));
+    }
+    rig.members.remove(victim);
+    Rig.await("node " + victim + " to leave", this::nodesThatListVictim);
+    cluster.kill(victim);
+  }
+
+  private List<String> nodesThatListVictim() {
+    return rig.members.stream()
+        .flatMap(member -> rig.status(member).stream())
+        .filter(status -> status.members().stream().anyMatch(member -> member.node() == victim))
+        .map(status -> status.node() + ": " + status.waiting() + status.members() + status.shards())
+        .toList();
+  }
+
+  private void backUp() throws InterruptedException {
+    CompletableFuture<Void> killed = new CompletableFuture<>();
+    Thread scans =
+        Thread.ofPlatform()
+            .start(
+                () -> {
+                  while (!killed.isDone()) {
+                    scene.supervisor.scan();
+                  }
+                });
+    Thread.sleep(random.nextLong(200, 500));
+    cluster.kill(victim);
+    killed.complete(null);
+    crash(victim);
+    scans.join();
+  }
+
+  /** Repeats a command, as an operator would while another fault holds the cluster up. */
+  private static void insist(Runnable command) throws InterruptedException {
+    Rig.await(
+        "an operator's command",
+        () -> {
+          try {
+            command.run();
+            return List.of();
+          } catch (KeelsonException e) {
+            return List.of(e.toString());
+          }
+        });
+  }
+
+  private List<Integer> everyNodeLeft() {
+    return Stream.concat(Stream.of(victim), bystanders.stream()).toList();
+  }
+
+  private boolean choose(String note) {
+    boolean chosen = random.nextBoolean();
+    if (chosen) {
+      notes.add(note);
+    }
+    return chosen;
+  }
+
+  private long shortWhile() {
+    return random.nextLong(500, 4000);
+  }
+
+  private long anyWhile() {
+    return random.nextInt(3) == 0 ? LONG_SILENCE_MILLIS : shortWhile();
+  }
+
+  private Span sleep(long millis) throws InterruptedException {
+    long from = scene.history.now();
+    Thread.sleep(millis);
+    return new Span(from, scene.history.now());
+  }
+}
