@@ -1,0 +1,151 @@
+package dev.keelson.bench;
+
+import dev.keelson.bench.keelson.KeelsonStore;
+import dev.keelson.bench.load.Audit;
+import dev.keelson.bench.load.Caches;
+import dev.keelson.bench.load.Evidence;
+import dev.keelson.bench.load.Traffic;
+import dev.keelson.bench.run.Conductor;
+import dev.keelson.bench.run.Fleet;
+import dev.keelson.bench.run.Load;
+import dev.keelson.bench.run.Measurement;
+import dev.keelson.bench.run.RateSearch;
+import dev.keelson.bench.run.Report;
+import dev.keelson.bench.run.Roster;
+import dev.keelson.bench.run.Slice;
+import dev.keelson.bench.ship.Ship;
+import dev.keelson.bench.store.Driver;
+import dev.keelson.bench.store.Store;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A whole run on this machine: start servers, load, warm up, measure, audit. */
+@Command(
+    name = "bench",
+    description =
+        "Measures a workload and checks every answer. Starts its own servers unless it is given a cluster. The steps load, run and merge spread a run over many machines.",
+    sortOptions = false,
+    abbreviateSynopsis = true,
+    subcommands = {LoadCommand.class, RunCommand.class, MergeCommand.class})
+final class BenchCommand implements Callable<Integer> {
+  private static final int TRIAL_SECONDS = 3;
+  private static final long LEAD_IN_MILLIS = 1000;
+
+  /** How {@code --rate max} offers more. */
+  enum Raise {
+    RATE,
+    WORKSTATIONS
+  }
+
+  @Mixin FleetSize size = new FleetSize();
+  @Mixin TrafficOptions trafficOptions = new TrafficOptions();
+
+  @Option(
+      names = "--raise",
+      paramLabel = "rate|workstations",
+      description =
+          "With --rate max: speed all workstations up (the default), or put more of them to work, each at its own rate.")
+  Raise raise = Raise.RATE;
+
+  @Mixin ShipOptions shipOptions = new ShipOptions();
+  @Mixin WorkerOptions workers = new WorkerOptions();
+  @Mixin ServerOptions serverOptions = new ServerOptions();
+  @Mixin ClusterOptions cluster = new ClusterOptions();
+  @Mixin Console console = new Console();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Report report;
+    try (var cleanup = new Cleanup(console::progress)) {
+      report = run(cleanup);
+    }
+    return console.show(report);
+  }
+
+  private Report run(Cleanup cleanup) throws IOException, InterruptedException {
+    Store store = Store.named(serverOptions.store);
+    Traffic traffic = trafficOptions.traffic(size);
+    Load load = trafficOptions.load(traffic, store);
+    Load saturation = trafficOptions.saturation(traffic, store);
+    int warmUpSeconds = trafficOptions.warmUpSeconds(store);
+    long freezeMillis = trafficOptions.freezeMillis(size.workload);
+    Conductor.Crash crash = serverOptions.crash();
+    Ship wanted = shipOptions.ship(size, size.coldPages());
+
+    Site site =
+        cluster.isGiven()
+            ? Site.given(cluster, serverOptions, workers.prefetch, cleanup)
+            : Site.start(store, serverOptions, workers.prefetch, console, cleanup);
+    Optional<Ship> found =
+        cluster.isGiven() ? KeelsonStore.findShip(site.endpoint(), size.seed) : Optional.empty();
+    Ship ship = found.orElse(wanted);
+    var roster =
+        new Roster(
+            RunCommand.runAt(System.currentTimeMillis()), ship, traffic, Slice.WHOLE, freezeMillis);
+    Caches caches = workers.caches(roster, size.coldPages());
+    Driver driver = cleanup.add(store.open(site.endpoint(), ship));
+    found.ifPresent(
+        _ -> console.progressf("Using the ship of seed %d that the cluster holds", size.seed));
+    double loadRate = found.isPresent() ? 0 : LoadCommand.load(driver, ship, Slice.WHOLE, console);
+
+    Fleet fleet = cleanup.add(new Fleet());
+    double fillRate =
+        workers.start(fleet, site.endpoint(), roster, caches, site.workerCores(), console);
+    var conductor = new Conductor(fleet, site.servers(), site.meter(), crash, console::progress);
+    Measurement measurement = measure(conductor, traffic, load, saturation, warmUpSeconds);
+    site.checkAlive();
+    fleet.close();
+
+    console.progress("Auditing the ship");
+    Evidence evidence = Audit.check(driver, ship, traffic, roster.run(), conductor.evidence());
+    var report = new Report(store.name(), roster, caches, fleet.size(), measurement, evidence);
+    if (report.isCorrect()) {
+      report.add("server_cores", site.serverCores());
+      report.add("load_objects_per_s", loadRate);
+      report.add("cold_fill_mb_per_s", fillRate);
+      if (crash != null) {
+        report.addRecovery();
+      }
+    }
+    return report;
+  }
+
+  private Measurement measure(
+      Conductor conductor, Traffic traffic, Load load, Load saturation, int warmUpSeconds)
+      throws IOException, InterruptedException {
+    int seconds = trafficOptions.seconds();
+    // A closed loop gets the compilers' work done much sooner than a light load would.
+    int flatOut =
+        trafficOptions.searches()
+            ? warmUpSeconds
+            : traffic.workload().isSpiral() ? 0 : warmUpSeconds / 2;
+    console.progressf("Warming up for %d s, then measuring", warmUpSeconds);
+    if (flatOut > 0) {
+      conductor.run(saturation, 0, flatOut, true);
+    }
+    if (!trafficOptions.searches()) {
+      return conductor.run(load, (warmUpSeconds - flatOut) * 1000L, seconds, false);
+    }
+    RateSearch.Runner runner =
+        (next, trial) ->
+            conductor.run(
+                next, LEAD_IN_MILLIS, trial ? Math.min(TRIAL_SECONDS, seconds) : seconds, trial);
+    int working = traffic.working();
+    double each = trafficOptions.workstationRate();
+    return switch (raise) {
+      case RATE ->
+          RateSearch.find(runner, saturation, rate -> Load.open(working, rate), Double.MAX_VALUE);
+      case WORKSTATIONS ->
+          RateSearch.find(runner, saturation, rate -> enough(rate, each), working * each);
+    };
+  }
+
+  private static Load enough(double rate, double each) {
+    int working = (int) Math.max(1, Math.round(rate / each));
+    return Load.open(working, working * each);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.keelson.bench;
+
+import dev.keelson.bench.keelson.KeelsonStore;
+import dev.keelson.bench.load.Audit;
+import dev.keelson.bench.load.Evidence;
+import dev.keelson.bench.run.Measurement;
+import dev.keelson.bench.run.Report;
+import dev.keelson.bench.run.Roster;
+import dev.keelson.bench.run.SliceResult;
+import dev.keelson.bench.store.Driver;
+import dev.keelson.bench.store.Endpoint;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** The last step of a run on many machines. */
+@Command(
+    name = "merge",
+    description =
+        "Merges the result files of all slices, audits the ship and reports. Do this before the next run on that ship.",
+    sortOptions = false)
+final class MergeCommand implements Callable<Integer> {
+  @Mixin ClusterOptions cluster = new ClusterOptions();
+  @Mixin Console console = new Console();
+
+  @Parameters(arity = "1..*", paramLabel = "FILE", description = "One result file of each slice.")
+  List<Path> files = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException {
+    Endpoint endpoint = cluster.endpoint(false);
+    List<SliceResult> slices = new ArrayList<>();
+    for (Path file : files) {
+      slices.add(SliceResult.read(file));
+    }
+    Measurement whole = SliceResult.merge(slices);
+    Roster roster = slices.getFirst().roster();
+    int processes = slices.stream().mapToInt(SliceResult::processes).sum();
+    console.progress("Auditing the ship");
+    try (Driver driver = new KeelsonStore().open(endpoint, roster.ship())) {
+      Evidence evidence =
+          Audit.check(
+              driver, roster.ship(), roster.traffic(), roster.run(), whole.result().evidence());
+      return console.show(
+          new Report(
+              KeelsonStore.NAME, roster, slices.getFirst().caches(), processes, whole, evidence));
+    }
+  }
+}

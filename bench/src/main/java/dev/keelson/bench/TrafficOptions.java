@@ -1,0 +1,226 @@
+package dev.keelson.bench;
+
+import dev.keelson.bench.load.Traffic;
+import dev.keelson.bench.load.Workload;
+import dev.keelson.bench.run.Load;
+import dev.keelson.bench.ship.Ship;
+import dev.keelson.bench.store.Store;
+import dev.keelson.protocol.Limits;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** What the workstations do, how fast and for how long. */
+final class TrafficOptions {
+  private static final double SPIRAL_RATE = 400;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N|max|saturate",
+      description =
+          "Transactions a second in all; or the most within the limits; or a closed loop. Default: the workstations' own rates; 400 in spiral and silent.")
+  @Nullable String rate;
+
+  @Option(
+      names = "--workstation-rate",
+      paramLabel = "N",
+      description = "One workstation's transactions a second. Default: 13.")
+  double workstationRate = 13;
+
+  @Option(
+      names = "--concurrency",
+      paramLabel = "N",
+      description = "Transactions in flight in a closed loop. Default: what suits the store.")
+  @Nullable Integer concurrency;
+
+  @Option(names = "--seconds", paramLabel = "N", description = "How long to measure. Default: 20.")
+  int seconds = 20;
+
+  @Option(
+      names = "--warm-up-seconds",
+      paramLabel = "N",
+      description = "Load before measuring. Default: 10; 50 for ignite.")
+  @Nullable Integer warmUpSeconds;
+
+  @Option(
+      names = "--compute-ms",
+      paramLabel = "N",
+      description = "A wait between reading and writing. Default: 20 in spiral and silent, else 0.")
+  @Nullable Double computeMillis;
+
+  @Option(
+      names = "--min-reads",
+      paramLabel = "N",
+      description = "Objects a transaction reads. Default: 200; 2,000 in spiral and silent.")
+  @Nullable Integer minReads;
+
+  @Option(names = "--max-reads", paramLabel = "N", description = "Default: 2,000.")
+  int maxReads = 2000;
+
+  @Option(
+      names = "--per-assembly",
+      paramLabel = "N",
+      description = "Objects read of each assembly visited; 1 scatters reads. Default: 32.")
+  int perAssembly = Ship.SLOTS / 2;
+
+  @Option(
+      names = "--update-share",
+      paramLabel = "0..1",
+      description = "Transactions that write. Default: the workload's.")
+  @Nullable Double updateShare;
+
+  @Option(
+      names = "--plan-share",
+      paramLabel = "0..1",
+      description = "Transactions that read the deck plan. Default: the workload's.")
+  @Nullable Double planShare;
+
+  @Option(
+      names = "--stray-share",
+      paramLabel = "0..1",
+      description = "Transactions with one more visit, to anywhere in the ship. Default: 0.02.")
+  double strayShare = 0.02;
+
+  @Option(
+      names = "--anywhere-share",
+      paramLabel = "0..1",
+      description = "Visits that go anywhere in the ship. Default: 0.")
+  double anywhereShare;
+
+  @Option(
+      names = "--catalogue-share",
+      paramLabel = "0..1",
+      description = "Visits that go to the catalogue. Default: 0.1.")
+  double catalogueShare = 0.1;
+
+  @Option(
+      names = "--skew",
+      paramLabel = "S",
+      description = "The catalogue's Zipf exponent. Default: 0.99.")
+  double catalogueSkew = 0.99;
+
+  @Option(
+      names = "--home-skew",
+      paramLabel = "S",
+      description = "The same within a home. Default: 0, even.")
+  double homeSkew;
+
+  @Option(
+      names = "--hot-rate",
+      paramLabel = "N",
+      description = "Changes of the deck plan a second. Default: 50.")
+  double hotRate = 50;
+
+  @Option(
+      names = "--watchers",
+      paramLabel = "N",
+      description = "Workstations that watch the deck plan.")
+  int watchers;
+
+  @Option(
+      names = "--reports",
+      paramLabel = "N",
+      description = "Further workstations that run long read-only reports without pause.")
+  int reports;
+
+  @Option(
+      names = "--report-objects",
+      paramLabel = "N",
+      description = "What a report reads. Default: 200,000.")
+  int reportObjects = 200_000;
+
+  @Option(
+      names = "--lanes",
+      paramLabel = "N",
+      description = "Transactions that one workstation runs at once. Default: 4.")
+  int lanes = 4;
+
+  @Option(
+      names = "--freeze-seconds",
+      paramLabel = "N",
+      description =
+          "In silent, how long a tenth freeze. Default: 12, past their leases, or 60%% of a short run.")
+  @Nullable Double freezeSeconds;
+
+  Traffic traffic(FleetSize size) {
+    Workload workload = size.workload;
+    int most = Require.within("--max-reads", maxReads, 1, 1_000_000);
+    int least =
+        Objects.requireNonNullElse(minReads, workload.isSpiral() ? most : Math.min(200, most));
+    double compute = Objects.requireNonNullElse(computeMillis, workload.isSpiral() ? 20.0 : 0.0);
+    return new Traffic(
+        workload,
+        size.workstations(),
+        Require.within("--lanes", lanes, 1, 1000),
+        Require.within("--min-reads", least, 1, most),
+        most,
+        Require.within("--per-assembly", perAssembly, 1, Ship.SLOTS),
+        share("--update-share", Objects.requireNonNullElse(updateShare, workload.updateShare())),
+        share("--plan-share", Objects.requireNonNullElse(planShare, workload.planShare())),
+        share("--stray-share", strayShare),
+        share("--anywhere-share", anywhereShare),
+        share("--catalogue-share", catalogueShare),
+        Require.within("--skew", catalogueSkew, 0, 10),
+        Require.within("--home-skew", homeSkew, 0, 10),
+        Require.within("--compute-ms", compute, 0, 60_000),
+        Require.within("--hot-rate", hotRate, 0, 100_000),
+        Require.within("--watchers", watchers, 0, size.workstations()),
+        Require.within("--reports", reports, 0, 1000),
+        Require.within("--report-objects", reportObjects, 1, Limits.TRANSACTION_READS));
+  }
+
+  boolean searches() {
+    return "max".equals(rate);
+  }
+
+  /** The load that {@code --rate} asks for; the usual one if that is still to be searched for. */
+  Load load(Traffic traffic, Store store) {
+    if ("saturate".equals(rate)) {
+      return saturation(traffic, store);
+    }
+    if (rate == null || searches()) {
+      return Load.open(
+          traffic.working(),
+          traffic.workload().isSpiral() ? SPIRAL_RATE : traffic.working() * workstationRate());
+    }
+    Require.that(
+        rate.matches("\\d{1,8}(\\.\\d+)?") && Double.parseDouble(rate) > 0,
+        "--rate must be a positive number, max or saturate");
+    return Load.open(traffic.working(), Double.parseDouble(rate));
+  }
+
+  Load saturation(Traffic traffic, Store store) {
+    int inFlight =
+        Objects.requireNonNullElse(
+            concurrency, Math.min(store.bestConcurrency(), traffic.working()));
+    return Load.closed(traffic.working(), Require.within("--concurrency", inFlight, 1, 100_000));
+  }
+
+  double workstationRate() {
+    Require.that(workstationRate > 0, "--workstation-rate must be positive");
+    return Require.within("--workstation-rate", workstationRate, 0, 100_000);
+  }
+
+  int seconds() {
+    return Require.within("--seconds", seconds, 1, 86_400);
+  }
+
+  int warmUpSeconds(Store store) {
+    return Require.within(
+        "--warm-up-seconds",
+        Objects.requireNonNullElse(warmUpSeconds, store.warmUpSeconds()),
+        0,
+        3600);
+  }
+
+  long freezeMillis(Workload workload) {
+    double freeze = Objects.requireNonNullElse(freezeSeconds, Math.min(12, 0.6 * seconds()));
+    return workload == Workload.SILENT
+        ? (long) (1000 * Require.within("--freeze-seconds", freeze, 0, seconds()))
+        : 0;
+  }
+
+  private static double share(String option, double value) {
+    return Require.within(option, value, 0, 1);
+  }
+}

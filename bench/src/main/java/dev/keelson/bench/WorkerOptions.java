@@ -1,0 +1,92 @@
+package dev.keelson.bench;
+
+import dev.keelson.bench.load.Assignment;
+import dev.keelson.bench.load.Caches;
+import dev.keelson.bench.run.Fleet;
+import dev.keelson.bench.run.Machine;
+import dev.keelson.bench.run.Roster;
+import dev.keelson.bench.store.Endpoint;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The workstations' processes and caches on this machine. */
+final class WorkerOptions {
+  /** What the caches may take of the machine's memory unless their size is given. */
+  private static final double MEMORY_SHARE = 0.35;
+
+  @Option(
+      names = "--processes",
+      paramLabel = "N",
+      description = "Worker processes, up to one a workstation. Default: one for every 6 cores.")
+  @Nullable Integer processes;
+
+  @Option(
+      names = "--cache-mb",
+      paramLabel = "N",
+      description =
+          "Each workstation's cache. Default: enough for its home and the catalogue, if 35%% of the memory allows.")
+  @Nullable Double cacheMegabytes;
+
+  @Option(
+      names = "--cold-start",
+      description = "Leave the caches empty before the first transaction.")
+  boolean coldStart;
+
+  @Option(
+      names = "--full-caches",
+      paramLabel = "N",
+      description = "Workstations that fill a cache of 2 GiB instead.")
+  int fullCaches;
+
+  @Option(
+      names = "--prefetch",
+      description = "Begin each Keelson transaction with a prefetch of what it will read.")
+  boolean prefetch;
+
+  @Option(
+      names = "--worker-jvm-arg",
+      paramLabel = "ARG",
+      description = "Passed to each worker's JVM. Repeatable.")
+  List<String> jvmArguments = new ArrayList<>();
+
+  Caches caches(Roster roster, int coldPages) {
+    Require.that(
+        coldPages <= roster.ship().coldPages(), "The ship was loaded with fewer --cold-pages");
+    long working = Math.max(1, roster.slice().of(0, roster.traffic().working()).count());
+    long bytes =
+        cacheMegabytes == null
+            ? Math.min(
+                Caches.ampleBytes(roster.ship()),
+                (long) (MEMORY_SHARE * Machine.memoryBytes() / working))
+            : (long) (Require.within("--cache-mb", cacheMegabytes, 0, 1 << 20) * (1 << 20));
+    return new Caches(
+        bytes, !coldStart, coldPages, Require.within("--full-caches", fullCaches, 0, 10_000));
+  }
+
+  int processes(int cores) {
+    return processes == null
+        ? Math.ceilDiv(cores, 6)
+        : Require.within("--processes", processes, 1, 100_000);
+  }
+
+  /** Starts the fleet and fills its caches. Returns how fast they filled, in megabytes a second. */
+  double start(
+      Fleet fleet, Endpoint endpoint, Roster roster, Caches caches, int cores, Console console)
+      throws IOException {
+    List<Assignment> assignments = roster.assign(processes(cores), caches);
+    console.progressf(
+        "Connecting %,d workstations in %,d processes, with caches of %.1f MiB",
+        roster.workstations().size(), assignments.size(), caches.bytes() / (double) (1 << 20));
+    fleet.start(endpoint, assignments, cores, jvmArguments);
+    long before = System.nanoTime();
+    double megabytes = fleet.warm() / 1e6;
+    double seconds = (System.nanoTime() - before) / 1e9;
+    console.progressf(
+        "  filled them with %,.0f MB in %.1f s (%,.0f MB/s)",
+        megabytes, seconds, megabytes / seconds);
+    return megabytes / seconds;
+  }
+}

@@ -1,0 +1,102 @@
+package dev.keelson.bench.keelson;
+
+import dev.keelson.bench.ship.Ship;
+import dev.keelson.bench.store.Client;
+import dev.keelson.bench.store.Driver;
+import dev.keelson.bench.store.Parallel;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.Database;
+import dev.keelson.client.Transaction;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Loads a ship through ordinary transactions, and gives each workstation its own connection. */
+final class KeelsonDriver implements Driver {
+  private static final int LOADERS = 8;
+  private static final int LOAD_BATCH_BYTES = 1 << 20;
+  private static final int LOAD_BATCH_ASSEMBLIES = 1024;
+
+  /** Keeps a piece of the catalog under the size limit of an object, even if no ids adjoin. */
+  private static final int PIECE_ASSEMBLIES = 16_000;
+
+  private final ClientOptions options;
+  private final Ship ship;
+  private final boolean prefetch;
+  private @Nullable Catalog catalog;
+
+  KeelsonDriver(ClientOptions options, Ship ship, boolean prefetch) {
+    this.options = options;
+    this.ship = ship;
+    this.prefetch = prefetch;
+  }
+
+  @Override
+  public void load(int from, int to) {
+    int total = to - from;
+    int rounds = Math.ceilDiv(total, LOADERS * PIECE_ASSEMBLIES);
+    int pieces = Math.min(total, rounds * LOADERS);
+    Parallel.run(
+        pieces,
+        LOADERS,
+        piece ->
+            loadPiece(
+                from + Parallel.share(total, piece, pieces),
+                from + Parallel.share(total, piece + 1, pieces)));
+  }
+
+  @Override
+  public Client connect(String name, long cacheBytes) {
+    Catalog ids = catalog();
+    Database database = Database.connect(options.withName(name).withCacheBytes(cacheBytes));
+    return new KeelsonClient(database, ids, prefetch);
+  }
+
+  private synchronized Catalog catalog() {
+    if (catalog == null) {
+      try (Database database = Database.connect(options)) {
+        catalog = Catalog.find(database, ship.seed()).orElseThrow();
+      }
+    }
+    return catalog;
+  }
+
+  private void loadPiece(int from, int to) {
+    var piece = new Catalog.Piece(ship, from, to);
+    try (Database database = Database.connect(options.withName("loader-" + from))) {
+      for (int first = from; first < to; ) {
+        int batchFrom = first;
+        int batchTo = endOfBatch(first, to);
+        long[] ids = database.update(tx -> create(tx, batchFrom, batchTo));
+        int next = 0;
+        for (; first < batchTo; first++) {
+          for (int slot = 0; slot < ship.objectsIn(first); slot++) {
+            piece.add(Ship.object(first, slot), ids[next++]);
+          }
+        }
+      }
+      piece.save(database);
+    }
+  }
+
+  private int endOfBatch(int from, int limit) {
+    int to = from;
+    long bytes = 0;
+    for (; to < limit && to - from < LOAD_BATCH_ASSEMBLIES && bytes < LOAD_BATCH_BYTES; to++) {
+      bytes += (long) ship.objectsIn(to) * ship.objectBytesIn(to);
+    }
+    return to;
+  }
+
+  private long[] create(Transaction tx, int from, int to) {
+    LongStream.Builder ids = LongStream.builder();
+    for (int assembly = from; assembly < to; assembly++) {
+      long id = 0;
+      for (int slot = 0; slot < ship.objectsIn(assembly); slot++) {
+        byte[] value = ship.initialValue(Ship.object(assembly, slot));
+        id = slot == 0 ? tx.createApart(value) : tx.create(value, id);
+        ids.add(id);
+      }
+    }
+    return ids.build().toArray();
+  }
+}

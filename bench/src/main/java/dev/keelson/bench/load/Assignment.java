@@ -1,0 +1,26 @@
+package dev.keelson.bench.load;
+
+import dev.keelson.bench.ship.Ship;
+import java.util.List;
+
+/**
+ * One process's share of a run.
+ *
+ * @param run marks this run's writes, so that the audit can tell them from earlier runs'
+ * @param workstations the numbers of its workstations
+ * @param hotRate its share of the deck plan's changes a second
+ * @param hotWriters how many further workstations it has to make those changes
+ * @param reports how many further workstations it has that run long reports, one after another
+ * @param freezeMillis how long the process freezes in the measured step, or 0. The latencies of a
+ *     process that freezes are not recorded; its answers are checked like any others.
+ */
+public record Assignment(
+    int run,
+    Ship ship,
+    Traffic traffic,
+    Caches caches,
+    List<Integer> workstations,
+    double hotRate,
+    int hotWriters,
+    int reports,
+    long freezeMillis) {}

@@ -1,0 +1,45 @@
+package dev.keelson.bench.load;
+
+import dev.keelson.bench.ship.Ship;
+
+/**
+ * The workstations' caches.
+ *
+ * @param bytes each one's size, beside the room for its cold pages
+ * @param warm whether they are filled before the first transaction
+ * @param coldPages how many of the ship's cold pages each also holds
+ * @param full how many workstations instead have a cache of 2 GiB, filled from the whole ship
+ */
+public record Caches(long bytes, boolean warm, int coldPages, int full) {
+  static final long FULL_BYTES = 2L << 30;
+
+  /** Allowances for a cache's own bookkeeping. */
+  private static final int OBJECT_OVERHEAD_BYTES = 64;
+
+  private static final int COLD_PAGE_BYTES = 512;
+
+  /** A cache that holds a home, the catalogue, the deck plans and a hundred stray assemblies. */
+  public static long ampleBytes(Ship ship) {
+    return (ship.homeSize() + ship.catalogue() + 100) * assemblyBytes(ship) + planBytes(ship);
+  }
+
+  /** The size of this workstation's cache. */
+  public long bytesOf(int workstation) {
+    return workstation < full ? FULL_BYTES : bytes + (long) coldPages * COLD_PAGE_BYTES;
+  }
+
+  /** How many assemblies this workstation's cache holds with little risk of eviction. */
+  int assembliesOf(int workstation, Ship ship) {
+    long room = (workstation < full ? FULL_BYTES : bytes) - planBytes(ship);
+    return (int) Math.max(0, room / assemblyBytes(ship) * 19 / 20);
+  }
+
+  /** Room for a few versions of each deck plan. */
+  public static long planBytes(Ship ship) {
+    return 4L * ship.plans() * ship.planBytes();
+  }
+
+  private static long assemblyBytes(Ship ship) {
+    return ship.assemblyBytes() + Ship.SLOTS * OBJECT_OVERHEAD_BYTES;
+  }
+}

@@ -1,0 +1,218 @@
+package dev.keelson.bench.load;
+
+import dev.keelson.bench.ship.Footprint;
+import dev.keelson.bench.ship.Part;
+import dev.keelson.bench.ship.Ship;
+import dev.keelson.bench.store.Client;
+import dev.keelson.bench.store.StoreException;
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a script against a client and checks every answer. Reusable, and allocates only what it
+ * writes.
+ *
+ * <ul>
+ *   <li>Each value must be whole, and belong to the object asked for.
+ *   <li>Each written object names a witness, another object of the same commit, with its version.
+ *       Whoever reads both must not see the witness older than that.
+ *   <li>The run that commits must see nothing older than the ledger held before it began.
+ * </ul>
+ */
+final class CheckedTransaction {
+  /** What the application does between reading and writing. */
+  interface Compute {
+    void run(long nanos, boolean isRerun);
+  }
+
+  private static final int PLAN_CHANGE_BYTES = 100;
+
+  final Script script = new Script();
+
+  private final Ship ship;
+  private final int run;
+  private final Ledger ledger;
+  private final Findings findings;
+  private final Compute compute;
+  private final RandomGenerator random;
+  private final byte[] buffer;
+
+  // Versions, by position in the order of reading.
+  private int[] acknowledged = new int[0];
+  private int[] witnessed = new int[0];
+  private int[] seen = new int[0];
+
+  private int attempts;
+  private long computedNanos;
+  private boolean judgeEveryRun;
+  private @Nullable String flaw;
+
+  CheckedTransaction(
+      Ship ship,
+      int run,
+      Ledger ledger,
+      Findings findings,
+      Compute compute,
+      RandomGenerator random) {
+    this.ship = ship;
+    this.run = run;
+    this.ledger = ledger;
+    this.findings = findings;
+    this.compute = compute;
+    this.random = random;
+    buffer = new byte[Math.max(ship.objectBytes(), ship.planBytes())];
+  }
+
+  RandomGenerator random() {
+    return random;
+  }
+
+  /** How often the body ran. */
+  int attempts() {
+    return attempts;
+  }
+
+  /** How long the last run of the body computed. */
+  long computedNanos() {
+    return computedNanos;
+  }
+
+  /** Runs the script until it commits, or throws {@link StoreException}. */
+  void execute(Client client) {
+    attempts = 0;
+    flaw = null;
+    judgeEveryRun = client.everyRunIsConsistent();
+    noteAcknowledged();
+    try {
+      if (script.writeCount == 0) {
+        client.read(script.reads, this::read);
+      } else {
+        client.update(script.reads, this::readAndWrite);
+      }
+    } catch (StoreException e) {
+      if (e.isInDoubt()) {
+        findings.inDoubt(script.writeCount);
+      }
+      throw e;
+    }
+    reportFlaw();
+    checkFreshness();
+    publish();
+  }
+
+  private void noteAcknowledged() {
+    Footprint reads = script.reads;
+    if (seen.length < reads.objects()) {
+      int room = Math.max(2100, reads.objects());
+      acknowledged = new int[room];
+      witnessed = new int[room];
+      seen = new int[room];
+    }
+    int position = 0;
+    for (int visit = 0; visit < reads.visits(); visit++) {
+      long first = Ship.object(reads.assembly(visit), 0);
+      for (long left = reads.mask(visit); left != 0; left &= left - 1) {
+        acknowledged[position++] = ledger.version(first + Long.numberOfTrailingZeros(left));
+      }
+    }
+  }
+
+  private void read(Client.Reader reader) {
+    attempts++;
+    flaw = null;
+    Footprint reads = script.reads;
+    Arrays.fill(witnessed, 0, reads.objects(), 0);
+    for (int visit = 0, position = 0; visit < reads.visits(); visit++) {
+      position = readAssembly(reader, reads.assembly(visit), reads.mask(visit), position);
+    }
+    int torn = firstOlderThan(witnessed);
+    if (torn >= 0 && flaw == null) {
+      flaw =
+          "Part of a commit: object %d was read at version %d beside an object written with its version %d"
+              .formatted(reads.objectAt(torn), seen[torn], witnessed[torn]);
+    }
+    if (judgeEveryRun) {
+      reportFlaw();
+    }
+    computedNanos = 0;
+    if (script.computeNanos > 0) {
+      long before = System.nanoTime();
+      compute.run(script.computeNanos, attempts > 1);
+      computedNanos = System.nanoTime() - before;
+    }
+  }
+
+  private int readAssembly(Client.Reader reader, int assembly, long mask, int firstPosition) {
+    int position = firstPosition;
+    int bytes = ship.objectBytesIn(assembly);
+    for (long left = mask; left != 0; left &= left - 1) {
+      long object = Ship.object(assembly, Long.numberOfTrailingZeros(left));
+      int length = reader.read(object, buffer);
+      if (length != bytes || !Part.isIntact(buffer, bytes, object)) {
+        flaw = "Wrong bytes: object " + object + (length < 0 ? " is missing" : " is damaged");
+      }
+      seen[position++] = Part.version(buffer);
+      int witnessVersion = Part.witnessVersion(buffer);
+      int witness = witnessVersion == 0 ? -1 : script.position(Part.witness(buffer));
+      if (witness >= 0) {
+        witnessed[witness] = Math.max(witnessed[witness], witnessVersion);
+      }
+    }
+    return position;
+  }
+
+  private void readAndWrite(Client.Writer writer) {
+    read(writer);
+    for (int i = 0; i < script.writeCount; i++) {
+      long object = script.writes[i];
+      int next = (i + 1) % script.writeCount;
+      byte[] value = new byte[ship.objectBytesIn(Ship.assemblyOf(object))];
+      writer.read(object, value);
+      int changed = script.kind == Kind.HOT_WRITE ? PLAN_CHANGE_BYTES : value.length;
+      Part.advance(value, object, run, script.writes[next], newVersion(next), changed, random);
+      writer.write(object, value);
+    }
+  }
+
+  private int newVersion(int write) {
+    return seen[script.writePositions[write]] + 1;
+  }
+
+  private void checkFreshness() {
+    int stale = firstOlderThan(acknowledged);
+    if (stale >= 0) {
+      findings.violation(
+          "Stale read: object %d was read at version %d, but %d was acknowledged before the transaction began"
+              .formatted(script.reads.objectAt(stale), seen[stale], acknowledged[stale]));
+    }
+  }
+
+  private int firstOlderThan(int[] versions) {
+    for (int position = 0; position < script.reads.objects(); position++) {
+      if (seen[position] < versions[position]) {
+        return position;
+      }
+    }
+    return -1;
+  }
+
+  private void publish() {
+    for (int i = 0; i < script.writeCount; i++) {
+      ledger.raise(script.writes[i], newVersion(i));
+      findings.written(script.writes[i], 1);
+    }
+    // A deck plan that was read binds later readers too, so other machines' writes are covered.
+    Footprint reads = script.reads;
+    for (int visit = 0; visit < reads.visits() && reads.assembly(visit) < ship.plans(); visit++) {
+      ledger.raise(reads.objectAt(visit), seen[visit]);
+    }
+  }
+
+  private void reportFlaw() {
+    if (flaw != null) {
+      findings.violation(flaw);
+      flaw = null;
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package dev.keelson.bench.load;
+
+import dev.keelson.bench.ship.Footprint;
+import dev.keelson.bench.ship.Part;
+import dev.keelson.bench.ship.Ship;
+import dev.keelson.bench.store.Client;
+import dev.keelson.bench.store.Driver;
+import dev.keelson.bench.store.Parallel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** The workstations of one process, which keep their caches from step to step. */
+public final class Crew implements AutoCloseable {
+  private static final long WARM_BATCH_BYTES = 4 << 20;
+  private static final int WARM_BATCH_COLD_PAGES = 4096;
+
+  private final Assignment assignment;
+  private final Ship ship;
+  private final Traffic traffic;
+  private final Ledger ledger;
+  private final Freezer freezer;
+  private final SplittableRandom seeds;
+  private final Findings findings = new Findings();
+  private final LongAdder notifications = new LongAdder();
+  private final List<Workstation> engineers = new ArrayList<>();
+  private final List<Workstation> hotWriters = new ArrayList<>();
+  private final List<Workstation> reporters = new ArrayList<>();
+
+  /** Connects the workstations. */
+  public Crew(Assignment assignment, Driver driver, Ledger ledger) {
+    this.assignment = assignment;
+    this.ledger = ledger;
+    ship = assignment.ship();
+    traffic = assignment.traffic();
+    freezer = new Freezer(assignment.freezeMillis());
+    seeds = new SplittableRandom(Part.weight(ship.seed()) + assignment.workstations().hashCode());
+    var scripts = new Scripts(ship, traffic);
+    Caches caches = assignment.caches();
+    var connected = new Workstation[assignment.workstations().size()];
+    Parallel.run(
+        connected.length,
+        16,
+        i -> {
+          int number = assignment.workstations().get(i);
+          int home = ship.home(number, traffic.workstations());
+          Client client = driver.connect("workstation-" + number, caches.bytesOf(number));
+          connected[i] =
+              new Workstation(
+                  number,
+                  client,
+                  traffic.lanes(),
+                  (script, random) -> scripts.engineer(script, home, random));
+        });
+    engineers.addAll(List.of(connected));
+    for (int i = 0; i < assignment.hotWriters(); i++) {
+      Client client = driver.connect("planner-" + i, (1 << 20) + Caches.planBytes(ship));
+      hotWriters.add(new Workstation(i, client, 4, scripts::hotWrite));
+    }
+    for (int i = 0; i < assignment.reports(); i++) {
+      Client client = driver.connect("reporter-" + i, caches.bytes());
+      reporters.add(new Workstation(i, client, 1, scripts::report));
+    }
+  }
+
+  /** Fills the caches and starts the watches. Returns the bytes of the objects fetched. */
+  public long warm(int threads) {
+    var bytes = new LongAdder();
+    Parallel.run(engineers.size(), threads, i -> bytes.add(warm(engineers.get(i))));
+    return bytes.sum();
+  }
+
+  public Result run(Step step) throws InterruptedException {
+    var runner = new StepRunner(step, this::newTransaction, findings);
+    List<Workstation> working = engineers.stream().filter(w -> w.number < step.working()).toList();
+    double share = (double) working.size() / step.working();
+    boolean freezes = assignment.freezeMillis() > 0 && !step.trial();
+    if (step.saturates()) {
+      runner.closedLoop(working, (int) Math.ceil(share * step.concurrency()));
+    } else {
+      runner.openLoop(working, share * step.rate(), !freezes, split());
+    }
+    runner.openLoop(hotWriters, assignment.hotRate(), true, split());
+    runner.closedLoop(reporters, reporters.size());
+
+    Freezer.sleepUntil(runner.start);
+    countUse(runner.tally, -1);
+    int frozenHolders = 0;
+    if (freezes) {
+      Freezer.sleepUntil(runner.start + (runner.end - runner.start) / 5);
+      frozenHolders = freezer.freezeSoon();
+    }
+    Freezer.sleepUntil(runner.end);
+    countUse(runner.tally, 1);
+    runner.finish();
+    Result result = runner.tally.result(findings.evidence());
+    if (!freezes) {
+      return result;
+    }
+    Map<Count, Long> counts = new TreeMap<>(result.counts());
+    counts.keySet().removeAll(Set.of(Count.STARVED, Count.REFUSED, Count.UNSERVED));
+    counts.put(Count.FROZEN_WORKSTATIONS, (long) engineers.size());
+    counts.put(Count.FROZEN_HOLDERS, (long) frozenHolders);
+    return new Result(counts, Map.of(), Map.of(), List.of(), result.failures(), result.evidence());
+  }
+
+  @Override
+  public void close() {
+    List<Client> clients = clients();
+    Parallel.run(clients.size(), 16, i -> clients.get(i).close());
+  }
+
+  /** Fetches the least valuable first, so that a cache that evicts keeps the best. */
+  private long warm(Workstation workstation) {
+    Client client = workstation.client;
+    Caches caches = assignment.caches();
+    int number = workstation.number;
+    long bytes = 0;
+    if (caches.coldPages() > 0) {
+      int choices = ship.coldPages() - caches.coldPages() + 1;
+      int first = ship.firstColdPage() + Math.floorMod(Part.weight(number), choices);
+      bytes += fetch(client, first, caches.coldPages());
+    }
+    if (caches.warm() && number < traffic.working()) {
+      int room = caches.assembliesOf(number, ship);
+      int home = Math.min(room, ship.homeSize());
+      int catalogue = Math.min(room - home, ship.catalogue());
+      if (number < caches.full()) {
+        int more = Math.min(room - home - catalogue, ship.zones());
+        bytes += fetch(client, ship.firstColdPage() - more, more);
+      }
+      bytes += fetch(client, ship.firstOfCatalogue(), catalogue);
+      bytes += fetch(client, ship.home(number, traffic.workstations()), home);
+    }
+    bytes += fetch(client, 0, ship.plans());
+    if (number < traffic.watchers()) {
+      watchPlan(client);
+    }
+    return bytes;
+  }
+
+  private long fetch(Client client, int first, int assemblies) {
+    long assemblyBytes = (long) ship.objectsIn(first) * ship.objectBytesIn(first);
+    int batch = Math.clamp(WARM_BATCH_BYTES / assemblyBytes, 1, WARM_BATCH_COLD_PAGES);
+    for (int end = first + assemblies; end > first; end -= batch) {
+      client.warm(Footprint.whole(ship, Math.max(first, end - batch), end));
+    }
+    return assemblies * assemblyBytes;
+  }
+
+  private void watchPlan(Client client) {
+    var last = new AtomicInteger(-1);
+    client.watch(
+        0,
+        value -> {
+          notifications.increment();
+          if (value.length != ship.planBytes() || !Part.isIntact(value, value.length, 0)) {
+            findings.violation("Wrong bytes: a watcher was given a damaged deck plan");
+          } else if (last.getAndSet(Part.version(value)) >= Part.version(value)) {
+            findings.violation("Stale read: a watcher was told of changes out of order");
+          }
+        });
+  }
+
+  /** Adds the running totals of this process to the tally, or takes them away. */
+  private void countUse(Tally tally, int sign) {
+    Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+    tally.add(Count.CLIENT_CPU_MICROS, sign * cpu.toNanos() / 1000);
+    tally.add(Count.NOTIFICATIONS, sign * notifications.sum());
+    for (Client client : clients()) {
+      Client.Stats stats = client.stats();
+      tally.add(Count.PLAN_FETCHES, sign * stats.planFetches());
+      tally.add(Count.HITS, sign * stats.hits());
+      tally.add(Count.MISSES, sign * stats.misses());
+      tally.add(Count.REQUESTS, sign * stats.requests());
+      tally.add(Count.BYTES_SENT, sign * stats.bytesSent());
+      tally.add(Count.BYTES_RECEIVED, sign * stats.bytesReceived());
+    }
+  }
+
+  private List<Client> clients() {
+    return Stream.of(engineers, hotWriters, reporters)
+        .flatMap(List::stream)
+        .map(workstation -> workstation.client)
+        .toList();
+  }
+
+  private CheckedTransaction newTransaction() {
+    return new CheckedTransaction(ship, assignment.run(), ledger, findings, freezer, split());
+  }
+
+  private synchronized RandomGenerator split() {
+    return seeds.split();
+  }
+}

@@ -1,0 +1,22 @@
+package dev.keelson.bench.load;
+
+/** The kinds of transaction, each with its limit on the 99th percentile of latency. */
+public enum Kind {
+  READ(10_000),
+  UPDATE(50_000),
+  HOT_WRITE(50_000),
+  REPORT(Long.MAX_VALUE);
+
+  /** A transaction that takes longer, a report aside, is starved. */
+  static final long STARVED_MICROS = 10_000_000;
+
+  private final long limitMicros;
+
+  Kind(long limitMicros) {
+    this.limitMicros = limitMicros;
+  }
+
+  public long limitMicros() {
+    return limitMicros;
+  }
+}

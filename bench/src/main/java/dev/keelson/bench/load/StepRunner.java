@@ -1,0 +1,131 @@
+package dev.keelson.bench.load;
+
+import dev.keelson.bench.store.StoreException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Runs the transactions of one step in one process. In an open loop one thread keeps the schedule
+ * and never waits for a transaction, so a slow store gets no fewer arrivals.
+ */
+final class StepRunner {
+  private static final long MILLISECOND = 1_000_000;
+  private static final long HUNG_SECONDS = 90;
+
+  final long start;
+  final long end;
+  final Tally tally;
+
+  private final long leadIn;
+  private final long cutOff;
+  private final Supplier<CheckedTransaction> factory;
+  private final Findings findings;
+  private final ExecutorService lanes = Executors.newVirtualThreadPerTaskExecutor();
+  private final List<Thread> schedulers = new ArrayList<>();
+
+  /** Last in, first out, so that the few in use stay in the processor's caches. */
+  private final Deque<CheckedTransaction> spare = new ConcurrentLinkedDeque<>();
+
+  StepRunner(Step step, Supplier<CheckedTransaction> factory, Findings findings) {
+    this.factory = factory;
+    this.findings = findings;
+    long now = System.nanoTime();
+    start = now + (step.startMillis() - System.currentTimeMillis()) * MILLISECOND;
+    end = start + step.seconds() * 1000L * MILLISECOND;
+    leadIn = start - Math.clamp(start - now, 0, step.leadInMillis() * MILLISECOND);
+    cutOff = end + (step.trial() ? 500 * MILLISECOND : Kind.STARVED_MICROS * 1000);
+    tally = new Tally(start, step.seconds());
+  }
+
+  /**
+   * Starts random arrivals, spread evenly over the workstations.
+   *
+   * @param catchesUp false to skip the arrivals that a frozen process has slept through
+   */
+  void openLoop(
+      List<Workstation> workstations, double rate, boolean catchesUp, RandomGenerator random) {
+    if (workstations.isEmpty() || rate == 0) {
+      return;
+    }
+    Runnable schedule =
+        () -> {
+          for (long at = leadIn + gap(rate, random); at - end < 0; at += gap(rate, random)) {
+            Freezer.sleepUntil(at);
+            Workstation workstation = workstations.get(random.nextInt(workstations.size()));
+            long scheduled = at;
+            if ((catchesUp || System.nanoTime() - at < 500 * MILLISECOND)
+                && workstation.arrive(scheduled)) {
+              lanes.execute(() -> serve(workstation, scheduled));
+            }
+          }
+        };
+    schedulers.add(Thread.ofPlatform().name("schedule").daemon().start(schedule));
+  }
+
+  /** Starts loops that each run one transaction after another, on their share of workstations. */
+  void closedLoop(List<Workstation> workstations, int loops) {
+    for (int loop = 0; loop < loops && !workstations.isEmpty(); loop++) {
+      int first = loop % workstations.size();
+      lanes.execute(
+          () -> {
+            Freezer.sleepUntil(leadIn);
+            for (int next = first; System.nanoTime() - end < 0; ) {
+              transact(workstations.get(next), System.nanoTime());
+              next = next + loops < workstations.size() ? next + loops : first;
+            }
+          });
+    }
+  }
+
+  /** Waits for the end of the step and of its transactions. */
+  void finish() throws InterruptedException {
+    for (Thread scheduler : schedulers) {
+      scheduler.join();
+    }
+    lanes.shutdown();
+    if (!lanes.awaitTermination(HUNG_SECONDS, TimeUnit.SECONDS)) {
+      throw new IllegalStateException(
+          "Transactions were still running " + HUNG_SECONDS + " s after the load had ended");
+    }
+  }
+
+  private static long gap(double rate, RandomGenerator random) {
+    return (long) (random.nextExponential() * 1e9 / rate);
+  }
+
+  private void serve(Workstation workstation, long first) {
+    transact(workstation, first);
+    for (Long next = workstation.next(); next != null; next = workstation.next()) {
+      transact(workstation, next);
+    }
+  }
+
+  private void transact(Workstation workstation, long scheduled) {
+    CheckedTransaction pooled = spare.pollFirst();
+    CheckedTransaction transaction = pooled != null ? pooled : factory.get();
+    workstation.role.draw(transaction.script, transaction.random());
+    Kind kind = transaction.script.kind;
+    try {
+      if (System.nanoTime() - cutOff > 0) {
+        tally.unserved(kind, scheduled);
+      } else {
+        transaction.execute(workstation.client);
+        tally.committed(kind, scheduled, transaction.computedNanos(), transaction.attempts());
+      }
+    } catch (StoreException e) {
+      tally.failed(kind, scheduled, e);
+    } catch (RuntimeException | Error e) {
+      var where = Arrays.stream(e.getStackTrace()).limit(4).toList();
+      findings.violation("A transaction ended with " + e + " at " + where);
+    }
+    spare.addFirst(transaction);
+  }
+}

@@ -1,0 +1,104 @@
+package dev.keelson.bench.load;
+
+import dev.keelson.bench.store.StoreException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.AtomicHistogram;
+import org.HdrHistogram.Histogram;
+
+/** Records one step in one process, from many threads and without locks. Times are nanoTime's. */
+final class Tally {
+  private static final long SECOND = 1_000_000_000;
+  private static final long HIGHEST = 1L << 29;
+
+  private final long start;
+  private final long end;
+  private final LongAdder[] counts = new LongAdder[Count.values().length];
+  private final Map<Kind, Histogram> latencies = new ConcurrentHashMap<>();
+  private final Map<Kind, Histogram> attempts = new ConcurrentHashMap<>();
+  private final List<Map<Kind, Histogram>> timeline = new ArrayList<>();
+  private final Set<String> failures = ConcurrentHashMap.newKeySet();
+
+  Tally(long start, int seconds) {
+    this.start = start;
+    end = start + seconds * SECOND;
+    Arrays.setAll(counts, _ -> new LongAdder());
+    for (int second = 0; second < seconds; second++) {
+      timeline.add(new ConcurrentHashMap<>());
+    }
+  }
+
+  void add(Count count, long value) {
+    counts[count.ordinal()].add(value);
+  }
+
+  /** Records a commit that was acknowledged just now. */
+  void committed(Kind kind, long scheduled, long computedNanos, int runs) {
+    long now = System.nanoTime();
+    if (isMeasuring(now) && kind != Kind.REPORT) {
+      add(kind == Kind.HOT_WRITE ? Count.HOT_WRITES : Count.COMMITTED, 1);
+    }
+    if (isMeasuring(scheduled)) {
+      waited(kind, scheduled, now - computedNanos);
+      record(attempts, kind, 2, runs);
+    }
+  }
+
+  void failed(Kind kind, long scheduled, StoreException failure) {
+    long now = System.nanoTime();
+    if (now - start >= 0) {
+      add(failure.isInDoubt() ? Count.IN_DOUBT : Count.REFUSED, 1);
+      if (failures.size() < Evidence.EXAMPLES) {
+        failures.add(String.valueOf(failure.getMessage()));
+      }
+    }
+    if (isMeasuring(scheduled)) {
+      waited(kind, scheduled, now);
+    }
+  }
+
+  /** Records an arrival that will never be run, with the time that it has waited so far. */
+  void unserved(Kind kind, long scheduled) {
+    add(Count.UNSERVED, 1);
+    if (isMeasuring(scheduled)) {
+      waited(kind, scheduled, System.nanoTime());
+    }
+  }
+
+  /** Call once all transactions have ended. */
+  Result result(Evidence evidence) {
+    Map<Count, Long> totals = new TreeMap<>();
+    for (Count count : Count.values()) {
+      totals.put(count, counts[count.ordinal()].sum());
+    }
+    var live = new Result(totals, latencies, attempts, timeline, List.copyOf(failures), evidence);
+    return Result.merge(List.of(live));
+  }
+
+  private boolean isMeasuring(long time) {
+    return time - start >= 0 && time - end < 0;
+  }
+
+  private void waited(Kind kind, long scheduled, long until) {
+    long micros = Math.clamp((until - scheduled) / 1000, 0, HIGHEST);
+    record(latencies, kind, 2, micros);
+    record(timeline.get((int) ((scheduled - start) / SECOND)), kind, 1, micros);
+    if (micros > Kind.STARVED_MICROS && kind != Kind.REPORT) {
+      add(Count.STARVED, 1);
+    }
+  }
+
+  private static void record(Map<Kind, Histogram> histograms, Kind kind, int digits, long value) {
+    Histogram histogram = histograms.get(kind);
+    if (histogram == null) {
+      histogram = histograms.computeIfAbsent(kind, _ -> new AtomicHistogram(HIGHEST, digits));
+    }
+    histogram.recordValue(value);
+  }
+}

@@ -1,0 +1,36 @@
+package dev.keelson.bench.load;
+
+/**
+ * What the workstations do, whatever the rate.
+ *
+ * @param lanes the most transactions that one workstation runs at once; further arrivals queue
+ * @param perAssembly how many of an assembly's 64 objects a visit reads
+ * @param strayShare the share of transactions with one more visit, to anywhere in the ship
+ * @param anywhereShare the share of all visits that go anywhere in the ship
+ * @param catalogueShare the share of the other visits that go to the catalogue, not home
+ * @param hotRate changes of the deck plan a second
+ * @param reportObjects how much each long read-only report reads
+ */
+public record Traffic(
+    Workload workload,
+    int workstations,
+    int lanes,
+    int minReads,
+    int maxReads,
+    int perAssembly,
+    double updateShare,
+    double planShare,
+    double strayShare,
+    double anywhereShare,
+    double catalogueShare,
+    double catalogueSkew,
+    double homeSkew,
+    double computeMillis,
+    double hotRate,
+    int watchers,
+    int reports,
+    int reportObjects) {
+  public int working() {
+    return workload.working(workstations);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.keelson.bench.load;
+
+import dev.keelson.bench.store.Client;
+import java.util.ArrayDeque;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A client, what it does, and its arrivals that wait for one of its few lanes. */
+final class Workstation {
+  /** Draws a workstation's next transaction. */
+  interface Role {
+    void draw(Script script, RandomGenerator random);
+  }
+
+  final int number;
+  final Client client;
+  final Role role;
+
+  private final ArrayDeque<Long> waiting = new ArrayDeque<>();
+  private int freeLanes;
+
+  Workstation(int number, Client client, int lanes, Role role) {
+    this.number = number;
+    this.client = client;
+    this.role = role;
+    freeLanes = lanes;
+  }
+
+  /** Takes a lane for an arrival, or else queues it and returns false. */
+  synchronized boolean arrive(long scheduled) {
+    if (freeLanes == 0) {
+      waiting.add(scheduled);
+      return false;
+    }
+    freeLanes--;
+    return true;
+  }
+
+  /** The next arrival for a lane that has finished one, or null if the lane is now free. */
+  synchronized @Nullable Long next() {
+    Long scheduled = waiting.poll();
+    if (scheduled == null) {
+      freeLanes++;
+    }
+    return scheduled;
+  }
+}

@@ -1,0 +1,85 @@
+package dev.keelson.bench.run;
+
+import dev.keelson.bench.load.Caches;
+import dev.keelson.bench.load.Evidence;
+import dev.keelson.bench.load.Step;
+import dev.keelson.bench.store.Servers;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs steps on a fleet while it meters the servers. */
+public final class Conductor {
+  /** A node to kill a third of the way into each full run, and how long it stays down. */
+  public record Crash(String which, Duration down) {
+    static int second(Step step) {
+      return step.seconds() / 3;
+    }
+  }
+
+  private final Fleet fleet;
+  private final Servers servers;
+  private final ServerMeter meter;
+  private final @Nullable Crash crash;
+  private final Consumer<String> progress;
+  private Evidence evidence = Evidence.NONE;
+
+  public Conductor(
+      Fleet fleet,
+      Servers servers,
+      ServerMeter meter,
+      @Nullable Crash crash,
+      Consumer<String> progress) {
+    this.fleet = fleet;
+    this.servers = servers;
+    this.meter = meter;
+    this.crash = crash;
+    this.progress = progress;
+  }
+
+  /** Runs a step as soon as every worker can have heard of it. */
+  public Measurement run(Load load, long leadInMillis, int seconds, boolean trial)
+      throws IOException, InterruptedException {
+    long start = System.currentTimeMillis() + 100 + fleet.size() + leadInMillis;
+    Step step = load.at(start, leadInMillis, seconds, trial);
+    fleet.begin(step);
+    CompletableFuture<Void> fault =
+        CompletableFuture.runAsync(() -> injectFault(step), Thread::startVirtualThread);
+    ServerUse use = meter.measure(step);
+    var measurement = new Measurement(step, fleet.finish(), use);
+    fault.join();
+    evidence = measurement.result().evidence();
+    progress.accept((trial ? "  trial, " : "  run, ") + measurement.summary());
+    return measurement;
+  }
+
+  /** Runs a step whose time was agreed with other machines. Only one of them meters the servers. */
+  public SliceResult runSlice(Roster roster, Caches caches, Step step)
+      throws IOException, InterruptedException {
+    fleet.begin(step);
+    ServerUse use = roster.slice().index() == 0 ? meter.measure(step) : null;
+    return new SliceResult(
+        SliceResult.FORMAT, roster, caches, fleet.size(), step, fleet.finish(), use);
+  }
+
+  /** What the checks have gathered in all steps so far. */
+  public Evidence evidence() {
+    return evidence;
+  }
+
+  private void injectFault(Step step) {
+    if (crash == null || step.trial()) {
+      return;
+    }
+    try {
+      ServerMeter.sleepUntil(step.startMillis() + Crash.second(step) * 1000L);
+      progress.accept(
+          "  killing node '" + crash.which() + "' for " + crash.down().toSeconds() + " s");
+      servers.crash(crash.which(), crash.down());
+    } catch (IOException | InterruptedException e) {
+      throw new IllegalStateException("The node could not be killed and restarted", e);
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.keelson.bench.run;
+
+import dev.keelson.bench.load.Assignment;
+import dev.keelson.bench.load.Caches;
+import dev.keelson.bench.load.Result;
+import dev.keelson.bench.load.Step;
+import dev.keelson.bench.store.Endpoint;
+import dev.keelson.bench.store.Store;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** This machine's worker processes. */
+public final class Fleet implements AutoCloseable {
+  private static final int WARMING_THREADS = 16;
+
+  /** A process with no more workstations than this gets a small JVM. */
+  private static final int SMALL_CREW = 4;
+
+  private final List<WorkerProcess> workers = new ArrayList<>();
+  private final Path ledger;
+
+  public Fleet() throws IOException {
+    // In memory where possible: writing the ledger back would compete with the servers' fsyncs.
+    Path memory = Path.of("/dev/shm");
+    ledger =
+        Files.isWritable(memory)
+            ? Files.createTempFile(memory, "keelson-ledger", "")
+            : Files.createTempFile("keelson-ledger", "");
+  }
+
+  /** Starts a process for each assignment, and waits until all workstations are connected. */
+  public void start(
+      Endpoint endpoint, List<Assignment> assignments, int cores, List<String> jvmArguments)
+      throws IOException {
+    try {
+      for (Assignment assignment : assignments) {
+        List<String> options = jvmOptions(assignment, Math.ceilDiv(cores, assignments.size()));
+        options.addAll(Store.named(endpoint.store()).jvmArguments());
+        options.addAll(jvmArguments);
+        var worker = new WorkerProcess(options);
+        synchronized (workers) {
+          workers.add(worker);
+        }
+        int connections = Math.ceilDiv(endpoint.connections(), assignments.size());
+        worker.send(
+            new Worker.Setup(endpoint.withConnections(connections), assignment, ledger.toString()));
+      }
+      receive(Boolean.class);
+    } finally {
+      Files.deleteIfExists(ledger);
+    }
+  }
+
+  /** Fills the caches, and returns the bytes of the objects fetched. */
+  public long warm() throws IOException {
+    send(Math.ceilDiv(WARMING_THREADS, workers.size()));
+    return receive(Long.class).stream().mapToLong(bytes -> bytes).sum();
+  }
+
+  public int size() {
+    return workers.size();
+  }
+
+  /** Starts a step, without waiting for it. */
+  void begin(Step step) throws IOException {
+    send(step);
+  }
+
+  /** Waits for the step's end. */
+  Result finish() throws IOException {
+    return Result.merge(receive(Result.class));
+  }
+
+  @Override
+  public void close() throws IOException {
+    synchronized (workers) {
+      workers.forEach(WorkerProcess::dismiss);
+      workers.forEach(WorkerProcess::awaitEnd);
+    }
+    Files.deleteIfExists(ledger);
+  }
+
+  private void send(Object order) throws IOException {
+    for (WorkerProcess worker : workers) {
+      worker.send(order);
+    }
+  }
+
+  private <T> List<T> receive(Class<T> type) throws IOException {
+    List<T> answers = new ArrayList<>();
+    for (WorkerProcess worker : workers) {
+      answers.add(worker.receive(type));
+    }
+    return answers;
+  }
+
+  private static List<String> jvmOptions(Assignment assignment, int cores) {
+    Caches caches = assignment.caches();
+    long cached =
+        assignment.workstations().stream().mapToLong(caches::bytesOf).sum()
+            + assignment.reports() * caches.bytes();
+    boolean small = assignment.workstations().size() <= SMALL_CREW && cached < 1 << 30;
+    long heapMegabytes = ((cached * 3 / 2) >> 20) + (small ? 96 : 1024);
+    List<String> options = new ArrayList<>();
+    options.add("-Xmx" + heapMegabytes + "m");
+    options.add("-XX:ActiveProcessorCount=" + (small ? cores : Math.max(2, cores)));
+    options.addAll(
+        small
+            ? List.of("-XX:+UseSerialGC", "-Xms16m", "-Xmn8m", "-XX:TieredStopAtLevel=1")
+            : List.of("-XX:+UseZGC"));
+    return options;
+  }
+}

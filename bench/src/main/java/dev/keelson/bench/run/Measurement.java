@@ -1,0 +1,43 @@
+package dev.keelson.bench.run;
+
+import dev.keelson.bench.load.Count;
+import dev.keelson.bench.load.Kind;
+import dev.keelson.bench.load.Result;
+import dev.keelson.bench.load.Step;
+import java.util.List;
+import java.util.Locale;
+
+/** One step, and what the workstations and the servers made of it. */
+public record Measurement(Step step, Result result, ServerUse servers) {
+  public double committedPerSecond() {
+    return (double) result.count(Count.COMMITTED) / step.seconds();
+  }
+
+  /** How many cores the servers kept busy. */
+  public double serverCores() {
+    return servers.cpuMicros().stream().mapToLong(micros -> micros).sum() / 1e6 / step.seconds();
+  }
+
+  /** A closed loop has no schedule to be late for, so it cannot show that the limits hold. */
+  public boolean withinLimits() {
+    return !step.saturates()
+        && result.count(Count.COMMITTED) > 0
+        && result.missedLimits().isEmpty();
+  }
+
+  /** One line for somebody who watches the run. */
+  public String summary() {
+    List<String> missed = result.missedLimits();
+    return String.format(
+        Locale.ROOT,
+        "%s: %,.0f tx/s on %.2f server cores, p99 %.1f ms read-only and %.1f ms updating%s",
+        step.saturates()
+            ? step.concurrency() + " in flight"
+            : String.format(Locale.ROOT, "%,.0f offered", step.rate()),
+        committedPerSecond(),
+        serverCores(),
+        Result.millis(result.latencies(), Kind.READ, 99),
+        Result.millis(result.latencies(), Kind.UPDATE, 99),
+        missed.isEmpty() || step.saturates() ? "" : " (over: " + String.join(", ", missed) + ")");
+  }
+}

@@ -1,0 +1,317 @@
+package dev.keelson.bench.run;
+
+import static dev.keelson.bench.load.Count.BYTES_RECEIVED;
+import static dev.keelson.bench.load.Count.BYTES_SENT;
+import static dev.keelson.bench.load.Count.CLIENT_CPU_MICROS;
+import static dev.keelson.bench.load.Count.COMMITTED;
+import static dev.keelson.bench.load.Count.FROZEN_HOLDERS;
+import static dev.keelson.bench.load.Count.FROZEN_WORKSTATIONS;
+import static dev.keelson.bench.load.Count.HITS;
+import static dev.keelson.bench.load.Count.HOT_WRITES;
+import static dev.keelson.bench.load.Count.IN_DOUBT;
+import static dev.keelson.bench.load.Count.MISSES;
+import static dev.keelson.bench.load.Count.NOTIFICATIONS;
+import static dev.keelson.bench.load.Count.PLAN_FETCHES;
+import static dev.keelson.bench.load.Count.REFUSED;
+import static dev.keelson.bench.load.Count.REQUESTS;
+import static dev.keelson.bench.load.Count.STARVED;
+import static dev.keelson.bench.load.Count.UNSERVED;
+
+import dev.keelson.bench.load.Caches;
+import dev.keelson.bench.load.Count;
+import dev.keelson.bench.load.Evidence;
+import dev.keelson.bench.load.Kind;
+import dev.keelson.bench.load.Result;
+import dev.keelson.bench.load.Traffic;
+import dev.keelson.bench.ship.Ship;
+import java.io.PrintWriter;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.ToDoubleFunction;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+
+/** A run's figures, as JSON and for people. A run with a wrong answer has none. */
+public final class Report {
+  /** After a fault, the limits hold again once they have for this many seconds in a row. */
+  private static final int STEADY_SECONDS = 3;
+
+  private final Measurement run;
+  private final Result result;
+  private final Evidence evidence;
+  private final Map<String, Object> fields = new LinkedHashMap<>();
+
+  /** The evidence is that of the whole run, the audit's included. */
+  public Report(
+      String store,
+      Roster roster,
+      Caches caches,
+      int processes,
+      Measurement run,
+      Evidence evidence) {
+    this.run = run;
+    this.evidence = evidence;
+    result = run.result();
+    fields.put("correct", isCorrect());
+    fields.put("within_limits", isCorrect() && run.withinLimits());
+    fields.put("store", store);
+    addSetting(roster.ship(), roster.traffic(), caches, processes);
+    fields.put("violations", evidence.violations());
+    fields.put("violation_examples", evidence.examples());
+    if (isCorrect()) {
+      addThroughput();
+      addLatencies();
+      addCosts();
+    }
+  }
+
+  public boolean isCorrect() {
+    return evidence.violations() == 0;
+  }
+
+  /** Adds a figure from outside the measured step. */
+  public void add(String name, double value) {
+    fields.put(name, rounded(value));
+  }
+
+  /** Adds how the run got over the node that {@code --kill-node} killed. */
+  public void addRecovery() {
+    int killed = Conductor.Crash.second(run.step());
+    int from = killed;
+    for (int second = killed;
+        second < from + STEADY_SECONDS && second < result.timeline().size();
+        second++) {
+      from = isSlow(second) ? second + 1 : from;
+    }
+    fields.put("killed_at_s", killed);
+    fields.put("limits_hold_again_s", from - killed);
+  }
+
+  public String json() {
+    Map<String, Object> all = new LinkedHashMap<>(fields);
+    if (isCorrect()) {
+      all.put("server_counters", run.servers().counters());
+      all.put("timeline", timeline());
+    }
+    return Json.write(all);
+  }
+
+  public void print(PrintWriter out) {
+    out.println();
+    out.println(
+        fill(
+            "{workload} on {store}: {workstations} workstations in {processes} processes, {objects} objects, {seconds} s"));
+    if (!isCorrect()) {
+      row(out, "checks", "FAILED, with {violations} wrong answers. The run has no figures.");
+      evidence.examples().forEach(example -> out.println("    " + example));
+      return;
+    }
+    row(
+        out,
+        "committed",
+        "{committed_per_s} tx/s, {rate_per_workstation} for each of {working_workstations} working");
+    row(
+        out,
+        "servers",
+        "{tx_per_server_core_s} tx per core-second, on {server_cores_used} cores; {server_bytes_per_tx} bytes per tx");
+    for (Kind kind : Kind.values()) {
+      if (result.latencies().containsKey(kind)) {
+        row(
+            out,
+            name(kind).replace('_', ' '),
+            "p50 {%1$s_p50_ms} ms, p99 {%1$s_p99_ms} ms, worst {%1$s_max_ms} ms"
+                .formatted(name(kind)));
+      }
+    }
+    row(
+        out,
+        "deck plan",
+        "{hot_writes_per_s} changes/s; {hot_shard_reads_per_s} reads/s reach its shard");
+    row(out, "attempts", "{attempts_mean} on average, {attempts_max} at most");
+    row(
+        out,
+        "workstations",
+        "{hit_percent}% cache hits; {requests_per_tx} requests and {client_cpu_us_per_tx} us of CPU per tx");
+    if (result.count(FROZEN_WORKSTATIONS) > 0) {
+      row(
+          out,
+          "frozen",
+          "{frozen_workstations} workstations, {frozen_holders} in a rerun; longest writer wait {longest_writer_wait_ms} ms");
+    }
+    if (fields.containsKey("killed_at_s")) {
+      row(
+          out,
+          "killed node",
+          "worst wait {worst_wait_ms} ms; the limits held again after {limits_hold_again_s} s");
+    }
+    row(out, "limits", limits());
+    result.failures().forEach(failure -> out.println("    " + failure));
+    row(
+        out,
+        "checks",
+        "passed: whole values, whole commits, freshness, and an audit of {audited_writes} writes");
+  }
+
+  private void addSetting(Ship ship, Traffic traffic, Caches caches, int processes) {
+    fields.put("workload", traffic.workload().toString());
+    fields.put("workstations", traffic.workstations());
+    fields.put("working_workstations", run.step().working());
+    fields.put("processes", processes);
+    fields.put("objects", ship.objects());
+    fields.put("seconds", run.step().seconds());
+    fields.put("seed", ship.seed());
+    fields.put("saturated", run.step().saturates());
+    add("offered_per_s", run.step().rate());
+    add("home_stride", ship.homeStride(traffic.workstations()));
+    add("cache_mb", caches.bytes() / (double) (1 << 20));
+  }
+
+  private void addThroughput() {
+    add("committed_per_s", run.committedPerSecond());
+    add("rate_per_workstation", run.committedPerSecond() / run.step().working());
+    add("tx_per_server_core_s", ratio(run.committedPerSecond(), run.serverCores()));
+    add("server_cores_used", run.serverCores());
+    add("hot_writes_per_s", perSecond(result.count(HOT_WRITES)));
+    add("notifications_per_s", perSecond(result.count(NOTIFICATIONS)));
+    for (Count count :
+        List.of(STARVED, REFUSED, IN_DOUBT, UNSERVED, FROZEN_WORKSTATIONS, FROZEN_HOLDERS)) {
+      fields.put(name(count), result.count(count));
+    }
+    fields.put("missed_limits", result.missedLimits());
+    fields.put("failure_examples", result.failures());
+    fields.put("audited_writes", evidence.writes());
+  }
+
+  private void addLatencies() {
+    for (Kind kind : Kind.values()) {
+      add(name(kind) + "_p50_ms", millis(kind, 50));
+      add(name(kind) + "_p99_ms", millis(kind, 99));
+      add(name(kind) + "_p999_ms", millis(kind, 99.9));
+      add(name(kind) + "_max_ms", millis(kind, 100));
+    }
+    double writerWait = Math.max(millis(Kind.UPDATE, 100), millis(Kind.HOT_WRITE, 100));
+    add("longest_writer_wait_ms", writerWait);
+    add("worst_wait_ms", Math.max(writerWait, millis(Kind.READ, 100)));
+    fields.put(
+        "seconds_over_limits",
+        IntStream.range(0, result.timeline().size()).filter(this::isSlow).count());
+    addAttempts("", Kind.READ, Kind.UPDATE);
+    addAttempts("update_", Kind.UPDATE);
+    addAttempts("hot_write_", Kind.HOT_WRITE);
+  }
+
+  private void addAttempts(String prefix, Kind... kinds) {
+    var all = new Histogram(2);
+    Stream.of(kinds).map(result.attempts()::get).filter(Objects::nonNull).forEach(all::add);
+    add(prefix + "attempts_mean", all.getMean());
+    fields.put(prefix + "attempts_max", all.getMaxValue());
+  }
+
+  private void addCosts() {
+    Map<String, Long> nodes = run.servers().counters();
+    long reads = result.count(HITS) + result.count(MISSES);
+    add(
+        "hot_shard_reads_per_s",
+        perSecond(nodes.getOrDefault("hot_reads", result.count(PLAN_FETCHES))));
+    add(
+        "server_bytes_per_tx",
+        perTransaction(result.count(BYTES_SENT) + result.count(BYTES_RECEIVED)));
+    add("node_bytes_per_tx", perTransaction(nodes.getOrDefault("bytes_sent", 0L)));
+    add("client_cpu_us_per_tx", perTransaction(result.count(CLIENT_CPU_MICROS)));
+    add("client_cores_used", perSecond(result.count(CLIENT_CPU_MICROS)) / 1e6);
+    add("requests_per_tx", perTransaction(result.count(REQUESTS)));
+    add("misses_per_tx", perTransaction(result.count(MISSES)));
+    add("hit_percent", ratio(100.0 * result.count(HITS), (double) reads));
+    Map<String, BigDecimal> cores = new TreeMap<>();
+    run.servers()
+        .cpuMicrosByServer()
+        .forEach((server, micros) -> cores.put(server, rounded(perSecond(micros) / 1e6)));
+    fields.put("cores_by_server", cores);
+  }
+
+  /** Columns with a value for each second. */
+  private Map<String, List<BigDecimal>> timeline() {
+    Map<String, List<BigDecimal>> columns = new LinkedHashMap<>();
+    for (Kind kind : new TreeSet<>(result.latencies().keySet())) {
+      columns.put(
+          name(kind) + "_p99_ms",
+          column(result.timeline(), second -> Result.millis(second, kind, 99)));
+      columns.put(
+          name(kind) + "_max_ms",
+          column(result.timeline(), second -> Result.millis(second, kind, 100)));
+    }
+    ServerUse servers = run.servers();
+    columns.put("server_cores", column(servers.cpuMicros(), micros -> micros / 1e6));
+    columns.put("server_resident_mb", column(servers.residentBytes(), bytes -> bytes >> 20));
+    columns.put("server_disk_mb", column(servers.diskBytes(), bytes -> bytes >> 20));
+    return columns;
+  }
+
+  private static <T> List<BigDecimal> column(List<T> seconds, ToDoubleFunction<T> value) {
+    return seconds.stream().map(second -> rounded(value.applyAsDouble(second))).toList();
+  }
+
+  private String limits() {
+    if (run.step().saturates()) {
+      return "not shown: this is a closed loop, at saturation";
+    }
+    return run.withinLimits() ? "held" : "MISSED: " + String.join(", ", result.missedLimits());
+  }
+
+  private boolean isSlow(int second) {
+    return !Result.slowKinds(result.timeline().get(second)).isEmpty();
+  }
+
+  private double millis(Kind kind, double percentile) {
+    return Result.millis(result.latencies(), kind, percentile);
+  }
+
+  private double perSecond(long total) {
+    return (double) total / run.step().seconds();
+  }
+
+  private double perTransaction(long total) {
+    return ratio((double) total, (double) result.count(COMMITTED));
+  }
+
+  private static double ratio(double dividend, double divisor) {
+    return divisor == 0 ? 0 : dividend / divisor;
+  }
+
+  private static BigDecimal rounded(double value) {
+    int decimals = value >= 1000 || value == Math.rint(value) ? 0 : 2;
+    return BigDecimal.valueOf(value).setScale(decimals, RoundingMode.HALF_UP);
+  }
+
+  private static String name(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  private void row(PrintWriter out, String label, String template) {
+    out.printf("  %-13s %s%n", label, fill(template));
+  }
+
+  /** Replaces each {name} with that field. */
+  private String fill(String template) {
+    return Pattern.compile("\\{(\\w+)}")
+        .matcher(template)
+        .replaceAll(name -> display(Objects.requireNonNull(fields.get(name.group(1)))));
+  }
+
+  private static String display(Object value) {
+    return switch (value) {
+      case BigDecimal number -> String.format(Locale.ROOT, "%,." + number.scale() + "f", number);
+      case Number number -> String.format(Locale.ROOT, "%,d", number.longValue());
+      default -> value.toString();
+    };
+  }
+}

@@ -1,0 +1,64 @@
+package dev.keelson.bench.run;
+
+import dev.keelson.bench.load.Assignment;
+import dev.keelson.bench.load.Caches;
+import dev.keelson.bench.load.Traffic;
+import dev.keelson.bench.ship.Ship;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Divides a slice's workstations among processes. Neighbours, who read each other's writes, are on
+ * the same machine and so share a ledger, but in different processes.
+ *
+ * @param freezeMillis how long a tenth of the workstations freeze, in processes of their own; or 0
+ */
+public record Roster(int run, Ship ship, Traffic traffic, Slice slice, long freezeMillis) {
+  private static final int HOT_WRITERS = 16;
+
+  /** The numbers of the slice's workstations: its share of those that work, then of the idle. */
+  public List<Integer> workstations() {
+    int working = traffic.working();
+    return IntStream.concat(slice.of(0, working), slice.of(working, traffic.workstations()))
+        .boxed()
+        .toList();
+  }
+
+  public List<Assignment> assign(int processes, Caches caches) {
+    Map<Boolean, List<Integer>> byFreezing =
+        workstations().stream()
+            .collect(Collectors.partitioningBy(number -> freezeMillis > 0 && number % 10 == 9));
+    List<Integer> frozen = byFreezing.getOrDefault(true, List.of());
+    List<Integer> others = byFreezing.getOrDefault(false, List.of());
+    int freezing = Math.min(frozen.size(), Math.ceilDiv(processes, 10));
+    int steady = Math.clamp(processes - freezing, 1, Math.max(1, others.size()));
+    // Every slice has a writer of the deck plan, so that each checks its readers against one.
+    int writers = traffic.hotRate() == 0 ? 0 : Math.ceilDiv(HOT_WRITERS, slice.count());
+    int reports = (int) slice.of(0, traffic.reports()).count();
+    List<Assignment> assignments = new ArrayList<>();
+    for (int process = 0; process < steady; process++) {
+      var share = new Slice(process, steady);
+      int ownWriters = (int) share.of(0, writers).count();
+      double hotRate =
+          ownWriters == 0 ? 0 : traffic.hotRate() / slice.count() * ownWriters / writers;
+      int ownReports = (int) share.of(0, reports).count();
+      List<Integer> own = dealt(others, share);
+      assignments.add(
+          new Assignment(run, ship, traffic, caches, own, hotRate, ownWriters, ownReports, 0));
+    }
+    for (int process = 0; process < freezing; process++) {
+      List<Integer> own = dealt(frozen, new Slice(process, freezing));
+      assignments.add(new Assignment(run, ship, traffic, caches, own, 0, 0, 0, freezeMillis));
+    }
+    return assignments;
+  }
+
+  private static List<Integer> dealt(List<Integer> cards, Slice hand) {
+    return IntStream.iterate(hand.index(), i -> i < cards.size(), i -> i + hand.count())
+        .mapToObj(cards::get)
+        .toList();
+  }
+}

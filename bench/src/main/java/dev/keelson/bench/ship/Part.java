@@ -1,0 +1,114 @@
+package dev.keelson.bench.ship;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.random.RandomGenerator;
+
+/**
+ * The bytes of one object: a header for the checks, then random bytes.
+ *
+ * <pre>
+ *  0  seal             makes all 64-bit words add up to the weight of the object's number
+ *  8  version          how often the object has been written
+ * 12  run              the run that wrote it last
+ * 16  writes in run    how often that run has written it
+ * 20  witness version  what the last writer's commit made the version of ...
+ * 24  witness          ... this other object
+ * </pre>
+ */
+public final class Part {
+  public static final int MIN_BYTES = 40;
+
+  private static final int VERSION = 8;
+  private static final int RUN = 12;
+  private static final int WRITES_IN_RUN = 16;
+  private static final int WITNESS_VERSION = 20;
+  private static final int WITNESS = 24;
+  private static final int BODY = 32;
+
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private Part() {}
+
+  static int roundedSize(int bytes) {
+    return Math.max(MIN_BYTES, bytes & -Long.BYTES);
+  }
+
+  /** An odd number that looks random and differs between objects. */
+  public static long weight(long object) {
+    long mixed = (object + 1) * 0x9E3779B97F4A7C15L;
+    return ((mixed ^ (mixed >>> 32)) * 0xD6E8FEB86659FD93L) | 1;
+  }
+
+  /** Reads every byte, and says whether they are a whole value of this object. */
+  public static boolean isIntact(byte[] value, int length, long object) {
+    return sum(value, length) == weight(object);
+  }
+
+  public static int version(byte[] value) {
+    return (int) INT.get(value, VERSION);
+  }
+
+  public static int writesInRun(byte[] value, int run) {
+    return (int) INT.get(value, RUN) == run ? (int) INT.get(value, WRITES_IN_RUN) : 0;
+  }
+
+  public static long witness(byte[] value) {
+    return (long) LONG.get(value, WITNESS);
+  }
+
+  /** The least version of the witness that a reader of this value may see; 0 if never written. */
+  public static int witnessVersion(byte[] value) {
+    return (int) INT.get(value, WITNESS_VERSION);
+  }
+
+  /** Turns a value into its next version, with {@code changedBytes} of it, at most, replaced. */
+  public static void advance(
+      byte[] value,
+      long object,
+      int run,
+      long witness,
+      int witnessVersion,
+      int changedBytes,
+      RandomGenerator random) {
+    INT.set(value, VERSION, version(value) + 1);
+    INT.set(value, WRITES_IN_RUN, writesInRun(value, run) + 1);
+    INT.set(value, RUN, run);
+    INT.set(value, WITNESS_VERSION, witnessVersion);
+    LONG.set(value, WITNESS, witness);
+    int words = (value.length - BODY) / Long.BYTES;
+    int changed = Math.min(words, Math.ceilDiv(changedBytes, Long.BYTES));
+    int from = BODY + random.nextInt(words - changed + 1) * Long.BYTES;
+    scramble(value, from, from + changed * Long.BYTES, random);
+    seal(value, object);
+  }
+
+  static void initialize(byte[] value, long object, RandomGenerator random) {
+    // While the versions are 0 the witness means nothing, so it is as random as the body.
+    scramble(value, WITNESS, value.length, random);
+    seal(value, object);
+  }
+
+  private static void scramble(byte[] value, int from, int to, RandomGenerator random) {
+    for (int at = from; at < to; at += Long.BYTES) {
+      LONG.set(value, at, random.nextLong());
+    }
+  }
+
+  private static void seal(byte[] value, long object) {
+    LONG.set(value, 0, 0L);
+    LONG.set(value, 0, weight(object) - sum(value, value.length));
+  }
+
+  private static long sum(byte[] value, int length) {
+    long sum = 0;
+    for (int word = 0; word < length / Long.BYTES; word++) {
+      sum += (long) LONG.get(value, word * Long.BYTES);
+    }
+    return sum;
+  }
+}

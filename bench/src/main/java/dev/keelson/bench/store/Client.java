@@ -1,0 +1,55 @@
+package dev.keelson.bench.store;
+
+import dev.keelson.bench.ship.Footprint;
+import java.util.function.Consumer;
+
+/**
+ * One workstation's cache and connection, for any number of threads. A body may be run several
+ * times; the last run is the one that committed. Failures are {@link StoreException}s.
+ */
+public interface Client extends AutoCloseable {
+  /** Reads within a transaction. */
+  interface Reader {
+    /** Copies an object's bytes, and returns their number, or -1 if there is no such object. */
+    int read(long object, byte[] into);
+  }
+
+  /** Reads and writes within a transaction. */
+  interface Writer extends Reader {
+    /** Replaces an object that the transaction has read. The value is not changed afterwards. */
+    void write(long object, byte[] value);
+  }
+
+  /** Totals since the client connected. */
+  record Stats(
+      long hits,
+      long misses,
+      long requests,
+      long bytesSent,
+      long bytesReceived,
+      long planFetches) {}
+
+  /** Runs a read-only transaction whose body reads the footprint. */
+  void read(Footprint footprint, Consumer<Reader> body);
+
+  /** Runs a transaction whose body reads the footprint and writes part of it, until it commits. */
+  void update(Footprint footprint, Consumer<Writer> body);
+
+  /** Brings objects into the cache, in batches. */
+  void warm(Footprint footprint);
+
+  /** Has the listener told of an object's new values until the client is closed. */
+  default void watch(long object, Consumer<byte[]> listener) {
+    throw new IllegalArgumentException("--watchers needs --store keelson");
+  }
+
+  /** Whether even a run that is thrown away is promised a consistent picture. */
+  default boolean everyRunIsConsistent() {
+    return true;
+  }
+
+  Stats stats();
+
+  @Override
+  void close();
+}

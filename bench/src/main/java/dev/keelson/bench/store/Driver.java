@@ -1,0 +1,13 @@
+package dev.keelson.bench.store;
+
+/** One process's access to one ship in a store. */
+public interface Driver extends AutoCloseable {
+  /** Stores the initial values of the assemblies from {@code from} up to {@code to}. */
+  void load(int from, int to);
+
+  /** Connects a workstation with a cache of its own. */
+  Client connect(String name, long cacheBytes);
+
+  @Override
+  default void close() {}
+}

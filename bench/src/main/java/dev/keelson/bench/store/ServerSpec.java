@@ -1,0 +1,24 @@
+package dev.keelson.bench.store;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to start a store's servers.
+ *
+ * @param shards 0 for the store's default
+ * @param cpus the cores to pin them to, as taskset lists them, or null for no pinning
+ * @param heapMegabytes the most heap of each JVM, or 0 for the default
+ * @param connections how many the workstations open in all, if they share them
+ * @param programs the folder with the store's programs, if it has any and they are not on the path
+ */
+public record ServerSpec(
+    int nodes,
+    int shards,
+    boolean tls,
+    @Nullable String cpus,
+    int heapMegabytes,
+    List<String> jvmArguments,
+    int connections,
+    @Nullable Path programs) {}

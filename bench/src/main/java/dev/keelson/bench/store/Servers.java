@@ -1,0 +1,34 @@
+package dev.keelson.bench.store;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A store's running servers. Closing them stops those that the benchmark started. */
+public interface Servers extends AutoCloseable {
+  List<String> addresses();
+
+  /** The folder with a workstation's certificate, if one is needed. */
+  default Optional<Path> credentials() {
+    return Optional.empty();
+  }
+
+  /** The servers' processes on this machine, without their children; none for a given cluster. */
+  List<ProcessHandle> processes();
+
+  /** The counters of each node that answers, as totals since that node started. */
+  default Map<String, Map<String, Long>> counters() {
+    return Map.of();
+  }
+
+  /** Kills the node that {@code --kill-node} names, and starts it again after a while. */
+  default void crash(String which, Duration down) throws IOException, InterruptedException {
+    throw new IllegalArgumentException("--kill-node needs a Keelson cluster that bench started");
+  }
+
+  @Override
+  void close();
+}
