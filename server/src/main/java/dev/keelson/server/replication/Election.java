@@ -6,21 +6,42 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The count of one campaign. It is won with a majority of voters that have caught up since they
  * started. Failing that it is won with every voter, which compares all logs and re-forms the group.
+ * Those votes must come from the runs that granted the trial, which were thus all alive at once.
+ * Otherwise disks that were lost one after another could each vote while empty.
  */
 final class Election {
   private final long term;
-  private final boolean trial;
+  private final long ballot;
   private final List<Integer> voters;
+
+  /** The runs that granted the trial, or null if this is the trial. */
+  private final @Nullable Set<Long> trialRuns;
+
   private final Map<Integer, Vote> grants = new TreeMap<>();
 
-  Election(long term, boolean trial, List<Integer> voters) {
+  private Election(long term, long ballot, List<Integer> voters, @Nullable Set<Long> trialRuns) {
     this.term = term;
-    this.trial = trial;
+    this.ballot = ballot;
     this.voters = voters;
+    this.trialRuns = trialRuns;
+  }
+
+  static Election trial(long term, long ballot, List<Integer> voters) {
+    return new Election(term, ballot, voters, null);
+  }
+
+  /** The election that follows this trial. */
+  Election inEarnest(long newBallot) {
+    return new Election(term, newBallot, voters, runs());
+  }
+
+  long ballot() {
+    return ballot;
   }
 
   long term() {
@@ -28,24 +49,27 @@ final class Election {
   }
 
   boolean isTrial() {
-    return trial;
+    return trialRuns == null;
   }
 
   void count(int from, Vote vote) {
-    if (vote.granted() && vote.term() == term && vote.trial() == trial && voters.contains(from)) {
+    if (vote.granted() && vote.ballot() == ballot && voters.contains(from)) {
       grants.put(from, vote);
     }
   }
 
   boolean isWon(boolean candidateIsRejoining) {
-    return hasMajority(candidateIsRejoining) || grants.size() == voters.size();
+    return hasMajority(candidateIsRejoining)
+        || (grants.size() == voters.size() && (trialRuns == null || trialRuns.equals(runs())));
   }
 
   /** The runs whose acknowledgements count in this term although they are rejoining. */
   Set<Long> reformers(boolean candidateIsRejoining) {
-    return hasMajority(candidateIsRejoining)
-        ? Set.of()
-        : grants.values().stream().map(Vote::boot).collect(Collectors.toSet());
+    return hasMajority(candidateIsRejoining) ? Set.of() : runs();
+  }
+
+  private Set<Long> runs() {
+    return grants.values().stream().map(Vote::boot).collect(Collectors.toSet());
   }
 
   private boolean hasMajority(boolean candidateIsRejoining) {

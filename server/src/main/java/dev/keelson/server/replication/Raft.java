@@ -237,7 +237,8 @@ public final class Raft {
     } else if (context.now() >= campaignMicros) {
       dropRole();
       if (mayCampaign()) {
-        campaign(log.term() + 1 + (rejoining ? reformingJump : 0), true);
+        long term = log.term() + 1 + (rejoining ? reformingJump : 0);
+        campaign(Election.trial(term, context.randomId(), log.voters()));
       }
     }
     log.trim(appliedIndex, context.tuning().retainedLogBytes());
@@ -349,13 +350,13 @@ public final class Raft {
             && logOrder == 0
             && from > context.node();
     if (loyal || rival || logOrder < 0 || ask.term() <= log.term()) {
-      context.send(from, vote(log.term(), ask.trial(), false));
+      context.send(from, vote(ask, false));
     } else if (ask.trial()) {
-      context.send(from, vote(ask.term(), true, true));
+      context.send(from, vote(ask, true));
     } else {
       observe(ask.term());
       campaignIn(LEADER_SILENCE_MICROS << Math.min(failedCampaigns++, 3));
-      Vote vote = vote(ask.term(), false, true);
+      Vote vote = vote(ask, true);
       context.whenDurable(() -> context.send(from, vote));
     }
   }
@@ -373,7 +374,7 @@ public final class Raft {
       return;
     }
     if (current.isTrial()) {
-      campaign(current.term(), false);
+      campaign(current.inEarnest(context.randomId()));
     } else {
       election = null;
       failedCampaigns = 0;
@@ -383,13 +384,19 @@ public final class Raft {
     }
   }
 
-  private void campaign(long term, boolean trial) {
-    Election started = new Election(term, trial, log.voters());
+  private void campaign(Election started) {
     election = started;
-    AskVote ask = new AskVote(machine.identity(), term, trial, log.lastIndex(), log.lastTerm());
-    if (!trial) {
+    AskVote ask =
+        new AskVote(
+            machine.identity(),
+            started.term(),
+            started.ballot(),
+            started.isTrial(),
+            log.lastIndex(),
+            log.lastTerm());
+    if (!started.isTrial()) {
       context.count(Counter.CAMPAIGNS);
-      log.writeTerm(term);
+      log.writeTerm(started.term());
       campaignIn(CAMPAIGN_MICROS << Math.min(++failedCampaigns, 5));
     }
     // A node whose disk is stuck does not stand.
@@ -398,9 +405,7 @@ public final class Raft {
           if (started.equals(election)) {
             log.voters()
                 .forEach(
-                    voter ->
-                        context.send(
-                            voter, voter == context.node() ? vote(term, trial, true) : ask));
+                    voter -> context.send(voter, voter == context.node() ? vote(ask, true) : ask));
           }
         });
   }
@@ -411,8 +416,9 @@ public final class Raft {
         || log.votersAt(commitIndex).contains(context.node());
   }
 
-  private Vote vote(long term, boolean trial, boolean granted) {
-    return new Vote(machine.identity(), term, trial, granted, boot, rejoining);
+  private Vote vote(AskVote ask, boolean granted) {
+    long term = granted ? ask.term() : log.term();
+    return new Vote(machine.identity(), term, ask.ballot(), granted, boot, rejoining);
   }
 
   private void observe(long term) {

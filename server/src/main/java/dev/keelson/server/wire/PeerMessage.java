@@ -26,9 +26,15 @@ public sealed interface PeerMessage {
     long term();
   }
 
-  /** Asks for a vote in a term, or in a trial only whether it would be given. */
+  /**
+   * Asks for a vote in a term, or in a trial only whether it would be given.
+   *
+   * @param ballot a random number that the vote repeats. A term would not do: a candidate that has
+   *     lost its disk may ask for the same one again, with less in its log.
+   */
   @Tag(1)
-  record AskVote(long identity, long term, boolean trial, long lastIndex, long lastTerm)
+  record AskVote(
+      long identity, long term, long ballot, boolean trial, long lastIndex, long lastTerm)
       implements ToLog {}
 
   /**
@@ -39,8 +45,7 @@ public sealed interface PeerMessage {
    * @param rejoining whether the vote counts only if every voter gives one
    */
   @Tag(2)
-  record Vote(
-      long identity, long term, boolean trial, boolean granted, long boot, boolean rejoining)
+  record Vote(long identity, long term, long ballot, boolean granted, long boot, boolean rejoining)
       implements ToLog {}
 
   /**
