@@ -55,7 +55,7 @@ public final class KeelsonStore implements Store {
     LocalCluster cluster = LocalCluster.create(folder, spec);
     try {
       cluster.start();
-      cluster.awaitReady(Duration.ofSeconds(120));
+      cluster.awaitReady(Duration.ofMinutes(2));
       return new KeelsonServers(cluster.clientOptions(), cluster);
     } catch (RuntimeException e) {
       cluster.close();
