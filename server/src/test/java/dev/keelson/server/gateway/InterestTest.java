@@ -1,0 +1,86 @@
+package dev.keelson.server.gateway;
+
+import dev.keelson.protocol.Answer;
+import java.util.ArrayList;
+import dev.keelson.server.host.ClientLink;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import dev.keelson.server.host.Principal;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class InterestTest {
+  private final Map<Integer, Session> sessions = new HashMap<>();
+
+  @Test
+  void aFullTableRefusesNewPagesAndLosesNoHolder() {
+    Interest interest = new Interest(160, sessions::get);
+    Map<Long, List<Session>> tracked = new HashMap<>();
+    int refused = 0;
+    for (int number = 1; number <= 40; number++) {
+      Session session = connect(number);
+      for (long page = 0; page < 640; page += 50) {
+        if (interest.track(session, page)) {
+          tracked.computeIfAbsent(page, _ -> new ArrayList<>()).add(session);
+        } else {
+          refused++;
+        }
+      }
+    }
+    assertThat(refused).isPositive();
+    tracked.forEach((page, holders) -> assertThat(holders(interest, page)).isEqualTo(holders));
+  }
+
+  @Test
+  void forgettingOnePageLeavesItsNeighbour() {
+    Interest interest = new Interest(1000, sessions::get);
+    Session session = connect(1);
+    interest.track(session, 64);
+    interest.track(session, 95);
+    interest.forget(session, 95);
+    assertThat(holders(interest, 64)).containsExactly(session);
+    assertThat(holders(interest, 95)).isEmpty();
+  }
+
+  @Test
+  void memoryReturnsToNothingWhenEveryoneHasGone() {
+    Interest interest = new Interest(1 << 24, sessions::get);
+    SplittableRandom random = new SplittableRandom(5);
+    for (int number = 1; number <= 50; number++) {
+      Session session = connect(number);
+      random.longs(2000, 0, 1 << 20).forEach(page -> interest.track(session, page));
+    }
+    assertThat(interest.bytes()).isPositive();
+    sessions.values().forEach(interest::onSessionClosed);
+    sessions.clear();
+    for (int pass = 0; pass < 100; pass++) {
+      interest.sweep();
+    }
+    assertThat(interest.bytes()).isZero();
+  }
+
+  private static List<Session> holders(Interest interest, long page) {
+    List<Session> holders = new ArrayList<>();
+    interest.forEachHolder(page, holders::add);
+    return holders;
+  }
+
+  private Session connect(int number) {
+    ClientLink link =
+        new ClientLink() {
+          @Override
+          public Principal principal() {
+            return new Principal("ann", Principal.Role.READER);
+          }
+
+          @Override
+          public void send(Answer answer) {}
+
+          @Override
+          public void close() {}
+        };
+    return sessions.computeIfAbsent(number, _ -> new Session(number, link, 0));
+  }
+}

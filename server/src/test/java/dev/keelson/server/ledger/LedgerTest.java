@@ -1,0 +1,58 @@
+package dev.keelson.server.ledger;
+
+import dev.keelson.server.wire.Command;
+import java.util.List;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Reply;
+import org.junit.jupiter.api.Test;
+import dev.keelson.server.wire.Topology;
+import dev.keelson.protocol.TxId;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class LedgerTest {
+  private final Ledger ledger = new Ledger(Ledger.Image.founded(77, new Topology(List.of(), List.of(), 0)));
+
+  @Test
+  void aLaneRemembersItsLastOutcomeAndNeverCallsAnOlderOneAborted() {
+    ledger.apply(new Command.Register(5, "ann"));
+    commit(new TxId(5, 0, 1));
+    commit(new TxId(5, 0, 2));
+    ledger.apply(new Command.Fence(new TxId(5, 3, 1)));
+    Clients clients = new Ledger(ledger.image()).clients();
+    assertThat(clients.outcome(new TxId(5, 0, 1))).isEqualTo(new Reply.Unknown());
+    assertThat(clients.outcome(new TxId(5, 0, 2))).isEqualTo(new Reply.Committed(2));
+    assertThat(clients.outcome(new TxId(5, 0, 3))).isNull();
+    assertThat(clients.outcome(new TxId(5, 3, 1))).isEqualTo(new Reply.Fenced());
+    assertThat(clients.outcome(new TxId(6, 0, 1))).isEqualTo(new Reply.Unknown());
+  }
+
+  @Test
+  void aNumberIsTrustedOnlyWithinItsEpoch() {
+    ledger.apply(new Command.Register(5, "ann"));
+    ledger.apply(new Command.Epoch(100));
+    commit(new TxId(5, 0, 1));
+    ledger.apply(new Command.Epoch(200));
+    commit(new TxId(5, 0, 2));
+    assertThat(ledger.descendsFrom(100, 1)).isTrue();
+    assertThat(ledger.descendsFrom(100, 2)).isFalse();
+    assertThat(ledger.descendsFrom(200, 2)).isTrue();
+    assertThat(ledger.descendsFrom(200, 3)).isFalse();
+    assertThat(ledger.descendsFrom(300, 1)).isFalse();
+  }
+
+  @Test
+  void locksLapseOnTheLogsClockUnlessRenewed() {
+    ledger.apply(new Command.Lock(1, 1, ObjectSet.of(128)));
+    ledger.apply(new Command.Lock(2, 1, ObjectSet.of(129)));
+    ledger.advanceTo(5_000);
+    ledger.apply(new Command.Renew(new long[] {2}));
+    ledger.advanceTo(8_000);
+    assertThat(ledger.locks().heldAgainst(9, 128)).isNull();
+    assertThat(ledger.locks().heldAgainst(9, 129).client()).isEqualTo(2);
+    assertThat(ledger.locks().heldAgainst(2, 129)).isNull();
+  }
+
+  private void commit(TxId id) {
+    ledger.apply(new Command.Commit(id, 1, new long[] {128}, new long[0]));
+  }
+}

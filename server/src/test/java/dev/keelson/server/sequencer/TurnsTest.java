@@ -1,0 +1,116 @@
+package dev.keelson.server.sequencer;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Request;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import dev.keelson.server.host.Tuning;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.server.support.ManualHost;
+
+class TurnsTest {
+  private static final long PLAN = 128;
+  private static final long KEEL = 129;
+
+  private final ManualHost host = new ManualHost();
+  private final Turns turns = new Turns(host.context(Tuning.forHeap(1 << 26)));
+  private final List<Long> granted = new ArrayList<>();
+
+  @Test
+  void allWaitingWritersGoBeforeTheNextReaders() {
+    read(1, PLAN);
+    write(2, PLAN);
+    read(3, PLAN);
+    write(4, PLAN);
+    read(5, PLAN);
+    assertThat(granted).containsExactly(1L);
+    release(1);
+    write(6, PLAN);
+    release(2);
+    release(4);
+    assertThat(granted).containsExactly(1L, 2L, 4L, 3L, 5L);
+    release(3);
+    release(5);
+    assertThat(granted).endsWith(6L);
+  }
+
+  @Test
+  void neighboursOnAPageDoNotWaitForEachOther() {
+    write(1, PLAN);
+    write(2, KEEL);
+    assertThat(granted).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aSilentHolderLapsesAndOneThatRenewsDoesAfterTenSeconds() {
+    read(1, PLAN);
+    read(2, KEEL);
+    turns.park(ObjectSet.of(PLAN), _ -> granted.add(host.now));
+    turns.park(ObjectSet.of(KEEL), _ -> granted.add(host.now));
+    for (; host.now < 11_000_000; host.now += 250_000) {
+      turns.renew("ann", 2);
+      turns.renew("bob", 1);
+      turns.lapseSilentHolders();
+      turns.step();
+    }
+    assertThat(granted).containsExactly(1L, 2L, 1_250_000L, 10_250_000L);
+  }
+
+  @Test
+  void onlyItsOwnerEndsAReservation() {
+    read(1, PLAN);
+    assertThat(turns.release("bob", 1)).isFalse();
+    assertThat(turns.isReserved(new long[] {PLAN})).isTrue();
+  }
+
+  @Test
+  void overlappingSetsNeverClashAndAllGetTheirTurn() {
+    for (int seed = 0; seed < 200; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      Map<Long, Request.Reserve> asked = new HashMap<>();
+      granted.clear();
+      for (long id = 1; id <= 60 || !granted.isEmpty(); ) {
+        if (id <= 60 && (granted.isEmpty() || random.nextBoolean())) {
+          Request.Reserve request = new Request.Reserve(id++, someOf(random, 3), someOf(random, 2));
+          asked.put(request.reservation(), request);
+          reserve(request);
+        } else {
+          long holder = granted.remove(random.nextInt(granted.size()));
+          asked.remove(holder);
+          release(holder);
+        }
+        for (long one : granted) {
+          asked.get(one).exclusive().forEach(object -> assertThat(granted).noneMatch(other -> other != one && (asked.get(other).shared().contains(object) || asked.get(other).exclusive().contains(object))));
+        }
+      }
+      assertThat(asked).as("left waiting with seed %d", seed).isEmpty();
+    }
+  }
+
+  private static ObjectSet someOf(SplittableRandom random, int bound) {
+    return ObjectSet.of(random.longs(random.nextInt(bound), 4, 10).map(n -> n * 32).toArray());
+  }
+
+  private void read(long reservation, long id) {
+    reserve(new Request.Reserve(reservation, ObjectSet.of(id), ObjectSet.EMPTY));
+  }
+
+  private void write(long reservation, long id) {
+    reserve(new Request.Reserve(reservation, ObjectSet.EMPTY, ObjectSet.of(id)));
+  }
+
+  private void reserve(Request.Reserve request) {
+    turns.reserve("ann", request, ok -> granted.add(ok ? request.reservation() : -1));
+    turns.step();
+  }
+
+  private void release(long reservation) {
+    assertThat(turns.release("ann", reservation)).isTrue();
+    turns.step();
+  }
+}

@@ -1,0 +1,71 @@
+package dev.keelson.server.support;
+
+import dev.keelson.server.host.Checkpoint;
+import java.util.function.Consumer;
+import dev.keelson.server.host.Host;
+import dev.keelson.server.wire.PeerMessage;
+import java.util.random.RandomGenerator;
+import java.util.SplittableRandom;
+import dev.keelson.server.host.StoredObjects;
+import java.util.function.Supplier;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.wire.WalRecord;
+/** A host with a clock that the test moves, for parts that need nothing else. */
+public final class ManualHost implements Host {
+  public long now;
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  public Context context(Tuning tuning) {
+    return new Context(1, tuning, this);
+  }
+
+  @Override
+  public long nowMicros() {
+    return now;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void send(int node, PeerMessage message) {
+    throw new AssertionError();
+  }
+
+  @Override
+  public void locate(int node, String address) {
+    throw new AssertionError();
+  }
+
+  @Override
+  public long append(WalRecord record) {
+    throw new AssertionError();
+  }
+
+  @Override
+  public long logBacklogBytes() {
+    return 0;
+  }
+
+  @Override
+  public void checkpoint(Checkpoint checkpoint, Consumer<StoredObjects> done) {
+    throw new AssertionError();
+  }
+
+  @Override
+  public <T> void read(Supplier<T> work, Consumer<T> then) {
+    then.accept(work.get());
+  }
+
+  @Override
+  public boolean diskIsFull() {
+    return false;
+  }
+
+  @Override
+  public long storedBytes(int shard) {
+    return 0;
+  }
+}
