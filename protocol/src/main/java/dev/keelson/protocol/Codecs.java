@@ -134,7 +134,7 @@ final class Codecs {
     TreeMap<Integer, String> layouts = new TreeMap<>();
     @Nullable Form[] byTag = new Form[256];
     Map<Class<?>, Integer> tags = new HashMap<>();
-    for (Class<?> leaf : leaves(type).toList()) {
+    for (Class<?> leaf : leaves(type).distinct().toList()) {
       int tag = requireNonNull(leaf.getAnnotation(Tag.class), leaf + " has no tag").value();
       Form form = of(leaf);
       if (layouts.put(tag, form.layout) != null) {

@@ -1,9 +1,10 @@
 package dev.keelson.protocol;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class DeltaTest {
   private final SplittableRandom random = new SplittableRandom(3);
@@ -16,7 +17,12 @@ class DeltaTest {
       int cut = random.nextInt(from.length + 1);
       int resume = Math.min(from.length, cut + random.nextInt(20));
       byte[] inserted = bytes(random.nextInt(20));
-      byte[] to = ByteBuffer.allocate(cut + inserted.length + from.length - resume).put(from, 0, cut).put(inserted).put(from, resume, from.length - resume).array();
+      byte[] to =
+          ByteBuffer.allocate(cut + inserted.length + from.length - resume)
+              .put(from, 0, cut)
+              .put(inserted)
+              .put(from, resume, from.length - resume)
+              .array();
       for (int edits = random.nextInt(3); edits > 0 && to.length > 0; edits--) {
         to[random.nextInt(to.length)]++;
       }

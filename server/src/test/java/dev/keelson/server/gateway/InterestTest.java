@@ -1,15 +1,16 @@
 package dev.keelson.server.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.keelson.protocol.Answer;
-import java.util.ArrayList;
 import dev.keelson.server.host.ClientLink;
+import dev.keelson.server.host.Principal;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.keelson.server.host.Principal;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class InterestTest {
   private final Map<Integer, Session> sessions = new HashMap<>();

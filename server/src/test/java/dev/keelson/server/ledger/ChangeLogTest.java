@@ -1,17 +1,18 @@
 package dev.keelson.server.ledger;
 
-import java.util.ArrayList;
-import dev.keelson.server.wire.Command;
-import java.util.HashMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.keelson.protocol.Ids;
-import java.util.List;
-import java.util.Map;
 import dev.keelson.protocol.ObjectSet;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Version;
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.keelson.server.wire.Command;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 
 class ChangeLogTest {
   @Test
@@ -20,7 +21,13 @@ class ChangeLogTest {
     ChangeLog log = new ChangeLog(64, 0);
     List<Version> all = new ArrayList<>();
     for (long number = 1; number <= 3000; number++) {
-      long[] ids = random.longs(random.nextInt(1, 6), 0, 200).map(n -> Ids.of(n / 4, (int) n % 4)).sorted().distinct().toArray();
+      long[] ids =
+          random
+              .longs(random.nextInt(1, 6), 0, 200)
+              .map(n -> Ids.of(n / 4, (int) n % 4))
+              .sorted()
+              .distinct()
+              .toArray();
       boolean deleting = random.nextInt(5) == 0;
       log.add(commit(deleting ? new long[0] : ids, deleting ? ids : new long[0]), number);
       for (long id : ids) {
@@ -32,7 +39,14 @@ class ChangeLogTest {
       long after = random.nextLong(log.floor(), number + 1);
       long through = random.nextLong(after, number + 1);
       Map<Long, Version> expected = new HashMap<>();
-      all.stream().filter(v -> Ids.page(v.id()) == page && (mask & Ids.bit(v.id())) != 0 && v.number() > after && v.number() <= through).forEach(v -> expected.put(v.id(), v));
+      all.stream()
+          .filter(
+              v ->
+                  Ids.page(v.id()) == page
+                      && (mask & Ids.bit(v.id())) != 0
+                      && v.number() > after
+                      && v.number() <= through)
+          .forEach(v -> expected.put(v.id(), v));
       List<Version> found = new ArrayList<>();
       log.newest(page, mask, after, through, found);
       assertThat(found).containsExactlyInAnyOrderElementsOf(expected.values());
@@ -44,8 +58,10 @@ class ChangeLogTest {
   void aBlindWriteConflictsOnlyWithADeletion() {
     ChangeLog log = new ChangeLog(64, 0);
     log.add(commit(new long[] {128}, new long[] {129}), 1);
-    assertThat(log.conflicts(ObjectSet.EMPTY, ObjectSet.of(128, 129), 0)).containsExactly(Version.deleted(129, 1));
-    assertThat(log.conflicts(ObjectSet.of(128), ObjectSet.EMPTY, 0)).containsExactly(Version.withheld(128, 1));
+    assertThat(log.conflicts(ObjectSet.EMPTY, ObjectSet.of(128, 129), 0))
+        .containsExactly(Version.deleted(129, 1));
+    assertThat(log.conflicts(ObjectSet.of(128), ObjectSet.EMPTY, 0))
+        .containsExactly(Version.withheld(128, 1));
     assertThat(log.conflicts(ObjectSet.of(128, 129), ObjectSet.EMPTY, 1)).isEmpty();
   }
 

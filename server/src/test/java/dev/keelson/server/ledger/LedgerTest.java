@@ -1,16 +1,18 @@
 package dev.keelson.server.ledger;
 
-import dev.keelson.server.wire.Command;
-import java.util.List;
-import dev.keelson.protocol.ObjectSet;
-import dev.keelson.protocol.Reply;
-import org.junit.jupiter.api.Test;
-import dev.keelson.server.wire.Topology;
-import dev.keelson.protocol.TxId;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.TxId;
+import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.Topology;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 class LedgerTest {
-  private final Ledger ledger = new Ledger(Ledger.Image.founded(77, new Topology(List.of(), List.of(), 0)));
+  private final Ledger ledger =
+      new Ledger(Ledger.Image.founded(77, new Topology(List.of(), List.of(), 0)));
 
   @Test
   void aLaneRemembersItsLastOutcomeAndNeverCallsAnOlderOneAborted() {

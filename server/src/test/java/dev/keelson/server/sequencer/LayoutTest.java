@@ -1,45 +1,74 @@
 package dev.keelson.server.sequencer;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import dev.keelson.server.wire.Topology;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.Topology.Node;
 import dev.keelson.server.wire.Topology.Placement;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class LayoutTest {
   @Test
   void replicasShareNoZoneWhereThereAreEnough() {
     Topology topology = found(List.of("a", "a", "a", "b", "b", "c"), 12);
     for (Placement placement : topology.shards()) {
-      assertThat(placement.replicas().stream().map(node -> topology.node(node).orElseThrow().zone())).containsExactlyInAnyOrder("a", "b", "c");
+      assertThat(
+              placement.replicas().stream().map(node -> topology.node(node).orElseThrow().zone()))
+          .containsExactlyInAnyOrder("a", "b", "c");
     }
   }
 
   @Test
   void movesEndWithEveryNodeWithinOneReplicaOfTheOthers() {
-    Topology topology = found(List.of("", "", ""), 10).with(new Node(4, "n4", "", false)).with(new Node(5, "n5", "", false));
+    Topology topology =
+        found(List.of("", "", ""), 10)
+            .with(new Node(4, "n4", "", false))
+            .with(new Node(5, "n5", "", false));
     for (int turn = 0; turn < 100; turn++) {
       Placement placement = topology.shards().get(turn % 10);
       Layout.Move move = new Layout(topology, _ -> true).balance(placement);
       if (move != null) {
-        topology = topology.with(turn % 10, new Placement(1, placement.replicasAnd(move.to()).stream().filter(node -> node != move.from()).toList(), 0, 0, 0));
+        topology =
+            topology.with(
+                turn % 10,
+                new Placement(
+                    1,
+                    placement.replicasAnd(move.to()).stream()
+                        .filter(node -> node != move.from())
+                        .toList(),
+                    0,
+                    0,
+                    0));
       }
     }
-    assertThat(topology.shards().stream().flatMap(shard -> shard.replicas().stream()).collect(Collectors.groupingBy(node -> node, Collectors.counting())).values()).containsExactly(6L, 6L, 6L, 6L, 6L);
+    assertThat(
+            topology.shards().stream()
+                .flatMap(shard -> shard.replicas().stream())
+                .collect(Collectors.groupingBy(node -> node, Collectors.counting()))
+                .values())
+        .containsExactly(6L, 6L, 6L, 6L, 6L);
   }
 
   @Test
   void aLostNodesReplicaGoesToItsZone() {
     Topology topology = found(List.of("a", "b", "c", "b", "a"), 1);
-    assertThat(new Layout(topology, node -> node != 1).mend(topology.shards().getFirst(), node -> node == 1)).isEqualTo(new Layout.Move(1, 5));
+    assertThat(
+            new Layout(topology, node -> node != 1)
+                .mend(topology.shards().getFirst(), node -> node == 1))
+        .isEqualTo(new Layout.Move(1, 5));
   }
 
   private static Topology found(List<String> zones, int shards) {
-    Topology topology = new Topology(IntStream.range(0, zones.size()).mapToObj(i -> new Node(i + 1, "n" + (i + 1), zones.get(i), false)).toList(), List.of(), 3);
+    Topology topology =
+        new Topology(
+            IntStream.range(0, zones.size())
+                .mapToObj(i -> new Node(i + 1, "n" + (i + 1), zones.get(i), false))
+                .toList(),
+            List.of(),
+            3);
     for (int shard = 0; shard < shards; shard++) {
       topology = topology.with(shard, new Layout(topology, _ -> true).newShard());
     }

@@ -1,17 +1,17 @@
 package dev.keelson.server.sequencer;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.support.ManualHost;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.keelson.protocol.ObjectSet;
-import dev.keelson.protocol.Request;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import dev.keelson.server.host.Tuning;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.keelson.server.support.ManualHost;
 
 class TurnsTest {
   private static final long PLAN = 128;
@@ -85,7 +85,17 @@ class TurnsTest {
           release(holder);
         }
         for (long one : granted) {
-          asked.get(one).exclusive().forEach(object -> assertThat(granted).noneMatch(other -> other != one && (asked.get(other).shared().contains(object) || asked.get(other).exclusive().contains(object))));
+          asked
+              .get(one)
+              .exclusive()
+              .forEach(
+                  object ->
+                      assertThat(granted)
+                          .noneMatch(
+                              other ->
+                                  other != one
+                                      && (asked.get(other).shared().contains(object)
+                                          || asked.get(other).exclusive().contains(object))));
         }
       }
       assertThat(asked).as("left waiting with seed %d", seed).isEmpty();

@@ -1,34 +1,37 @@
 package dev.keelson.server.shard;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.keelson.protocol.Ids;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import dev.keelson.server.host.ObjectVisitor;
-import dev.keelson.server.host.StoredObjects;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import dev.keelson.server.host.Tuning;
-import dev.keelson.protocol.Version;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Version;
+import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.host.Tuning;
 import dev.keelson.server.support.ManualHost;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 class HistoryTest {
   private static final long ID = Ids.of(2, 5);
 
   private final ManualHost host = new ManualHost();
   private final List<Stored> pictures = new ArrayList<>(List.of(new Stored()));
-  private final History history = new History(host.context(new Tuning(1, 1, 1 << 20, 100, 64, 1, 1, 1, 1, 1)), pictures.getFirst());
+  private final History history =
+      new History(
+          host.context(new Tuning(1, 1, 1 << 20, 100, 64, 1, 1, 1, 1, 1)), pictures.getFirst());
 
   @Test
   void everySnapshotReadsItsOwnVersionAcrossCheckpoints() {
     writeVersions(1, 12);
     Generation unsaved = history.cut(Map.of(0, 12L));
     history.add(ID, 13, true, new byte[0]);
-    assertThat(LongStream.rangeClosed(1, 13).map(snapshot -> read(snapshot).number())).containsExactlyElementsOf(LongStream.rangeClosed(1, 13).boxed().toList());
+    assertThat(LongStream.rangeClosed(1, 13).map(snapshot -> read(snapshot).number()))
+        .containsExactlyElementsOf(LongStream.rangeClosed(1, 13).boxed().toList());
     store(unsaved);
     assertThat(read(0)).isNull();
     assertThat(read(7).bytes()).containsExactly(7);
@@ -43,7 +46,8 @@ class HistoryTest {
     assertThat(read(7).bytes()).containsExactly(7);
     assertThat(history.at(0, 2)).isNull();
     assertThat(history.at(0, 13)).isNull();
-    assertThat(pictures.stream().map(picture -> picture.released)).containsExactly(true, false, true, true, false);
+    assertThat(pictures.stream().map(picture -> picture.released))
+        .containsExactly(true, false, true, true, false);
 
     History.Picture inUse = history.at(0, 7);
     history.collect(List.of());
@@ -70,7 +74,8 @@ class HistoryTest {
     generation.forEachNewest(
         _ -> true,
         (id, number, bytes, offset, length) -> {
-          next.objects.put(id, Version.value(id, number, Arrays.copyOfRange(bytes, offset, offset + length)));
+          next.objects.put(
+              id, Version.value(id, number, Arrays.copyOfRange(bytes, offset, offset + length)));
           return true;
         });
     pictures.add(next);
@@ -91,7 +96,9 @@ class HistoryTest {
     @Override
     public void scan(long fromId, long toId, ObjectVisitor visitor) {
       assertThat(released).isFalse();
-      objects.subMap(fromId, toId).forEach((id, v) -> visitor.visit(id, v.number(), v.bytes(), 0, v.bytes().length));
+      objects
+          .subMap(fromId, toId)
+          .forEach((id, v) -> visitor.visit(id, v.number(), v.bytes(), 0, v.bytes().length));
     }
 
     @Override

@@ -1,15 +1,16 @@
 package dev.keelson.server.support;
 
 import dev.keelson.server.host.Checkpoint;
-import java.util.function.Consumer;
 import dev.keelson.server.host.Host;
-import dev.keelson.server.wire.PeerMessage;
-import java.util.random.RandomGenerator;
-import java.util.SplittableRandom;
 import dev.keelson.server.host.StoredObjects;
-import java.util.function.Supplier;
 import dev.keelson.server.host.Tuning;
+import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.WalRecord;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
 /** A host with a clock that the test moves, for parts that need nothing else. */
 public final class ManualHost implements Host {
   public long now;
