@@ -7,6 +7,7 @@ import dev.keelson.cli.deploy.PrivateFiles;
 import dev.keelson.cli.health.Health;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
+import dev.keelson.server.core.Genesis;
 import dev.keelson.server.node.NodeConfig;
 import dev.keelson.server.wire.Topology;
 import java.io.IOException;
@@ -63,7 +64,7 @@ public final class LocalCluster implements AutoCloseable {
       long memory =
           ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
       this.nodes = nodes;
-      shards = 4 * nodes;
+      shards = Genesis.defaultShards(nodes);
       replication = FoundingTicket.defaultReplication(nodes);
       heapMegabytes = Math.clamp((memory >> 20) / 2 / nodes, 512, 8192);
       jvmOptions = List.of();
@@ -212,8 +213,13 @@ public final class LocalCluster implements AutoCloseable {
       throw new CommandException(
           "There is no local cluster in " + path + ". Make one with `keelson local start`.");
     }
+    return open(path, Spec.of(nodes.size()).withLasting(true));
+  }
+
+  /** The cluster whose files are in this folder. Of the spec, only how to run a process counts. */
+  static LocalCluster open(Path path, Spec spec) {
     try {
-      return new LocalCluster(path, Spec.of(nodes.size()).withLasting(true));
+      return new LocalCluster(path, spec);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -230,7 +236,7 @@ public final class LocalCluster implements AutoCloseable {
     } else if (!isFree(port)) {
       throw new CommandException("Port " + port + " is not free. Choose others with --port.");
     }
-    return NodeConfig.of(node, loopback(port), Path.of("data"))
+    return NodeConfig.of(node, loopback(port), ClusterFolder.DEFAULT_DATA)
         .withAdvertise(spec.advertise.apply(loopback(port)))
         .withDiskLimitBytes(spec.diskLimitBytes);
   }
@@ -316,6 +322,17 @@ public final class LocalCluster implements AutoCloseable {
     }
     processes.put(config.node(), new NodeProcess(folder.nodeFolder(config.node())));
     return config.node();
+  }
+
+  /** Stops a node that has left the cluster, and deletes its files. */
+  public void remove(int node) {
+    stop(node);
+    processes.remove(node);
+    try {
+      folder.deleteNode(node);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Kills a node at once, as {@code kill -9} does, and waits until it is gone. */

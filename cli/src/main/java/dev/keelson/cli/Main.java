@@ -23,8 +23,17 @@ import picocli.CommandLine.ScopeType;
     description = "A transactional object database with large client caches.",
     subcommands = {
       LocalCommand.class,
+      InitCommand.class,
       NodeCommand.class,
       StatusCommand.class,
+      CredentialsCommand.class,
+      AddNodeCommand.class,
+      DrainNodeCommand.class,
+      ReplaceNodeCommand.class,
+      VouchCommand.class,
+      ResolveCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
     },
     footer = "%nIn a checkout also: demo, bench, torture, build, test, format, package.")
 public final class Main {

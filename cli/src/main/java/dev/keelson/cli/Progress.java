@@ -1,11 +1,13 @@
 package dev.keelson.cli;
 
+import dev.keelson.cli.backup.Meter;
 import dev.keelson.cli.health.Health;
 import dev.keelson.cli.health.Survey;
 import dev.keelson.client.ClientOptions;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.function.Predicate;
 
 /** Tells a waiting person how things stand: only what is new, and not too often. */
@@ -24,13 +26,14 @@ final class Progress {
     return new Progress(new PrintWriter(Writer.nullWriter()));
   }
 
-  /** Whether a line would be shown now, for callers that would rather not make one in vain. */
-  boolean isDue() {
-    return System.nanoTime() - saidAtNanos >= GAP.toNanos();
+  /** Reports a long copy, as in "Copied 5,000 objects (2.0 MB)". */
+  Meter meter(String verb) {
+    return (objects, bytes) ->
+        say(String.format(Locale.ROOT, "%s %,d objects (%s)", verb, objects, Units.bytes(bytes)));
   }
 
   void say(String line) {
-    if (isDue() && !line.isEmpty() && !line.equals(said)) {
+    if (System.nanoTime() - saidAtNanos >= GAP.toNanos() && !line.isEmpty() && !line.equals(said)) {
       out.println(line);
       out.flush();
       said = line;

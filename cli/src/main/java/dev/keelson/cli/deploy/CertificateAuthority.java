@@ -141,6 +141,15 @@ public final class CertificateAuthority {
     PrivateFiles.write(folder.resolve("ca-key.pem"), pem("PRIVATE KEY", key.getEncoded()));
   }
 
+  boolean hasSigned(X509Certificate other) {
+    try {
+      other.verify(certificate.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException foreign) {
+      return false;
+    }
+  }
+
   /** The name in a node's certificate. */
   public static String nodeName(int node) {
     return "node-" + node;

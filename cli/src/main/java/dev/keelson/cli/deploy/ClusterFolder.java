@@ -1,5 +1,6 @@
 package dev.keelson.cli.deploy;
 
+import dev.keelson.protocol.Credentials;
 import dev.keelson.server.node.NodeConfig;
 import dev.keelson.server.node.net.Addresses;
 import java.io.IOException;
@@ -25,6 +26,9 @@ import java.util.stream.Stream;
  */
 public record ClusterFolder(Path path) {
   public static final String CONFIG = "keelson.toml";
+
+  /** Beside the settings. */
+  public static final Path DEFAULT_DATA = Path.of("data");
 
   /** A random identity for a new database. */
   public static long newIdentity() {
@@ -56,11 +60,20 @@ public record ClusterFolder(Path path) {
   }
 
   public CertificateAuthority authority() throws IOException {
+    requireSecured();
+    return CertificateAuthority.read(authorityFolder());
+  }
+
+  public void requireSecured() {
     if (!isSecured()) {
       throw new IllegalArgumentException(
           path + " holds no certificate authority. Give the folder that `keelson init` made.");
     }
-    return CertificateAuthority.read(authorityFolder());
+  }
+
+  /** Whether the credentials in that folder come from this one's authority. */
+  public boolean hasIssued(Path credentials) throws IOException {
+    return isSecured() && authority().hasSigned(Credentials.load(credentials).certificate());
   }
 
   public Path admin() {
@@ -79,22 +92,43 @@ public record ClusterFolder(Path path) {
     return NodeConfig.read(configFile(node));
   }
 
+  /** The {@code data} setting that a new node should have: that of the newest one here. */
+  public Path dataSetting() {
+    List<Integer> nodes = nodes();
+    if (nodes.isEmpty()) {
+      return DEFAULT_DATA;
+    }
+    Path beside = nodeFolder(nodes.getLast()).toAbsolutePath().normalize();
+    Path data = config(nodes.getLast()).data();
+    return data.startsWith(beside) ? beside.relativize(data) : data;
+  }
+
   /** The nodes that have a folder here, in order. */
   public List<Integer> nodes() {
     if (!Files.isDirectory(path)) {
       return List.of();
     }
     try (Stream<Path> files = Files.list(path)) {
-      return files
-          .filter(folder -> Files.exists(folder.resolve(CONFIG)))
-          .map(folder -> String.valueOf(folder.getFileName()))
-          .filter(name -> name.matches("node-\\d{1,9}"))
-          .map(name -> Integer.valueOf(name.substring("node-".length())))
+      return nodeNumbers(
+              files
+                  .filter(folder -> Files.exists(folder.resolve(CONFIG)))
+                  .map(folder -> String.valueOf(folder.getFileName())))
           .sorted()
           .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** The highest number that a node has had, as far as this folder knows; or 0. */
+  public int highestNode() throws IOException {
+    return Stream.concat(nodes().stream(), nodeNumbers(revoked().stream())).reduce(0, Math::max);
+  }
+
+  private static Stream<Integer> nodeNumbers(Stream<String> names) {
+    return names
+        .filter(name -> name.matches("node-\\d{1,9}"))
+        .map(name -> Integer.valueOf(name.substring("node-".length())));
   }
 
   /** Writes a new node's folder, with a certificate if the cluster is secured. */

@@ -36,7 +36,7 @@ public final class PrivateFiles {
     Files.write(file, bytes, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
   }
 
-  static void write(Path file, String text) throws IOException {
+  public static void write(Path file, String text) throws IOException {
     write(file, text.getBytes(StandardCharsets.UTF_8));
   }
 

@@ -102,10 +102,8 @@ public record Health(
           switch (answer) {
             case Answer.None none ->
                 sentence(none.address() + " does not answer: " + none.reason());
-            case Answer.Given(String address, NodeStatus status) ->
-                sentence(
-                    "Node %d at %s has not joined a database. %s"
-                        .formatted(status.node(), address, String.join("; ", status.waiting())));
+            case Answer.Given(_, NodeStatus status) ->
+                sentence(says(status.node(), String.join(", and ", status.waiting())));
           });
     }
     return new Health(State.UNAVAILABLE, "", 0, 0, List.of(), List.of(), problems, List.of());
@@ -171,11 +169,8 @@ public record Health(
     Map<String, Long> measures = new TreeMap<>();
     List<String> waiting = List.of();
     if (own != null) {
-      waiting =
-          own.waiting().isEmpty() && own.identity() == 0
-              ? List.of("it has not received the database yet")
-              : own.waiting();
-      waiting.forEach(reason -> problems.add(sentence("Node " + id + ": " + reason)));
+      waiting = own.waiting();
+      waiting.forEach(reason -> problems.add(sentence(says(id, reason))));
       Stream.concat(own.counters().stream(), own.gauges().stream())
           .forEach(measure -> measures.put(measure.name(), measure.value()));
     }
@@ -219,6 +214,12 @@ public record Health(
         : numbers.stream()
             .map(String::valueOf)
             .collect(Collectors.joining(", ", noun + (numbers.size() == 1 ? " " : "s "), ""));
+  }
+
+  /** A node words what it waits for to follow its own name, or else about one of its shards. */
+  private static String says(int node, String waiting) {
+    return (waiting.startsWith("shard ") ? "On node %d, %s" : "Node %d %s")
+        .formatted(node, waiting);
   }
 
   private static String sentence(String text) {

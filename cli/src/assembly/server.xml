@@ -1,0 +1,31 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
+  <id>server</id>
+  <formats>
+    <format>tar.gz</format>
+  </formats>
+  <baseDirectory>keelson-${project.version}-server</baseDirectory>
+  <files>
+    <file>
+      <source>../keelson</source>
+      <fileMode>0755</fileMode>
+    </file>
+    <file>
+      <source>../docs/operations.md</source>
+    </file>
+  </files>
+  <fileSets>
+    <fileSet>
+      <directory>src/main/resources/dev/keelson/cli</directory>
+      <includes>
+        <include>*.options</include>
+      </includes>
+      <outputDirectory>lib</outputDirectory>
+    </fileSet>
+  </fileSets>
+  <dependencySets>
+    <dependencySet>
+      <outputDirectory>lib</outputDirectory>
+    </dependencySet>
+  </dependencySets>
+</assembly>

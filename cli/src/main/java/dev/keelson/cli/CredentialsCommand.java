@@ -1,0 +1,115 @@
+package dev.keelson.cli;
+
+import dev.keelson.cli.deploy.CertificateAuthority;
+import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.cli.deploy.PrivateFiles;
+import dev.keelson.client.Admin;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.protocol.Credentials;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "credentials",
+    description = "Issue and revoke the identities of workstations and people.",
+    subcommands = {CredentialsCommand.Issue.class, CredentialsCommand.Revoke.class})
+final class CredentialsCommand {
+  private CredentialsCommand() {}
+
+  /** Revokes a name, and notes that in the folder if it is this cluster's. */
+  static void revoke(String name, ClientOptions cluster, ClusterFolder folder) throws IOException {
+    try (Admin admin = Admin.connect(cluster)) {
+      admin.revoke(name);
+    }
+    Path own = cluster.credentials();
+    if (own != null && folder.hasIssued(own)) {
+      folder.noteRevoked(name);
+    }
+  }
+
+  @Command(name = "issue", description = "Make a folder of credentials. Needs no running cluster.")
+  static final class Issue extends Subcommand {
+    @Mixin FolderOption folder;
+
+    @Option(
+        names = "--name",
+        required = true,
+        description = "Who it is for, as others will see it.")
+    String name;
+
+    @Option(names = "--role", required = true, description = "reader, writer or admin.")
+    CertificateAuthority.Role role;
+
+    @Option(
+        names = "--out",
+        paramLabel = "FOLDER",
+        description = "The folder to make. Default: ./NAME.")
+    @Nullable Path target;
+
+    @Option(names = "--days", description = "How long they are valid. Default: ${DEFAULT-VALUE}.")
+    int days = 1825;
+
+    @Override
+    public Integer call() throws IOException {
+      ClusterFolder cluster = folder.get();
+      if (days < 1 || days > CertificateAuthority.LIFE.toDays()) {
+        throw misuse("--days must be from 1 to " + CertificateAuthority.LIFE.toDays());
+      } else if (target == null && !name.matches("\\w[\\w.@-]*")) {
+        throw misuse("This name is no good for a folder, so give --out");
+      } else if (cluster.revoked().contains(name)) {
+        throw new CommandException(name + " was revoked, which is for ever. Choose another name.");
+      }
+      CertificateAuthority.Issued issued =
+          cluster.authority().issue(name, role, Duration.ofDays(days));
+      Path made = issued.writeTo(target == null ? Path.of(name) : target);
+      String password = newPassword();
+      issued.writePkcs12(made.resolve("browser.p12"), password);
+      PrivateFiles.write(made.resolve("browser.password"), password + "\n");
+      out().printf("Wrote the credentials of %s to %s.%n", name, made);
+      out()
+          .println("For the status page, import browser.p12; its password is in browser.password.");
+      return 0;
+    }
+
+    private static String newPassword() {
+      byte[] random = new byte[15];
+      new SecureRandom().nextBytes(random);
+      return Base64.getUrlEncoder().encodeToString(random);
+    }
+  }
+
+  @Command(
+      name = "revoke",
+      description = "Shut out every certificate with a name, at once and for ever.")
+  static final class Revoke extends Subcommand {
+    @Mixin ConnectionOptions connection;
+    @Mixin FolderOption folder;
+
+    @Parameters(paramLabel = "NAME", description = "The name that the credentials were issued to.")
+    String name;
+
+    @Override
+    public Integer call() throws IOException {
+      ClientOptions options = connection.clientOptions();
+      Path own = options.credentials();
+      if (own == null) {
+        throw new CommandException("Only a cluster with TLS knows who is who. Give --credentials.");
+      }
+      if (Credentials.subjectOf(Credentials.load(own).certificate()).name().equals(name)) {
+        throw new CommandException(
+            "That would shut you out. Issue another admin's credentials, and revoke with those.");
+      }
+      revoke(name, options, folder.get());
+      out().println("Revoked " + name + ".");
+      return 0;
+    }
+  }
+}

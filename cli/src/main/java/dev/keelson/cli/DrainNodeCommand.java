@@ -1,0 +1,32 @@
+package dev.keelson.cli;
+
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "drain-node",
+    description = "Move everything off a node, alive or dead, and wait until it has left.")
+final class DrainNodeCommand extends Subcommand {
+  @Mixin ConnectionOptions connection;
+  @Mixin FolderOption folder;
+
+  @Parameters(paramLabel = "NODE", description = "Its number.")
+  int node;
+
+  @Option(names = "--no-wait", description = "Return as soon as the draining has begun.")
+  boolean noWait;
+
+  @Override
+  public Integer call() throws IOException {
+    Membership membership = new Membership(connection, folder, this);
+    membership.drain(node);
+    if (!noWait) {
+      membership.awaitGone(node);
+      membership.awaitBalance();
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,157 @@
+package dev.keelson.cli;
+
+import dev.keelson.cli.deploy.CertificateAuthority;
+import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.cli.health.Health;
+import dev.keelson.client.Admin;
+import dev.keelson.client.ClientOptions;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.IntSummaryStatistics;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The steps of adding, draining and replacing nodes. The cluster does the moving by itself, so a
+ * command that is interrupted loses nothing, and can be run again to go on waiting.
+ */
+final class Membership {
+  /** Where zones keep the nodes uneven, this long without a move shows that no more will come. */
+  private static final Duration QUIET = Duration.ofSeconds(3);
+
+  private final ClientOptions cluster;
+  private final @Nullable LocalCluster local;
+  private final ClusterFolder folder;
+  private final PrintWriter out;
+  private final Progress progress;
+  private long lastMoveNanos;
+
+  Membership(ConnectionOptions connection, FolderOption folder, Subcommand command) {
+    this.cluster = connection.clientOptions();
+    this.local = connection.isClusterGiven() ? null : ConnectionOptions.runningLocalCluster();
+    this.folder = folder.get();
+    this.out = command.out();
+    this.progress = command.progress();
+  }
+
+  Health.Member member(int node) {
+    return health()
+        .node(node)
+        .orElseThrow(() -> new CommandException("The cluster has no node " + node + "."));
+  }
+
+  /**
+   * Makes a member at this site, or else a process of the local cluster, and returns its number.
+   */
+  int enrol(@Nullable Site site) throws IOException {
+    if (site != null && local == null) {
+      return enrolAt(site);
+    } else if (site == null && local != null) {
+      int node = local.addNode();
+      out.printf("Started node %d at %s.%n", node, local.address(node));
+      return node;
+    }
+    throw new CommandException(
+        "Give both --cluster and the new node's address, or neither for the local cluster.");
+  }
+
+  private int enrolAt(Site site) throws IOException {
+    Health health = health();
+    Optional<Health.Member> already =
+        health.nodes().stream().filter(one -> one.address().equals(site.address())).findFirst();
+    int node = already.isPresent() ? already.get().node() : writeFolder(site, health);
+    String zone = site.zone().isEmpty() ? already.map(Health.Member::zone).orElse("") : site.zone();
+    try (Admin admin = Admin.connect(cluster)) {
+      admin.addNode(node, site.address(), zone);
+    }
+    out.printf("Node %d at %s is a member.%n", node, site.address());
+    if (already.filter(Health.Member::up).isEmpty()) {
+      sayHowToStart(node);
+    }
+    return node;
+  }
+
+  private int writeFolder(Site site, Health health) throws IOException {
+    Path own = cluster.credentials();
+    if (own != null && !folder.hasIssued(own)) {
+      throw new CommandException(
+          folder.path()
+              + " is not the folder that `keelson init` made for this cluster. Give --folder.");
+    }
+    int node =
+        1
+            + health.nodes().stream()
+                .map(Health.Member::node)
+                .reduce(folder.highestNode(), Math::max);
+    folder.addNode(
+        site.config(node, folder.dataSetting(), HexFormat.fromHexDigitsToLong(health.database())));
+    return node;
+  }
+
+  void sayHowToStart(int node) {
+    out.printf(
+        "Copy %s to its machine, and there run: keelson node --config node-%d/%s%n",
+        folder.nodeFolder(node), node, ClusterFolder.CONFIG);
+  }
+
+  void drain(int node) {
+    try (Admin admin = Admin.connect(cluster)) {
+      admin.drainNode(node);
+    }
+    out.printf("Draining node %d.%n", node);
+  }
+
+  /** Waits until the node runs and counts in its groups. */
+  void awaitUp(int node) {
+    await(now -> now.node(node).filter(one -> one.up() && one.waiting().isEmpty()).isPresent());
+  }
+
+  /** Waits until the node has left the cluster, and then shuts it out. */
+  void awaitGone(int node) throws IOException {
+    await(now -> now.leader() != 0 && now.node(node).isEmpty());
+    out.printf("Node %d holds nothing and has left the cluster.%n", node);
+    if (local != null && local.nodes().contains(node)) {
+      local.remove(node);
+      out.println("It is stopped, and its files are deleted.");
+    } else if (cluster.credentials() != null) {
+      CredentialsCommand.revoke(CertificateAuthority.nodeName(node), cluster, folder);
+      out.println("Its certificate is revoked. It can be shut down.");
+    }
+  }
+
+  /** Waits until the replicas have found their places, and shows where. */
+  void awaitBalance() {
+    lastMoveNanos = System.nanoTime();
+    Health health = await(this::isBalanced);
+    out.println();
+    StatusCommand.print(health, out);
+  }
+
+  private boolean isBalanced(Health health) {
+    if (health.leader() == 0 || !health.activity().isEmpty()) {
+      lastMoveNanos = System.nanoTime();
+      return false;
+    }
+    IntSummaryStatistics replicas =
+        health.nodes().stream().mapToInt(Health.Member::replicas).summaryStatistics();
+    return (health.isHealthy() && replicas.getMax() - replicas.getMin() <= 1)
+        || System.nanoTime() - lastMoveNanos > QUIET.toNanos();
+  }
+
+  /** The cluster's health once it has a leader. */
+  private Health health() {
+    Health health = progress.await(cluster, cluster.timeout(), now -> now.leader() != 0);
+    if (health.leader() == 0) {
+      throw new CommandException(health.summary());
+    }
+    return health;
+  }
+
+  private Health await(Predicate<Health> goal) {
+    return progress.await(cluster, Waiting.FOR_EVER, goal);
+  }
+}

@@ -1,0 +1,50 @@
+package dev.keelson.cli;
+
+import dev.keelson.cli.health.Health;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "replace-node",
+    description = "Put a new node in the place of one that is alive or dead.",
+    footer = "%nIf it is interrupted, run it again.")
+final class ReplaceNodeCommand extends Subcommand {
+  @Mixin ConnectionOptions connection;
+  @Mixin FolderOption folder;
+
+  @Parameters(index = "0", paramLabel = "NODE", description = "The old node's number.")
+  int old;
+
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = Site.LABEL,
+      converter = Site.Converter.class,
+      description =
+          "Where the new one will run, by default in the same zone. Leave it out for the local cluster.")
+  @Nullable Site site;
+
+  @Override
+  public Integer call() throws IOException {
+    Membership membership = new Membership(connection, folder, this);
+    Health.Member outgoing = membership.member(old);
+    if (site != null && site.address().equals(outgoing.address())) {
+      out()
+          .printf(
+              "At the same address it stays node %d, and refills an empty disk by itself.%n", old);
+      membership.sayHowToStart(old);
+      membership.awaitUp(old);
+    } else {
+      Site place =
+          site != null && site.zone().isEmpty() ? new Site(site.address(), outgoing.zone()) : site;
+      membership.awaitUp(membership.enrol(place));
+      membership.drain(old);
+      membership.awaitGone(old);
+    }
+    membership.awaitBalance();
+    return 0;
+  }
+}

@@ -1,0 +1,51 @@
+package dev.keelson.cli;
+
+import dev.keelson.server.node.NodeConfig;
+import dev.keelson.server.node.net.Addresses;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import org.bouncycastle.util.IPAddress;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** Where a node is to run, written {@code host:port} or {@code host:port/zone}. */
+record Site(String address, String zone) {
+  static final String LABEL = "HOST:PORT[/ZONE]";
+
+  static final class Converter implements ITypeConverter<Site> {
+    @Override
+    public Site convert(String text) {
+      int slash = text.indexOf('/');
+      Site site =
+          slash < 0
+              ? new Site(text, "")
+              : new Site(text.substring(0, slash), text.substring(slash + 1));
+      try {
+        if (Addresses.isWildcard(site.address)) {
+          throw new TypeConversionException(site.address + " is no address that others can call");
+        }
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException("'" + text + "' is not " + LABEL);
+      }
+      return site;
+    }
+  }
+
+  /**
+   * The settings of a node here. One that is known by a host name listens on every interface, since
+   * a machine often resolves its own name to loopback.
+   */
+  NodeConfig config(int node, Path data, long database) {
+    InetSocketAddress parsed = Addresses.parse(address);
+    String host = parsed.getHostString();
+    boolean exact = IPAddress.isValid(host) || host.equals("localhost");
+    return new NodeConfig(
+        node,
+        exact ? address : "0.0.0.0:" + parsed.getPort(),
+        address,
+        data,
+        null,
+        NodeConfig.NO_DISK_LIMIT,
+        database);
+  }
+}

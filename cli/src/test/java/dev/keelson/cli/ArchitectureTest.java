@@ -1,0 +1,140 @@
+package dev.keelson.cli;
+
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.host.Principal;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaModifier;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.lang.syntax.ArchRuleDefinition;
+import java.util.Random;
+import java.util.Timer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Dependencies point one way, and a node's logic is deterministic, so that it can be simulated. */
+class ArchitectureTest {
+  private static final JavaClasses PRODUCT =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.keelson");
+
+  private static final String[] LOGIC =
+      packages("server.", "wire host support replication ledger sequencer shard gateway core");
+
+  @ParameterizedTest(name = "{0} uses only: {1}")
+  @CsvSource({
+    "protocol, protocol",
+    "client, protocol",
+    "objects, protocol client",
+    "server, protocol",
+  })
+  void modulesAreLayered(String module, String below) {
+    assertUsesOnly("dev.keelson..", packages("", module)[0], packages("", below));
+  }
+
+  @ParameterizedTest(name = "{0} uses only: {1}")
+  @CsvSource({
+    "wire, host",
+    "host, wire",
+    "support, wire host",
+    "replication, wire host support",
+    "ledger, wire host support replication",
+    "sequencer, wire host support replication ledger",
+    "shard, wire host support ledger",
+    "gateway, wire host support replication ledger sequencer shard",
+    "core, wire host support replication ledger sequencer shard gateway",
+    "node, wire host core",
+  })
+  void serverPackagesAreLayered(String part, String below) {
+    assertUsesOnly(
+        "dev.keelson.server..", packages("server.", part)[0], packages("server.", below));
+  }
+
+  @Test
+  void noPackagesFormACycle() {
+    slices().matching("dev.keelson.(**)").should().beFreeOfCycles()
+// The one step back: a forwarded request names its sender in the host's terms.
+.ignoreDependency(PeerMessage.Forward.class, Principal.class).check(PRODUCT);
+  }
+
+  @Test
+  void theClientNeedsOnlyTheJdk() {
+    classes()
+        .that()
+        .resideInAnyPackage(packages("", "protocol client"))
+        .should()
+        .onlyDependOnClassesThat()
+        .resideInAnyPackage("dev.keelson..", "java..", "javax..", "org.jspecify..")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void theLogicHasNoThreadsClocksOrIo() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(LOGIC)
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage(
+                    "java.io..",
+                    "java.net..",
+                    "java.nio.channels..",
+                    "java.nio.file..",
+                    "java.security..",
+                    "java.time..",
+                    "java.util.concurrent..",
+                    "io.netty..",
+                    "org.rocksdb..")
+                .or(belongToAnyOf(Thread.class, Timer.class, Runtime.class, Random.class)))
+        .orShould()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "the time, chance or a thread pool", ArchitectureTest::isAmbient))
+        .check(PRODUCT);
+    ArchRuleDefinition.noMethods()
+        .that()
+        .areDeclaredInClassesThat()
+        .resideInAnyPackage(LOGIC)
+        .should()
+        .haveModifier(JavaModifier.SYNCHRONIZED)
+        .check(PRODUCT);
+  }
+
+  private static boolean isAmbient(JavaAccess<?> access) {
+    return access.getName().startsWith("parallel")
+        || (access.getTargetOwner().isEquivalentTo(System.class)
+            && !access.getName().equals("arraycopy"))
+        || (access.getTargetOwner().isEquivalentTo(Math.class)
+            && access.getName().equals("random"));
+  }
+
+  private static void assertUsesOnly(String within, String user, String[] allowed) {
+    noClasses()
+        .that()
+        .resideInAPackage(user)
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage(within)
+                .and(
+                    DescribedPredicate.not(
+                        resideInAnyPackage(allowed).or(resideInAnyPackage(user)))))
+        .check(PRODUCT);
+  }
+
+  private static String[] packages(String prefix, String names) {
+    return Stream.of(names.split(" ", -1))
+        .map(name -> "dev.keelson." + prefix + name + "..")
+        .toArray(String[]::new);
+  }
+}

@@ -1,0 +1,163 @@
+package dev.keelson.cli;
+
+import static dev.keelson.cli.Run.keelson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.cli.deploy.FoundingTicket;
+import dev.keelson.protocol.Credentials;
+import dev.keelson.server.node.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyStore;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The commands that only make files. No address here is ever called. */
+class SetupTest {
+  @TempDir Path scratch;
+  ClusterFolder cluster;
+
+  @BeforeEach
+  void init() {
+    cluster = new ClusterFolder(scratch.resolve("cluster"));
+    keelson(
+            "init",
+            "--folder",
+            cluster.path(),
+            "127.0.0.1:7400/a",
+            "db2.invalid:7400/b",
+            "[::1]:7401")
+        .succeeds();
+  }
+
+  @Test
+  void eachNodeGetsSettingsAndACertificateOfOneDatabase() throws IOException {
+    List<NodeConfig> configs = cluster.nodes().stream().map(cluster::config).toList();
+    assertThat(configs)
+        .map(NodeConfig::listen)
+        .containsExactly("127.0.0.1:7400", "0.0.0.0:7400", "[::1]:7401");
+    assertThat(configs.stream().map(NodeConfig::database).distinct()).hasSize(1).doesNotContain(0L);
+    for (NodeConfig config : configs) {
+      assertThat(subject(config.credentials()))
+          .isEqualTo(new Credentials.Subject("node-" + config.node(), "node"));
+    }
+    assertThat(subject(cluster.admin())).isEqualTo(new Credentials.Subject("admin", "admin"));
+  }
+
+  @Test
+  void everyFileIsPrivate() throws IOException {
+    issue("ann", "reader").succeeds();
+    try (Stream<Path> files = Files.walk(scratch)) {
+      for (Path file : files.skip(1).toList()) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+            .as("%s", file)
+            .isEqualTo(Files.isDirectory(file) ? "rwx------" : "rw-------");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ann", "Åsa 船", "x,OU=admin", "x+OU=admin", "#0c0161", "a\\b \"c\""})
+  void aNameStaysText(String name) throws IOException {
+    issue(name, "reader").succeeds();
+    assertThat(subject(scratch.resolve("issued")))
+        .isEqualTo(new Credentials.Subject(name, "reader"));
+  }
+
+  @Test
+  void aBrowserCanImportTheCredentials() throws Exception {
+    issue("ann", "writer").succeeds();
+    char[] password =
+        Files.readString(scratch.resolve("issued/browser.password")).strip().toCharArray();
+    KeyStore store = KeyStore.getInstance(scratch.resolve("issued/browser.p12").toFile(), password);
+    assertThat(store.getKey("keelson", password)).isNotNull();
+    assertThat(store.getCertificate("keelson"))
+        .isEqualTo(Credentials.load(scratch.resolve("issued")).certificate());
+  }
+
+  @Test
+  void aSuccessorKeepsTheAuthorityButNotTheIdentity() throws IOException {
+    cluster.noteRevoked("bob");
+    ClusterFolder successor = new ClusterFolder(scratch.resolve("successor"));
+    assertThat(
+            keelson(
+                    "init",
+                    "--folder",
+                    successor.path(),
+                    "--authority-from",
+                    cluster.path(),
+                    "127.0.0.1:7400")
+                .succeeds())
+        .contains("Revoke again", "bob");
+    assertThat(successor.hasIssued(cluster.admin())).isTrue();
+    assertThat(successor.config(1).database()).isNotEqualTo(cluster.config(1).database());
+  }
+
+  @Test
+  void mistakesGetOneLineAndLeaveNothingBehind() throws IOException {
+    Path other = scratch.resolve("other");
+    cluster.noteRevoked("bob");
+    keelson("init", "--folder", cluster.path(), "127.0.0.1:1").failsWith("already exists");
+    keelson("init", "--folder", other, "127.0.0.1").failsWith("is not HOST:PORT");
+    keelson("init", "--folder", other, "0.0.0.0:1").failsWith("no address that others can call");
+    keelson("init", "--folder", other, "127.0.0.1:1", "127.0.0.1:1").failsWith("same address");
+    keelson("init", "--folder", other, "--replication=3", "127.0.0.1:1").failsWith("as many nodes");
+    keelson("init", "--folder", other, "--authority-from", scratch, "127.0.0.1:1")
+        .failsWith("no certificate authority");
+    issue("node-2", "admin").failsWith("kept for nodes");
+    issue("ann", "node").failsWith("--role");
+    issue("bob", "reader").failsWith("was revoked");
+    keelson("node", "--config", other).failsWith("no such file");
+    keelson("backup", "verify", cluster.configFile(1)).failsWith("is not a Keelson backup");
+    keelson("status", "--timeout", "soon").failsWith("not a time");
+    try (Stream<Path> files = Files.list(scratch)) {
+      assertThat(files).containsExactly(cluster.path());
+    }
+  }
+
+  @Test
+  void theTicketFoundsOnce() throws IOException {
+    NodeConfig config = cluster.config(1);
+    FoundingTicket.redeem(cluster.configFile(1), config, Instant.now());
+    assertThat(config.data()).isNotEmptyDirectory();
+
+    Files.move(config.data(), scratch.resolve("lost"));
+    FoundingTicket.redeem(cluster.configFile(1), config, Instant.now());
+    assertThat(config.data()).doesNotExist();
+  }
+
+  @Test
+  void anOldTicketFoundsNothing() throws IOException {
+    FoundingTicket.redeem(
+        cluster.configFile(1), cluster.config(1), Instant.now().plus(Duration.ofDays(2)));
+    assertThat(cluster.config(1).data()).doesNotExist();
+  }
+
+  private Run issue(String name, String role) {
+    return keelson(
+        "credentials",
+        "issue",
+        "--folder",
+        cluster.path(),
+        "--name",
+        name,
+        "--role",
+        role,
+        "--out",
+        scratch.resolve("issued"));
+  }
+
+  private static Credentials.Subject subject(Path credentials) throws IOException {
+    return Credentials.subjectOf(Credentials.load(credentials).certificate());
+  }
+}

@@ -1,0 +1,128 @@
+package dev.keelson.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupFileTest {
+  private static final Meter SILENT = (_, _) -> {};
+  private static final Section.Header HEADER = new Section.Header(7, 42, 0, List.of(100L, 100L));
+
+  @TempDir Path folder;
+
+  @Test
+  void givesBackWhatWasWritten() throws IOException {
+    Random random = new Random(1);
+    Map<Long, byte[]> objects = new TreeMap<>();
+    for (int size : new int[] {0, 1, 700_000, 700_000, Limits.OBJECT_BYTES, 0, 400}) {
+      byte[] value = new byte[size];
+      random.nextBytes(value);
+      objects.put(id(objects.size() % 2, objects.size()), value);
+    }
+    Path file = write(objects, Map.of("船 \"1\"\n", id(0, 0)));
+
+    List<Section.Item> read = new ArrayList<>();
+    try (BackupReader reader = BackupReader.open(file, SILENT)) {
+      reader.batches().iterator().forEachRemaining(read::addAll);
+    }
+    assertThat(read).map(Section.Item::id).containsExactlyElementsOf(objects.keySet());
+    assertThat(read).allMatch(item -> Arrays.equals(item.value(), objects.get(item.id())));
+    Contents contents = BackupReader.verify(file, SILENT);
+    assertThat(contents.header()).isEqualTo(HEADER);
+    assertThat(contents.end().roots()).containsExactly(new Section.Root("船 \"1\"\n", id(0, 0)));
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
+  }
+
+  @Test
+  void noticesEveryFlippedBitAndEveryWrongLength() throws IOException {
+    byte[] whole =
+        Files.readAllBytes(write(Map.of(id(1, 3), new byte[] {1, 2, 3}), Map.of("a", id(1, 3))));
+    for (int at = 0; at < whole.length; at++) {
+      assertRefused(Arrays.copyOf(whole, at));
+      for (int bit = 0; bit < Byte.SIZE; bit++) {
+        byte[] damaged = whole.clone();
+        damaged[at] ^= (byte) (1 << bit);
+        assertRefused(damaged);
+      }
+    }
+    assertRefused(Arrays.copyOf(whole, whole.length + 1));
+  }
+
+  @Test
+  void noticesAMissingSection() throws IOException {
+    byte[] whole = Files.readAllBytes(write(Map.of(id(0, 0), new byte[9]), Map.of()));
+    int batch = after(whole, Section.MAGIC.length() + Integer.BYTES);
+    int end = after(whole, batch);
+    assertRefused(
+        ByteBuffer.allocate(whole.length - (end - batch))
+            .put(whole, 0, batch)
+            .put(whole, end, whole.length - end)
+            .array());
+  }
+
+  @Test
+  void leavesNothingUnlessFinished() throws IOException {
+    try (BackupWriter writer = new BackupWriter(folder.resolve("backup"), HEADER, SILENT)) {
+      writer.add(id(0, 0), new byte[2 << 20]);
+      assertThat(folder.resolve("backup")).doesNotExist();
+    }
+    assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
+  void neverReplacesAFile() throws IOException {
+    Path file = folder.resolve("backup");
+    try (BackupWriter writer = new BackupWriter(file, HEADER, SILENT)) {
+      Files.writeString(file, "precious");
+      assertThatThrownBy(() -> writer.finish(Map.of())).isInstanceOf(IOException.class);
+    }
+    assertThatThrownBy(() -> new BackupWriter(file, HEADER, SILENT))
+        .isInstanceOf(IOException.class);
+    assertThat(file).hasContent("precious");
+  }
+
+  @Test
+  void theLayoutChangesOnlyWithTheFormat() {
+    assertThat(Section.FORMAT + " " + Section.CODEC.layout()).isEqualTo("1 {1=(long long long long*), 2=((long bytes)*), 3=(long long (string long)*)}");
+  }
+
+  private static int after(byte[] file, int section) {
+    return section + 2 * Integer.BYTES + ByteBuffer.wrap(file).getInt(section);
+  }
+
+  private void assertRefused(byte[] bytes) throws IOException {
+    Path file = Files.write(folder.resolve("damaged"), bytes);
+    assertThatThrownBy(() -> BackupReader.verify(file, SILENT))
+        .isInstanceOf(IOException.class)
+        .hasMessageStartingWith(file.toString());
+  }
+
+  private Path write(Map<Long, byte[]> objects, Map<String, Long> roots) throws IOException {
+    Path file = folder.resolve("backup");
+    try (BackupWriter writer = new BackupWriter(file, HEADER, SILENT)) {
+      objects.forEach(writer::add);
+      writer.finish(roots);
+    }
+    return file;
+  }
+
+  private static long id(int shard, int slot) {
+    return Ids.of(Ids.pageOf(shard, Ids.FIRST_FREE_PAGE), slot);
+  }
+}

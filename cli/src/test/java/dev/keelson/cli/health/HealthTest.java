@@ -1,0 +1,94 @@
+package dev.keelson.cli.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.protocol.NodeStatus;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class HealthTest {
+  private static final long DATABASE = 0xabc;
+  private static final List<NodeStatus.Member> MEMBERS =
+      IntStream.rangeClosed(1, 4)
+          .mapToObj(node -> new NodeStatus.Member(node, address(node), "", node <= 3, false))
+          .toList();
+  private static final List<NodeStatus.Shard> SHARDS =
+      List.of(
+          new NodeStatus.Shard(0, List.of(1, 2, 3), 0, 2, 0),
+          new NodeStatus.Shard(1, List.of(2, 3, 4), 1, 2, 0));
+
+  @Test
+  void aMoveIsNoProblem() {
+    Health health = Health.of(List.of(up(1), up(2), up(3), up(4)));
+    assertThat(health.state()).isEqualTo(Health.State.HEALTHY);
+    assertThat(health.activity()).containsExactly("Moving shard 1.");
+    assertThat(health.nodes()).map(Health.Member::replicas).containsExactly(1, 2, 2, 1);
+  }
+
+  @Test
+  void aNodeThatIsCatchingUpDegrades() {
+    Health health = Health.of(List.of(up(1), up(2), up(3), given(4, DATABASE, "has restarted")));
+    assertThat(health.state()).isEqualTo(Health.State.DEGRADED);
+    assertThat(health.problems()).containsExactly("Node 4 has restarted.");
+  }
+
+  @Test
+  void aShardWithoutItsMajorityIsNamed() {
+    Health health = Health.of(List.of(up(1), up(2), down(3), down(4)));
+    assertThat(health.state()).isEqualTo(Health.State.UNAVAILABLE);
+    assertThat(health.leader()).isEqualTo(1);
+    assertThat(health.problems().getFirst()).contains("shard 1");
+  }
+
+  @Test
+  void aLeaderThatOnlyOthersRememberIsNone() {
+    Health health = Health.of(List.of(down(1), up(2), up(3), up(4)));
+    assertThat(health.state()).isEqualTo(Health.State.UNAVAILABLE);
+    assertThat(health.problems().getFirst()).contains("no leader");
+  }
+
+  @Test
+  void aNodeOfAnotherDatabaseDoesNotCount() {
+    Health health = Health.of(List.of(up(1), up(2), up(3), given(4, DATABASE + 1)));
+    assertThat(health.database()).isEqualTo("0000000000000abc");
+    assertThat(health.problems()).containsExactly("Node 4 at host4:1 belongs to another database.");
+  }
+
+  @Test
+  void withoutADatabaseEachAddressIsAccountedFor() {
+    Health health = Health.of(List.of(given(1, 0, "has an empty disk"), down(2)));
+    assertThat(health.state()).isEqualTo(Health.State.UNAVAILABLE);
+    assertThat(health.problems())
+        .containsExactly("Node 1 has an empty disk.", "host2:1 does not answer: refused.");
+  }
+
+  private static Answer up(int node) {
+    return given(node, DATABASE);
+  }
+
+  private static Answer down(int node) {
+    return new Answer.None(address(node), "refused");
+  }
+
+  private static Answer given(int node, long database, String... waiting) {
+    return new Answer.Given(
+        address(node),
+        new NodeStatus(
+            node,
+            database,
+            1,
+            5,
+            9,
+            List.of(waiting),
+            MEMBERS,
+            SHARDS,
+            List.of(),
+            List.of(),
+            List.of()));
+  }
+
+  private static String address(int node) {
+    return "host" + node + ":1";
+  }
+}
