@@ -7,7 +7,7 @@ public sealed interface Hello {
   record Client(String name) implements Hello {}
 
   /**
-   * Another node, which then sends on this connection and never reads from it.
+   * Another node, which is answered with the called node's own hello. From then on it only sends.
    *
    * @param address where it can be called back
    * @param bulk whether this is its connection for large messages

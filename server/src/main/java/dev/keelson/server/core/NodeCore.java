@@ -177,6 +177,9 @@ public final class NodeCore implements NodeLogic {
     List<NodeStatus.Measure> gauges = new ArrayList<>(gateway.gauges());
     gauges.addAll(shards.gauges());
     gauges.add(new NodeStatus.Measure("unsettled_batches", feed.unsettledBatches()));
+    gauges.addAll(context.host().gauges());
+    List<NodeStatus.Measure> counters = new ArrayList<>(context.counters());
+    counters.addAll(context.host().counters());
     return new NodeStatus(
         context.node(),
         ledger.identity(),
@@ -186,7 +189,7 @@ public final class NodeCore implements NodeLogic {
         waiting(),
         members,
         placed,
-        context.counters(),
+        counters,
         gauges,
         gateway.contended());
   }

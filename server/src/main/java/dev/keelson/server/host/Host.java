@@ -1,7 +1,9 @@
 package dev.keelson.server.host;
 
+import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.WalRecord;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -48,4 +50,14 @@ public interface Host {
 
   /** An estimate of the stored bytes of a shard. */
   long storedBytes(int shard);
+
+  /** The host's own totals, for the node's status. */
+  default List<NodeStatus.Measure> counters() {
+    return List.of();
+  }
+
+  /** The host's own levels, for the node's status. */
+  default List<NodeStatus.Measure> gauges() {
+    return List.of();
+  }
 }

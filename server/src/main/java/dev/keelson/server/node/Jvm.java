@@ -1,20 +1,21 @@
 package dev.keelson.server.node;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.keelson.protocol.NodeStatus.Measure;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
-import java.time.Duration;
 import java.util.List;
 
 /** Figures about the whole process. */
 final class Jvm {
-  private Jvm() {}
+  private final List<GarbageCollectorMXBean> collectors =
+      ManagementFactory.getGarbageCollectorMXBeans();
+  private final OperatingSystemMXBean system =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
-  static List<Measure> counters() {
-    List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans();
-    Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+  List<Measure> counters() {
     return List.of(
-        new Measure("process_cpu_micros", cpu.toNanos() / 1000),
+        new Measure("process_cpu_micros", system.getProcessCpuTime() / 1000),
         new Measure(
             "jvm_collections",
             collectors.stream().mapToLong(GarbageCollectorMXBean::getCollectionCount).sum()),
@@ -23,7 +24,7 @@ final class Jvm {
             collectors.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum()));
   }
 
-  static List<Measure> gauges() {
+  List<Measure> gauges() {
     Runtime runtime = Runtime.getRuntime();
     return List.of(
         new Measure("jvm_heap_used_bytes", runtime.totalMemory() - runtime.freeMemory()),

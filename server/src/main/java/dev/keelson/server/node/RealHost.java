@@ -4,13 +4,17 @@ import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.Host;
 import dev.keelson.server.host.NodeLogic;
+import dev.keelson.server.host.Principal;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.node.disk.Disk;
 import dev.keelson.server.node.net.Loop;
 import dev.keelson.server.node.net.Network;
+import dev.keelson.server.node.web.Site;
+import dev.keelson.server.node.web.StatusQuery;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.WalRecord;
+import io.netty.channel.Channel;
 import java.io.Closeable;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -39,6 +43,8 @@ final class RealHost implements Host, Closeable {
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Loop loop;
   private final Consumer<Throwable> halt;
+  private final boolean usesTls;
+  private final Jvm jvm = new Jvm();
   private final Disk disk;
   private final Network network;
   private final ExecutorService readers;
@@ -51,6 +57,7 @@ final class RealHost implements Host, Closeable {
       throws IOException {
     this.loop = loop;
     this.halt = halt;
+    usesTls = port.tls() != null;
     disk = Disk.open(folder, ticket -> loop.submit(() -> logic().onDurable(ticket)), halt);
     network = new Network(port, loop, this::logic);
     readers =
@@ -62,10 +69,7 @@ final class RealHost implements Host, Closeable {
   /** Has the logic recover from the disk, and then opens the port. */
   void start(BiFunction<Host, Recovered, NodeLogic> factory) throws IOException {
     logic = factory.apply(this, disk.recovered());
-    network.listen(
-        (channel, _) -> {
-          var _ = channel.close();
-        });
+    network.listen(this::serveWeb);
   }
 
   /** Takes turns for as long as the node is running. */
@@ -137,15 +141,17 @@ final class RealHost implements Host, Closeable {
     return disk.storedBytes(shard);
   }
 
-  List<Measure> counters() {
+  @Override
+  public List<Measure> counters() {
     List<Measure> own = List.of(new Measure("loop_turns", loop.turns()));
-    return Stream.of(own, network.counters(), disk.counters(), Jvm.counters())
+    return Stream.of(own, network.counters(), disk.counters(), jvm.counters())
         .flatMap(List::stream)
         .toList();
   }
 
-  List<Measure> gauges() {
-    return Stream.of(network.gauges(), disk.gauges(), Jvm.gauges()).flatMap(List::stream).toList();
+  @Override
+  public List<Measure> gauges() {
+    return Stream.of(network.gauges(), disk.gauges(), jvm.gauges()).flatMap(List::stream).toList();
   }
 
   /** Stops as a crash would, except that every thread, socket and file is freed. */
@@ -157,6 +163,13 @@ final class RealHost implements Host, Closeable {
       loop.stop();
       readers.shutdownNow();
     }
+  }
+
+  private void serveWeb(Channel channel, Principal principal) {
+    Site.serve(
+        channel,
+        usesTls,
+        onReply -> loop.submit(() -> onReply.accept(StatusQuery.ask(logic(), principal))));
   }
 
   private NodeLogic logic() {
