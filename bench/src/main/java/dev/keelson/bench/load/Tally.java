@@ -2,7 +2,6 @@ package dev.keelson.bench.load;
 
 import dev.keelson.bench.store.StoreException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,7 +18,7 @@ final class Tally {
 
   private final long start;
   private final long end;
-  private final LongAdder[] counts = new LongAdder[Count.values().length];
+  private final Map<Count, LongAdder> counts = new ConcurrentHashMap<>();
   private final Map<Kind, Histogram> latencies = new ConcurrentHashMap<>();
   private final Map<Kind, Histogram> attempts = new ConcurrentHashMap<>();
   private final List<Map<Kind, Histogram>> timeline = new ArrayList<>();
@@ -28,14 +27,14 @@ final class Tally {
   Tally(long start, int seconds) {
     this.start = start;
     end = start + seconds * SECOND;
-    Arrays.setAll(counts, _ -> new LongAdder());
+
     for (int second = 0; second < seconds; second++) {
       timeline.add(new ConcurrentHashMap<>());
     }
   }
 
   void add(Count count, long value) {
-    counts[count.ordinal()].add(value);
+    counts.computeIfAbsent(count, _ -> new LongAdder()).add(value);
   }
 
   /** Records a commit that was acknowledged just now. */
@@ -74,9 +73,7 @@ final class Tally {
   /** Call once all transactions have ended. */
   Result result(Evidence evidence) {
     Map<Count, Long> totals = new TreeMap<>();
-    for (Count count : Count.values()) {
-      totals.put(count, counts[count.ordinal()].sum());
-    }
+    counts.forEach((count, sum) -> totals.put(count, sum.sum()));
     var live = new Result(totals, latencies, attempts, timeline, List.copyOf(failures), evidence);
     return Result.merge(List.of(live));
   }
