@@ -1,14 +1,14 @@
 package dev.keelson.client;
 
+import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.NodeStatus;
 import java.util.Iterator;
 
 /** What operators do to a cluster. All but {@link #status} need the admin role. */
 public interface Admin extends AutoCloseable {
   /** Makes no connection until one is needed, so it also serves a cluster without a quorum. */
-  @SuppressWarnings("DoNotCallSuggester")
   static Admin connect(ClientOptions options) {
-    throw new UnsupportedOperationException("not built yet");
+    return AdminClient.connect(options);
   }
 
   /** An object to restore. */

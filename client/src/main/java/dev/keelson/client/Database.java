@@ -1,5 +1,6 @@
 package dev.keelson.client;
 
+import dev.keelson.client.internal.Client;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -21,9 +22,8 @@ public interface Database extends AutoCloseable {
   }
 
   /** Connects, or throws {@link UnavailableException} if no node answers within the timeout. */
-  @SuppressWarnings("DoNotCallSuggester")
   static Database connect(ClientOptions options) {
-    throw new UnsupportedOperationException("not built yet");
+    return Client.connect(options);
   }
 
   /** Runs a read-only transaction. It never conflicts; a stale first run is repeated once. */

@@ -1,0 +1,168 @@
+package dev.keelson.client.internal;
+
+import dev.keelson.client.Admin;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.LimitExceededException;
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Call;
+import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** {@link Admin} on top of an ordinary client, which connects when it is first needed. */
+public final class AdminClient implements Admin {
+  private static final int BATCH_OBJECTS = 20_000;
+  private static final int BATCH_BYTES = 8 << 20;
+  private static final long CACHE_BYTES = 32 << 20;
+
+  private final Platform platform;
+  private final Hello.Client hello;
+  private final Client client;
+
+  private AdminClient(ClientOptions options, Platform platform) {
+    this.platform = platform;
+    this.hello = new Hello.Client(options.name());
+    this.client = new Client(options.withCacheFile(null).withCacheBytes(CACHE_BYTES), platform);
+  }
+
+  public static Admin connect(ClientOptions options) {
+    return connect(options, new SocketPlatform(options));
+  }
+
+  public static Admin connect(ClientOptions options, Platform platform) {
+    return new AdminClient(options, platform);
+  }
+
+  @Override
+  public NodeStatus status(String address) {
+    return Caller.expect(ask(address, new Request.Admin.Status()), Reply.Status.class).status();
+  }
+
+  @Override
+  public void vouch(String address) {
+    Caller.expect(ask(address, new Request.Admin.Vouch()), Reply.Done.class);
+  }
+
+  @Override
+  public void addNode(int node, String address, String zone) {
+    call(new Request.Admin.AddNode(node, address, zone), Reply.Done.class);
+  }
+
+  @Override
+  public void drainNode(int node) {
+    call(new Request.Admin.DrainNode(node), Reply.Done.class);
+  }
+
+  @Override
+  public void revoke(String name) {
+    call(new Request.Admin.Revoke(name), Reply.Done.class);
+  }
+
+  @Override
+  public void provision(int shard, long nextPage) {
+    call(new Request.Admin.Provision(shard, nextPage), Reply.Done.class);
+  }
+
+  @Override
+  public long allocate(int pages) {
+    Reply.Allocated allocated = call(new Request.Allocate(0, pages), Reply.Allocated.class);
+    if (allocated.pages() < pages) {
+      throw new LimitExceededException(
+          "At most " + allocated.pages() + " pages can be allocated at once, not " + pages);
+    }
+    return allocated.firstPage();
+  }
+
+  @Override
+  public long restore(Iterator<Entry> objects) {
+    long count = 0;
+    long previous = 0;
+    List<Entry> batch = new ArrayList<>();
+    for (long bytes = 0; objects.hasNext(); count++) {
+      Entry entry = objects.next();
+      if (!BaseView.isObject(entry.id()) || entry.id() <= previous) {
+        throw new IllegalArgumentException(
+            entry.id() + " is not an object's id, or does not come after " + previous);
+      }
+      previous = entry.id();
+      batch.add(entry);
+      bytes += entry.value().length;
+      if (batch.size() == BATCH_OBJECTS || bytes >= BATCH_BYTES) {
+        restoreBatch(batch);
+        batch.clear();
+        bytes = 0;
+      }
+    }
+    if (!batch.isEmpty()) {
+      restoreBatch(batch);
+    }
+    return count;
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private void restoreBatch(List<Entry> batch) {
+    Map<Integer, Long> nextPages = new TreeMap<>();
+    for (Entry entry : batch) {
+      nextPages.put(Ids.shard(entry.id()), Ids.pageNumber(Ids.page(entry.id())) + 1);
+    }
+    nextPages.forEach(this::provision);
+    long[] ids = batch.stream().mapToLong(Entry::id).toArray();
+    client.runner.update(
+        client.session.cache(),
+        tx -> {
+          tx.prefetch(ids);
+          batch.forEach(entry -> tx.createAt(entry.id(), entry.value()));
+          return true;
+        });
+  }
+
+  private <R extends Reply> R call(Request request, Class<R> expected) {
+    return new Caller(client.session, client.timeoutNanos).call(null, request, expected);
+  }
+
+  /** Makes one call on a connection of its own, with no session. */
+  private Reply ask(String address, Request.Admin.Local request) {
+    Platform.Signal done = platform.newSignal();
+    CompletableFuture<Reply> result = new CompletableFuture<>();
+    Platform.Listener listener =
+        new Platform.Listener() {
+          @Override
+          public void onAnswer(Answer answer) {
+            result.complete(answer.reply());
+            done.raise();
+          }
+
+          @Override
+          public void onProgress() {}
+
+          @Override
+          public void onClosed(String reason, boolean denied) {
+            Reply.Reason why = denied ? Reply.Reason.DENIED : Reply.Reason.UNAVAILABLE;
+            result.complete(new Reply.Refused(why, address + ": " + reason));
+            done.raise();
+          }
+        };
+    Platform.Link link = platform.connect(address, hello, listener);
+    try {
+      link.send(new Call(1, request));
+      link.flush();
+      done.await(platform.nanoTime() + client.timeoutNanos);
+      return result.getNow(
+          new Reply.Refused(Reply.Reason.UNAVAILABLE, address + " did not answer in time"));
+    } finally {
+      link.close();
+    }
+  }
+}

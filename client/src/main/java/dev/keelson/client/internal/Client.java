@@ -1,0 +1,205 @@
+package dev.keelson.client.internal;
+
+import dev.keelson.client.Checkout;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.ClientStats;
+import dev.keelson.client.Database;
+import dev.keelson.client.LimitExceededException;
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.OpenTransaction;
+import dev.keelson.client.Outcome;
+import dev.keelson.client.Snapshot;
+import dev.keelson.client.Transaction;
+import dev.keelson.client.View;
+import dev.keelson.client.Watch;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Reply;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The client library, put together. */
+public final class Client implements Database {
+  private static final long CLOSE_PATIENCE_NANOS = 1_000_000_000;
+  private static final Duration LONGEST_TIMEOUT = Duration.ofDays(36_500);
+
+  final Session session;
+  final Fetcher fetcher;
+  final Committer committer;
+  final Runner runner;
+  final long timeoutNanos;
+
+  private final Locks locks;
+  private final Watches watches;
+  private final @Nullable CacheFile cacheFile;
+  private @Nullable Space space;
+
+  /** Makes no connection until the first call. */
+  Client(ClientOptions options, Platform platform) {
+    Duration timeout = options.timeout();
+    timeoutNanos = (timeout.compareTo(LONGEST_TIMEOUT) < 0 ? timeout : LONGEST_TIMEOUT).toNanos();
+    session = new Session(platform, options, new Cache(options.cacheBytes()));
+    fetcher = new Fetcher(session, timeoutNanos);
+    Registrar registrar = new Registrar(session);
+    locks = new Locks(session, registrar, timeoutNanos);
+    watches = new Watches(session, fetcher, timeoutNanos);
+    committer = new Committer(session, registrar, locks, timeoutNanos);
+    runner = new Runner(this, session, timeoutNanos);
+    session.addTenant(locks);
+    session.addTenant(watches);
+    Path path = options.cacheFile();
+    cacheFile = path == null ? null : CacheFile.open(path, session);
+  }
+
+  /** Connects over real sockets. */
+  public static Database connect(ClientOptions options) {
+    return connect(options, new SocketPlatform(options));
+  }
+
+  /** Connects through any platform. It blocks, so a simulation calls it from a client's thread. */
+  public static Database connect(ClientOptions options, Platform platform) {
+    Client client = new Client(options, platform);
+    try {
+      client.inOneHistory(client.fetcher::sync);
+      return client;
+    } catch (RuntimeException e) {
+      client.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public <T extends @Nullable Object> T read(Function<View, T> body) {
+    return this.<T>inOneHistory(cache -> runner.read(cache, body));
+  }
+
+  @Override
+  public <T extends @Nullable Object> T update(Function<Transaction, T> body) {
+    return this.<T>inOneHistory(cache -> runner.<T>update(cache, body).value());
+  }
+
+  @Override
+  public long write(Consumer<Transaction> body) {
+    Function<Transaction, Boolean> run =
+        tx -> {
+          body.accept(tx);
+          return true;
+        };
+    return inOneHistory(cache -> runner.update(cache, run).commitNumber());
+  }
+
+  @Override
+  public OpenTransaction begin() {
+    return inOneHistory(cache -> new Tx(this, cache, fetcher.sync(cache), null, true));
+  }
+
+  @Override
+  public Snapshot snapshot() {
+    return inOneHistory(
+        cache -> {
+          fetcher.sync(cache);
+          PinnedView view = new PinnedView(session, fetcher, cache, timeoutNanos);
+          synchronized (session) {
+            session.postHeartbeat();
+          }
+          session.flush();
+          return view;
+        });
+  }
+
+  @Override
+  public View offline() {
+    return new OfflineView(session, session.cache());
+  }
+
+  @Override
+  public Checkout lock(long... ids) {
+    ObjectSet objects = objects(ids, Limits.LOCKED_OBJECTS, "lock");
+    return inOneHistory(cache -> locks.lock(cache, objects));
+  }
+
+  @Override
+  public Optional<String> lockHolder(long id) {
+    return Optional.ofNullable(BaseView.isObject(id) ? locks.holder(id) : null)
+        .map(Reply.Holder::name);
+  }
+
+  @Override
+  public Watch watch(long[] ids, Consumer<List<Watch.Change>> listener) {
+    ObjectSet objects = objects(ids, Limits.WATCHED_OBJECTS, "watch");
+    return inOneHistory(cache -> watches.watch(cache, objects, listener));
+  }
+
+  @Override
+  public Outcome resolve(String transactionId) {
+    Doubt doubt = Doubt.parse(transactionId);
+    return inOneHistory(cache -> committer.resolve(cache, doubt));
+  }
+
+  @Override
+  public ClientStats stats() {
+    return session.stats();
+  }
+
+  @Override
+  public void close() {
+    watches.close();
+    locks.close(Math.min(timeoutNanos, CLOSE_PATIENCE_NANOS));
+    session.close();
+    if (cacheFile != null) {
+      cacheFile.close();
+    }
+  }
+
+  void count(Consumer<Counters> change) {
+    synchronized (session) {
+      change.accept(session.counters);
+    }
+  }
+
+  Space spaceIn(Cache cache) {
+    synchronized (session) {
+      if (cache.isVoid()) {
+        throw new HistoryChangedException();
+      } else if (space == null || space.isVoid()) {
+        space = new Space(session, cache, timeoutNanos);
+      }
+      return space;
+    }
+  }
+
+  /** Does some work, and starts it afresh if the database turns out to have been replaced. */
+  <T extends @Nullable Object> T inOneHistory(Function<Cache, T> work) {
+    while (true) {
+      Cache cache = session.cache();
+      try {
+        return work.apply(cache);
+      } catch (HistoryChangedException e) {
+        if (!cache.isVoid()) {
+          throw e; // It concerns some older view that the body used.
+        }
+      }
+    }
+  }
+
+  private static ObjectSet objects(long[] ids, int limit, String verb) {
+    if (ids.length == 0) {
+      throw new IllegalArgumentException("Give at least one object to " + verb);
+    }
+    for (long id : ids) {
+      if (!BaseView.isObject(id)) {
+        throw new NoSuchObjectException(id + " is not an object's id");
+      }
+    }
+    ObjectSet objects = ObjectSet.of(ids);
+    if (objects.size() > limit) {
+      throw new LimitExceededException("One call can " + verb + " at most " + limit + " objects");
+    }
+    return objects;
+  }
+}

@@ -1,0 +1,286 @@
+package dev.keelson.client.internal;
+
+import dev.keelson.client.internal.Cache.Ask;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.PageImage;
+import dev.keelson.protocol.PageQuery;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Version;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Brings the cache to the present, and brings into it what a view lacks at its snapshot. */
+final class Fetcher {
+  private static final int PAGES_A_CALL = 64;
+  private static final int LARGE_OBJECTS_A_CALL = 4;
+  private static final int CALLS_AHEAD = 6;
+  private static final int PAGES_VERIFIED_ALONG = 128;
+
+  /**
+   * An object's version at a snapshot.
+   *
+   * @param page its page as it then was, which stays readable even if it is evicted at once
+   */
+  record Found(Copy copy, @Nullable Page page, boolean waited) {}
+
+  private final Session session;
+  private final long timeoutNanos;
+
+  /** The session in which a batch of unverified pages is being checked, if any. */
+  private long verifyingIn;
+
+  Fetcher(Session session, long timeoutNanos) {
+    this.session = session;
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  /** Returns a number that covers every commit acknowledged before this call (I3). */
+  long sync(Cache cache) {
+    return sync(cache, new Request.Sync(List.of()), null);
+  }
+
+  /** Also asks for the newest value of one object. */
+  long sync(Cache cache, long id) {
+    Copy base;
+    synchronized (session) {
+      Page page = cache.page(Ids.page(id));
+      base = page == null ? null : page.head(Ids.slot(id)).deltaBase();
+    }
+    Request.Held held = new Request.Held(id, base == null ? 0 : base.number());
+    return sync(
+        cache,
+        new Request.Sync(List.of(held)),
+        reply -> {
+          if (reply instanceof Reply.Synced synced) {
+            synced.wanted().forEach(v -> cache.offer(v.id(), Copy.of(v, base), cache.through()));
+          }
+        });
+  }
+
+  /** Finds an object's version at the snapshot of a view that is open. */
+  Found load(Cache cache, long snapshot, long id, boolean withValue) {
+    Caller caller = new Caller(session, timeoutNanos);
+    @Nullable Found[] latest = {null};
+    while (true) {
+      Found found = latest[0];
+      List<Ask> asks;
+      synchronized (session) {
+        if (found == null) {
+          found = look(cache, snapshot, id, false);
+        }
+        if (found != null && !(withValue && found.copy.isWithheld())) {
+          return found;
+        }
+        asks = asksFor(cache, snapshot, id, found != null);
+      }
+      caller.checkTime();
+      Exchange exchange =
+          submit(cache, snapshot, asks, () -> latest[0] = look(cache, snapshot, id, true));
+      if (asks.getFirst().query().track() && asks.getFirst().query().since() > 0) {
+        verifyOthers(cache, Ids.page(id));
+      }
+      Caller.expect(caller.finish(exchange), Reply.Pages.class);
+    }
+  }
+
+  /** Caches these objects' values: first their pages, then what is stale, then what is large. */
+  void prefetch(Cache cache, long snapshot, PageMasks wanted) {
+    List<Ask> asks = new ArrayList<>();
+    synchronized (session) {
+      for (int i = 0; i < wanted.pageCount(); i++) {
+        Page page = cache.page(wanted.page(i));
+        if (page == null || page.verified() < snapshot) {
+          asks.add(wholePage(wanted.page(i), page, snapshot));
+        }
+      }
+    }
+    fetchAll(cache, snapshot, asks, PAGES_A_CALL, _ -> {});
+    fetchAll(cache, snapshot, missingValues(cache, snapshot, wanted, false), PAGES_A_CALL, _ -> {});
+    List<Ask> alone = missingValues(cache, snapshot, wanted, true);
+    fetchAll(cache, snapshot, alone, LARGE_OBJECTS_A_CALL, _ -> {});
+  }
+
+  /** Has these pages tracked, as far as the gateway will. */
+  void track(Cache cache, long snapshot, ObjectSet objects) {
+    List<Ask> asks = new ArrayList<>();
+    synchronized (session) {
+      for (int i = 0; i < objects.pageCount(); i++) {
+        Page page = cache.page(objects.page(i));
+        if (page == null || !page.isTracked()) {
+          asks.add(wholePage(objects.page(i), page, snapshot));
+        }
+      }
+    }
+    fetchAll(cache, snapshot, asks, PAGES_A_CALL, _ -> {});
+  }
+
+  /** Tells of at least those of these objects that changed after one number and up to another. */
+  void changes(Cache cache, long since, long through, PageMasks objects, Consumer<Version> told) {
+    List<Ask> asks = new ArrayList<>();
+    synchronized (session) {
+      for (int i = 0; i < objects.pageCount(); i++) {
+        Page page = cache.page(objects.page(i));
+        asks.add(
+            page == null
+                ? new Ask(new PageQuery(objects.page(i), objects.mask(i), since, false), null)
+                : wholePage(page.id, page, since));
+      }
+    }
+    fetchAll(cache, through, asks, Limits.FETCH_PAGES, image -> image.versions().forEach(told));
+  }
+
+  private long sync(Cache cache, Request.Sync request, @Nullable Consumer<Reply> onReply) {
+    Caller caller = new Caller(session, timeoutNanos);
+    Caller.expect(caller.finish(session.submit(cache, request, onReply)), Reply.Synced.class);
+    return cache.through();
+  }
+
+  private static @Nullable Found look(Cache cache, long snapshot, long id, boolean waited) {
+    Copy copy = cache.find(id, snapshot);
+    Page page = cache.page(Ids.page(id));
+    if (page != null && page.uses == 0) {
+      page.uses = 1;
+      page.lastUsed = cache.clock();
+    }
+    return copy == null ? null : new Found(copy, page, waited);
+  }
+
+  /** Asks for all that the cache lacks of a page, and at least for the changes after a number. */
+  private static Ask wholePage(long id, @Nullable Page page, long number) {
+    long since = page == null ? 0 : Math.min(page.verified(), number);
+    return new Ask(new PageQuery(id, Ids.ALL_SLOTS, since, true), null);
+  }
+
+  private static Ask oneSlot(long id, @Nullable Page page, long snapshot) {
+    Copy base = page == null ? null : page.head(Ids.slot(id)).deltaBase();
+    if (base != null && base.number() > snapshot) {
+      base = null;
+    }
+    long since = base == null ? 0 : base.number();
+    return new Ask(new PageQuery(Ids.page(id), Ids.bit(id), since, false), base);
+  }
+
+  private static List<Ask> asksFor(Cache cache, long snapshot, long id, boolean versionKnown) {
+    Page page = cache.page(Ids.page(id));
+    if (page == null || page.verified() < snapshot) {
+      return List.of(
+          versionKnown ? oneSlot(id, page, snapshot) : wholePage(Ids.page(id), page, snapshot));
+    }
+    // Its stale neighbours come along. One alone would come even if it were large, so the mask
+    // also names the object itself, whose value then travels twice if it is small.
+    long others = lacking(cache, page, snapshot, ~Ids.bit(id), false);
+    long mask = Long.bitCount(others) == 1 ? others | Ids.bit(id) : others;
+    Ask own = oneSlot(id, page, snapshot);
+    return others == 0
+        ? List.of(own)
+        : List.of(own, new Ask(new PageQuery(page.id, mask, 0, false), null));
+  }
+
+  /** Those of these slots whose values at the snapshot are not cached. */
+  private static long lacking(Cache cache, Page page, long snapshot, long slots, boolean large) {
+    long lacking = 0;
+    for (long rest = slots; rest != 0; rest &= rest - 1) {
+      int slot = Long.numberOfTrailingZeros(rest);
+      if (page.number(slot) > snapshot || page.length(slot) == Cursor.WITHHELD) {
+        Copy copy = cache.find(Ids.of(page.id, slot), snapshot);
+        boolean hasDeltaBase = page.head(slot).deltaBase() != null;
+        if ((copy == null || copy.isWithheld()) && (large || !hasDeltaBase)) {
+          lacking |= 1L << slot;
+        }
+      }
+    }
+    return lacking;
+  }
+
+  private List<Ask> missingValues(Cache cache, long snapshot, PageMasks wanted, boolean alone) {
+    List<Ask> asks = new ArrayList<>();
+    synchronized (session) {
+      for (int i = 0; i < wanted.pageCount(); i++) {
+        Page page = cache.page(wanted.page(i));
+        if (page == null) {
+          continue;
+        }
+        long mask = lacking(cache, page, snapshot, wanted.mask(i), alone);
+        if (alone) {
+          for (; mask != 0; mask &= mask - 1) {
+            asks.add(oneSlot(Ids.of(page.id, Long.numberOfTrailingZeros(mask)), page, snapshot));
+          }
+        } else if (mask != 0) {
+          asks.add(new Ask(new PageQuery(page.id, mask, 0, false), null));
+        }
+      }
+    }
+    return asks;
+  }
+
+  /** Checks more unverified pages in a call of their own, so that a dead shard delays nobody. */
+  private void verifyOthers(Cache cache, long except) {
+    synchronized (session) {
+      if (cache.isVoid() || !session.isOpen() || verifyingIn == session.counters.sessions) {
+        return;
+      }
+      long snapshot = cache.through();
+      List<Ask> asks =
+          cache.takeUnverified(PAGES_VERIFIED_ALONG).stream()
+              .filter(page -> page.id != except)
+              .map(page -> wholePage(page.id, page, snapshot))
+              .toList();
+      if (asks.isEmpty()) {
+        return;
+      }
+      verifyingIn = session.counters.sessions;
+      session.post(
+          request(snapshot, asks),
+          reply -> {
+            verifyingIn = 0;
+            install(cache, snapshot, asks, reply);
+          });
+    }
+    session.flush();
+  }
+
+  private void fetchAll(
+      Cache cache, long snapshot, List<Ask> asks, int perCall, Consumer<PageImage> told) {
+    ArrayDeque<Exchange> ahead = new ArrayDeque<>();
+    for (int next = 0; next < asks.size() || !ahead.isEmpty(); ) {
+      for (; next < asks.size() && ahead.size() < CALLS_AHEAD; next += perCall) {
+        List<Ask> some = asks.subList(next, Math.min(next + perCall, asks.size()));
+        ahead.add(submit(cache, snapshot, some, () -> {}));
+      }
+      Reply reply = new Caller(session, timeoutNanos).finish(ahead.removeFirst());
+      Caller.expect(reply, Reply.Pages.class).pages().forEach(told);
+    }
+  }
+
+  private Exchange submit(Cache cache, long snapshot, List<Ask> asks, Runnable onInstalled) {
+    return session.submit(
+        cache,
+        request(snapshot, asks),
+        reply -> {
+          install(cache, snapshot, asks, reply);
+          onInstalled.run();
+        });
+  }
+
+  private static Request request(long snapshot, List<Ask> asks) {
+    return new Request.Fetch(snapshot, asks.stream().map(Ask::query).toList());
+  }
+
+  private static void install(Cache cache, long snapshot, List<Ask> asks, Reply reply) {
+    if (reply instanceof Reply.Pages(List<PageImage> images)) {
+      for (int i = 0; i < asks.size(); i++) {
+        if (images.size() != asks.size() || images.get(i).page() != asks.get(i).query().page()) {
+          throw new MalformedException("the pages that came are not those asked for");
+        }
+        cache.install(snapshot, asks.get(i), images.get(i));
+      }
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package dev.keelson.client.internal;
+
+import dev.keelson.client.UnavailableException;
+import dev.keelson.protocol.Ids;
+
+/**
+ * Reads the cache alone. Its pages may be verified up to different numbers, so the view keeps the
+ * range of numbers at which all that it has read was current, and refuses what would empty it.
+ */
+final class OfflineView extends BaseView {
+  private long earliest;
+  private long latest;
+
+  OfflineView(Session session, Cache cache) {
+    super(session, cache);
+    this.latest = cache.through();
+  }
+
+  @Override
+  void locate(long id, Need need) {
+    synchronized (session) {
+      page = cache.page(Ids.page(id));
+      long number = page == null ? latest : Math.min(latest, page.verified());
+      Copy copy = number < earliest ? null : cache.find(id, number);
+      if (copy == null || (need == Need.VALUE && copy.isWithheld())) {
+        throw new UnavailableException(
+            "Object " + id + " is not cached as of commit " + latest + ". Read it when connected.");
+      }
+      earliest = Math.max(earliest, copy.number());
+      latest = number;
+      at.pointAt(copy);
+    }
+  }
+
+  /** Does nothing, since there is nowhere to fetch from. */
+  @Override
+  public void prefetch(long... ids) {}
+
+  @Override
+  public long commitNumber() {
+    earliest = latest;
+    return latest;
+  }
+}

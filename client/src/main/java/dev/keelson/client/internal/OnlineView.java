@@ -1,0 +1,141 @@
+package dev.keelson.client.internal;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads at a snapshot (I4): from the cache without a lock if it can, or else by fetching. */
+abstract class OnlineView extends BaseView implements Cache.Reader {
+  private static final long NO_PAGE = -1;
+
+  /** {@link #getMany} goes in stretches that would fit in this share of the cache. */
+  private static final int STRETCH_SHARE = 16;
+
+  final Fetcher fetcher;
+  final long beganNanos;
+
+  /** The cache's clock when this view began. */
+  final long clock;
+
+  private volatile long snapshot;
+  private long pageId = NO_PAGE;
+  private boolean ended;
+  private long hits;
+  private long misses;
+
+  /** Begins where the cache stands. */
+  OnlineView(Session session, Fetcher fetcher, Cache cache) {
+    super(session, cache);
+    this.fetcher = fetcher;
+    this.beganNanos = session.platform.nanoTime();
+    synchronized (session) {
+      this.snapshot = cache.through();
+      this.clock = cache.open(this);
+    }
+  }
+
+  @Override
+  public final long snapshot() {
+    return snapshot;
+  }
+
+  /** Only for a subclass that knows all that was read to be current there. */
+  final void moveTo(long number) {
+    snapshot = number;
+  }
+
+  /** Makes this the page at hand, and tells whether it was not already. */
+  final boolean turnTo(long id) {
+    if (Ids.page(id) == pageId) {
+      return false;
+    }
+    checkOpen();
+    pageId = Ids.page(id);
+    page = cache.page(pageId);
+    if (page != null) {
+      page.touch(clock);
+    }
+    return true;
+  }
+
+  /** Points the cursor at an object of the page at hand, if that page has what is needed. */
+  final boolean isCached(long id, Need need) {
+    Page current = page;
+    return current != null
+        && current.find(Ids.slot(id), snapshot, clock, at)
+        && (at.length != Cursor.WITHHELD || need != Need.VALUE);
+  }
+
+  final void countHit() {
+    hits++;
+  }
+
+  /** Points the cursor at an object of the page at hand, the slow way. */
+  final void load(long id, Need need) {
+    Fetcher.Found found = fetcher.load(cache, snapshot, id, need == Need.VALUE);
+    page = found.page();
+    at.pointAt(found.copy());
+    hits += found.waited() ? 0 : 1;
+    misses += found.waited() ? 1 : 0;
+  }
+
+  @Override
+  public final List<byte @Nullable []> getMany(long... ids) {
+    long stretchPages = Math.max(1, cache.budgetBytes() / STRETCH_SHARE / Limits.PAGE_FILL_BYTES);
+    List<byte @Nullable []> values = new ArrayList<>(ids.length);
+    while (values.size() < ids.length) {
+      PageMasks wanted = new PageMasks();
+      int end = values.size();
+      for (; end < ids.length && wanted.pageCount() <= stretchPages; end++) {
+        want(wanted, ids[end]);
+      }
+      prefetch(wanted);
+      while (values.size() < end) {
+        values.add(get(ids[values.size()]));
+      }
+    }
+    return values;
+  }
+
+  @Override
+  public final void prefetch(long... ids) {
+    PageMasks wanted = new PageMasks();
+    for (long id : ids) {
+      want(wanted, id);
+    }
+    prefetch(wanted);
+  }
+
+  void prefetch(PageMasks wanted) {
+    checkOpen();
+    fetcher.prefetch(cache, snapshot, wanted);
+  }
+
+  /** Ends the reading. Does nothing the second time. */
+  final void endReading() {
+    if (!ended) {
+      ended = true;
+      pageId = NO_PAGE;
+      page = null;
+      synchronized (session) {
+        cache.close(this);
+        session.counters.hits += hits;
+        session.counters.misses += misses;
+      }
+    }
+  }
+
+  final void checkOpen() {
+    if (ended) {
+      throw new IllegalStateException("This transaction or snapshot has ended");
+    }
+  }
+
+  private static void want(PageMasks wanted, long id) {
+    if (isObject(id)) {
+      wanted.add(id);
+    }
+  }
+}

@@ -1,0 +1,259 @@
+package dev.keelson.client.internal;
+
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Version;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One run of a transaction's body: a view that remembers what it read, so that its snapshot can
+ * advance. This class alone is a read-only run.
+ *
+ * <p>A read is still current at a later number exactly if the object's version there is no newer
+ * than the snapshot. The cache can tell for each page that is verified that far, and the servers
+ * for any other. So the check depends on no record of changes, and eviction, a gap or an hour's
+ * pause cannot make it miss one (I5, I6).
+ */
+class Run extends OnlineView {
+  /** In place of a sync's number, while none has been sent since the caller's call began. */
+  static final long NOT_SYNCED = Long.MAX_VALUE;
+
+  private static final long PIN_AFTER_NANOS = 1_000_000_000;
+
+  /** Up to this many pages, a check is cheap enough for every miss. */
+  private static final int CHEAP_CHECK_PAGES = 256;
+
+  private static final int MOST_CONFLICTS = 4096;
+
+  final PageMasks reads = new PageMasks();
+
+  /** The newer versions that are known to have replaced what was read. */
+  final List<Version> conflicts = new ArrayList<>();
+
+  /** The hot objects among those read. */
+  final PageMasks hotReads = new PageMasks();
+
+  /** A number that covers every commit acknowledged before the caller's call began (I3). */
+  private long present;
+
+  private long syncedAtNanos;
+  private long waitedNanos;
+  private int pageIndex;
+  private int pagesAtLastCheck;
+  private boolean numberShown;
+
+  Run(Session session, Fetcher fetcher, Cache cache, long present) {
+    super(session, fetcher, cache);
+    this.present = present;
+    this.syncedAtNanos = beganNanos;
+  }
+
+  @Override
+  void locate(long id, Need need) {
+    if (turnTo(id)) {
+      pageIndex = reads.indexOf(Ids.page(id));
+    }
+    boolean first = (reads.mask(pageIndex) & Ids.bit(id)) == 0 && need != Need.EXISTENCE;
+    if (isCached(id, need) && !(first && at.hot)) {
+      countHit();
+    } else {
+      locateSlowly(id, need, first);
+    }
+    if (first) {
+      onFirstRead(id);
+      reads.addAt(pageIndex, Ids.bit(id));
+    }
+  }
+
+  /** A stale run must not show an old number, and what it reads next must match the one shown. */
+  @Override
+  public long commitNumber() {
+    if (!isConfirmed() && !isKnownStale()) {
+      checkOpen();
+      catchUp();
+    }
+    numberShown = true;
+    return snapshot();
+  }
+
+  @Override
+  public boolean needsPin(long nowNanos) {
+    return nowNanos - beganNanos >= PIN_AFTER_NANOS;
+  }
+
+  @Override
+  final void prefetch(PageMasks wanted) {
+    long start = session.platform.nanoTime();
+    try {
+      super.prefetch(wanted);
+    } catch (SnapshotTooOldException e) {
+      escape(e);
+      super.prefetch(wanted);
+    }
+    waitedNanos += session.platform.nanoTime() - start;
+  }
+
+  final long present() {
+    return present;
+  }
+
+  /** The time since the run began, less its waits for the cluster. */
+  final long computeNanos() {
+    return session.platform.nanoTime() - beganNanos - waitedNanos;
+  }
+
+  /** Whether the run sees every commit that was acknowledged before the caller's call. */
+  final boolean isConfirmed() {
+    return snapshot() >= present;
+  }
+
+  final boolean isKnownStale() {
+    return !conflicts.isEmpty();
+  }
+
+  /** Ends a read-only run, and tells whether it stands. Either way a server has answered. */
+  final boolean commitReadOnly() {
+    endReading();
+    if (!isConfirmed()) {
+      return confirm();
+    }
+    fetcher.sync(cache);
+    return true;
+  }
+
+  /** Tells whether the run is confirmed, after a sync if that can still make it so. */
+  final boolean confirm() {
+    if (cache.isVoid()) {
+      throw new HistoryChangedException();
+    }
+    return isConfirmed() || (!(isKnownStale() && present != NOT_SYNCED) && catchUp());
+  }
+
+  /** Syncs, and advances to the present unless something that was read has changed. */
+  final boolean catchUp() {
+    onSynced(fetcher.sync(cache));
+    return advance(true);
+  }
+
+  /**
+   * Moves the snapshot to where the cache stands, if nothing that was read has changed.
+   *
+   * @param mayAsk whether to ask the servers about pages that the cache cannot vouch for
+   */
+  final boolean advance(boolean mayAsk) {
+    long target = cache.through();
+    if (isKnownStale() || target == snapshot()) {
+      return !isKnownStale();
+    }
+    pagesAtLastCheck = reads.pageCount();
+    PageMasks unknown = new PageMasks();
+    Cursor head = new Cursor();
+    for (int i = 0; i < reads.pageCount(); i++) {
+      long pageId = reads.page(i);
+      long slots = reads.mask(i) | slotsThatMustExist(pageId);
+      Page cached = slots == 0 ? null : cache.page(pageId);
+      if (slots != 0 && (cached == null || cached.verified() < target)) {
+        unknown.addAt(unknown.indexOf(pageId), slots);
+      }
+      for (; cached != null && cached.newest() > snapshot() && slots != 0; slots &= slots - 1) {
+        int slot = Long.numberOfTrailingZeros(slots);
+        if (cached.peek(slot, clock, head) > snapshot()) {
+          onNewer(Version.mark(Ids.of(pageId, slot), head.number, !head.exists()));
+        }
+      }
+    }
+    if (!isKnownStale() && unknown.pageCount() > 0) {
+      if (!mayAsk) {
+        return false;
+      }
+      fetcher.changes(cache, snapshot(), target, unknown, this::onNewer);
+    }
+    if (!isKnownStale()) {
+      moveTo(target);
+    }
+    return !isKnownStale();
+  }
+
+  /** Is told of each object as it joins the read set, with the cursor at it. */
+  void onFirstRead(long id) {}
+
+  /** The slots of a page, which has been located, where only a deletion is a conflict. */
+  long slotsThatMustExist(long pageId) {
+    return 0;
+  }
+
+  /** Whether a later snapshot is of any use. */
+  boolean gainsByAdvancing() {
+    return !isConfirmed() && !numberShown;
+  }
+
+  /** Whether to sync before reading a hot object for the first time. */
+  boolean syncsForHotObject(long nanosSinceSync) {
+    return !isConfirmed();
+  }
+
+  /** What to throw when the snapshot's versions are gone and it cannot advance. */
+  KeelsonException stuck(SnapshotTooOldException cause) {
+    return cause;
+  }
+
+  private void locateSlowly(long id, Need need, boolean first) {
+    long start = session.platform.nanoTime();
+    Page cached = cache.page(Ids.page(id));
+    boolean newer = cached != null && cached.peek(Ids.slot(id), clock, at) > snapshot();
+    boolean hot = cached != null && at.hot && first;
+    if (hot) {
+      hotReads.add(id);
+    }
+    if (gainsByAdvancing() && !isKnownStale()) {
+      if (hot && syncsForHotObject(start - syncedAtNanos)) {
+        onSynced(fetcher.sync(cache, id));
+        advance(true);
+      } else {
+        advanceIfCheap(newer && first);
+      }
+    }
+    if (isCached(id, need)) {
+      countHit();
+    } else {
+      try {
+        load(id, need);
+      } catch (SnapshotTooOldException e) {
+        escape(e);
+        load(id, need);
+      }
+    }
+    waitedNanos += session.platform.nanoTime() - start;
+  }
+
+  /** A run that is about to read a replaced version is lost unless it advances. */
+  private void advanceIfCheap(boolean urgent) {
+    int pages = reads.pageCount();
+    if (urgent || pages <= CHEAP_CHECK_PAGES || pages >= 2 * pagesAtLastCheck) {
+      advance(urgent);
+    }
+  }
+
+  private void escape(SnapshotTooOldException cause) {
+    if ((numberShown && !gainsByAdvancing()) || !catchUp()) {
+      throw stuck(cause);
+    }
+  }
+
+  private void onSynced(long number) {
+    present = Math.min(present, number);
+    syncedAtNanos = session.platform.nanoTime();
+  }
+
+  private void onNewer(Version version) {
+    long id = version.id();
+    boolean deleted = version.kind() == Version.Kind.DELETED;
+    boolean matters =
+        reads.contains(id) || (deleted && (slotsThatMustExist(Ids.page(id)) & Ids.bit(id)) != 0);
+    if (matters && version.number() > snapshot() && conflicts.size() < MOST_CONFLICTS) {
+      conflicts.add(Version.mark(id, version.number(), deleted));
+    }
+  }
+}

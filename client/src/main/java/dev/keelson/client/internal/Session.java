@@ -1,0 +1,415 @@
+package dev.keelson.client.internal;
+
+import dev.keelson.client.AccessDeniedException;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.ClientStats;
+import dev.keelson.client.internal.Platform.Link;
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Call;
+import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a session open with some gateway, carries calls over it, and applies its answers to the
+ * cache in the order in which they arrive. Its monitor is <i>the client's lock</i>, which nobody
+ * holds while waiting.
+ *
+ * <p>A connection is opening, then open, then gone; the next one is a new session (I6). A call
+ * waits in the queue until a session is open and is then sent once. If the session ends first the
+ * call is lost, and its caller decides whether it may be sent again (I7).
+ */
+final class Session {
+  /** Leaves room for heartbeats and the client's own calls. */
+  private static final int MOST_SENT = Limits.CALLS_IN_FLIGHT - 256;
+
+  private static final long RECENT_NANOS = 1_000_000_000;
+
+  /** A part of the client with business of its own. Called under the lock; it may post. */
+  interface Tenant {
+    void onOpened();
+
+    default void onAnswer() {}
+
+    default void onTick() {}
+
+    /** Whether it needs a gateway that reaches the sequencer even while nothing is asked. */
+    boolean isRelying();
+  }
+
+  final Platform platform;
+  final Leases leases = new Leases();
+  final Counters counters = new Counters();
+
+  private final Hello.Client hello;
+  private final Gateways gateways;
+  private final Liveness liveness = new Liveness();
+  private final List<Tenant> tenants = new ArrayList<>();
+  private final Set<Exchange> queued = new LinkedHashSet<>();
+  private final Map<Long, Exchange> sent = new LinkedHashMap<>();
+  private volatile Cache cache;
+  private volatile @Nullable Connection connection;
+  private long lastCallId;
+  private long movedAtNanos;
+  private boolean unflushed;
+  private boolean probing;
+  private boolean started;
+  private boolean closed;
+  private String trouble = "no node has answered yet";
+  private @Nullable String denial;
+
+  Session(Platform platform, ClientOptions options, Cache cache) {
+    this.platform = platform;
+    this.hello = new Hello.Client(options.name());
+    this.gateways = new Gateways(platform, options.addresses());
+    this.cache = cache;
+  }
+
+  synchronized void addTenant(Tenant tenant) {
+    tenants.add(tenant);
+  }
+
+  Cache cache() {
+    return cache;
+  }
+
+  /** Whether the cache has moved so lately that a transaction may well start on it. */
+  synchronized boolean isRecent() {
+    return isOpen() && platform.nanoTime() - movedAtNanos < RECENT_NANOS;
+  }
+
+  synchronized boolean isOpen() {
+    Connection current = connection;
+    return current != null && current.open;
+  }
+
+  /** In plain words, why a call may have gone unanswered. */
+  synchronized String trouble() {
+    Connection current = connection;
+    return current != null && current.open ? current.address + " has not answered" : trouble;
+  }
+
+  /** Sends a call as soon as a session is open. The first one starts the connecting. */
+  Exchange submit(@Nullable Cache history, Request request, @Nullable Consumer<Reply> onReply) {
+    Exchange exchange = new Exchange(request, history, onReply, platform.newSignal());
+    synchronized (this) {
+      if (closed) {
+        throw closedException();
+      } else if (!started) {
+        started = true;
+        connect();
+        platform.schedule(Liveness.TICK_NANOS, this::tick);
+      }
+      queued.add(exchange);
+      sendForget();
+      sendQueued();
+      unflushed = false;
+    }
+    flush();
+    return exchange;
+  }
+
+  /** Returns the reply, or null if there is none by the deadline. The call is not sent later. */
+  @Nullable Reply await(Exchange exchange, long deadlineNanos) {
+    if (Objects.requireNonNull(exchange.signal).await(deadlineNanos)) {
+      return exchange.reply;
+    }
+    synchronized (this) {
+      queued.remove(exchange);
+      return exchange.reply;
+    }
+  }
+
+  /**
+   * Sends a call that nobody waits for, if a session is open. It needs the lock, and a {@link
+   * #flush} afterwards unless the caller is a tenant being called.
+   *
+   * @param onReply is not told if the session ends first
+   */
+  void post(Request request, @Nullable Consumer<Reply> onReply) {
+    if (isOpen()) {
+      send(new Exchange(request, null, onReply, null));
+    }
+  }
+
+  /** Needs the lock, like {@link #post}. */
+  void postHeartbeat() {
+    send(new Exchange(leases.heartbeat(cache.pins(platform.nanoTime())), null, null, null));
+  }
+
+  void flush() {
+    Connection current = connection;
+    if (current != null) {
+      current.link.flush();
+    }
+  }
+
+  /** Leaves a gateway that has had this long to do better. */
+  synchronized void moveOn(long patienceNanos, String reason) {
+    Connection current = connection;
+    if (current != null && platform.nanoTime() - current.sinceNanos >= patienceNanos) {
+      drop(current, reason, false);
+    }
+  }
+
+  synchronized ClientStats stats() {
+    Connection current = connection;
+    return counters.toStats(cache.bytes(), current == null ? null : current.link);
+  }
+
+  synchronized void close() {
+    closed = true;
+    Connection current = connection;
+    if (current != null) {
+      drop(current, "the client was closed", false);
+    }
+    failQueued(Session::closedException);
+  }
+
+  static IllegalStateException closedException() {
+    return new IllegalStateException("This client is closed");
+  }
+
+  private final class Connection implements Platform.Listener {
+    final String address;
+    final long sinceNanos = platform.nanoTime();
+    final Link link;
+    boolean open;
+
+    Connection(String address) {
+      this.address = address;
+      this.link = platform.connect(address, hello, this);
+    }
+
+    @Override
+    public void onAnswer(Answer answer) {
+      Exchange answered;
+      synchronized (Session.this) {
+        if (connection != this) {
+          return;
+        }
+        answered = apply(this, answer);
+        flushLater();
+      }
+      if (answered != null) {
+        answered.wake();
+      }
+    }
+
+    @Override
+    public void onProgress() {
+      synchronized (Session.this) {
+        if (connection == this) {
+          liveness.onProgress();
+        }
+      }
+    }
+
+    @Override
+    public void onClosed(String reason, boolean denied) {
+      synchronized (Session.this) {
+        if (connection == this) {
+          drop(this, reason, denied);
+        }
+      }
+    }
+  }
+
+  private synchronized void connect() {
+    if (!closed) {
+      connection = new Connection(gateways.next());
+      liveness.onConnecting();
+      Request open = new Request.Open(cache.identity(), cache.epoch(), cache.through());
+      send(new Exchange(open, null, null, null));
+      flushLater();
+    }
+  }
+
+  private @Nullable Exchange apply(Connection from, Answer answer) {
+    Reply reply = answer.reply();
+    Answer.Changes changes = answer.changes();
+    liveness.onReply(reply);
+    // It stays among the sent until all is done, so that it is lost if anything here throws.
+    Exchange exchange = sent.get(answer.id());
+    if (exchange != null && exchange.request instanceof Request.Open) {
+      sent.remove(answer.id());
+      open(from, reply, changes);
+      return null;
+    }
+    if (changes != null && from.open) {
+      cache.advance(changes);
+      movedAtNanos = platform.nanoTime();
+    }
+    if (exchange != null) {
+      if (exchange.onReply != null) {
+        exchange.onReply.accept(reply);
+      }
+      exchange.reply = reply;
+    }
+    cache.trim();
+    tenants.forEach(Tenant::onAnswer);
+    sent.remove(answer.id());
+    sendQueued();
+    return exchange;
+  }
+
+  private void open(Connection from, Reply reply, Answer.@Nullable Changes changes) {
+    if (reply instanceof Reply.Refused refused) {
+      drop(from, refused.message(), refused.reason() == Reply.Reason.DENIED);
+      return;
+    }
+    if (!(reply instanceof Reply.Welcome welcome) || changes == null) {
+      throw new MalformedException("a session was opened with " + reply);
+    }
+    if (cache.identity() != 0 && !(welcome.trusted() && welcome.identity() == cache.identity())) {
+      cache = cache.replace();
+    }
+    if (cache.identity() == 0) {
+      cache.moveTo(welcome.identity(), changes.epoch(), changes.through());
+    }
+    cache.advance(changes);
+    from.open = true;
+    denial = null;
+    movedAtNanos = platform.nanoTime();
+    counters.sessions++;
+    gateways.onOpened(from.address, welcome.gateways());
+    tenants.forEach(Tenant::onOpened);
+    if (counters.sessions > 1) {
+      postHeartbeat();
+    }
+    sendQueued();
+  }
+
+  private void drop(Connection gone, String reason, boolean denied) {
+    connection = null;
+    gone.link.close();
+    counters.retire(gone.link);
+    trouble = gone.address + ": " + reason;
+    denial = denied ? trouble : denial;
+    probing = false;
+    if (gone.open) {
+      cache.onGap();
+    }
+    for (Exchange exchange : sent.values()) {
+      exchange.lost = true;
+      exchange.wake();
+    }
+    sent.clear();
+    if (closed) {
+      return;
+    }
+    platform.schedule(gateways.onFailed(), this::connect);
+    String why = denial;
+    if (why != null && gateways.allHaveFailed()) {
+      denial = null;
+      failQueued(() -> new AccessDeniedException("Cannot connect to " + why));
+    }
+  }
+
+  private void failQueued(Supplier<RuntimeException> failure) {
+    for (Exchange exchange : queued) {
+      exchange.failure = failure;
+      exchange.wake();
+    }
+    queued.clear();
+  }
+
+  private void sendQueued() {
+    while (!queued.isEmpty() && isOpen() && sent.size() < MOST_SENT) {
+      Exchange exchange = queued.iterator().next();
+      queued.remove(exchange);
+      if (exchange.cache != null && exchange.cache.isVoid()) {
+        exchange.failure = HistoryChangedException::new;
+        exchange.wake();
+      } else {
+        send(exchange);
+      }
+    }
+  }
+
+  private void send(Exchange exchange) {
+    Connection current = connection;
+    if (current == null) {
+      return;
+    }
+    Request request = exchange.request;
+    exchange.sent = true;
+    lastCallId++;
+    if (!(request instanceof Request.Forget || request instanceof Request.Release)) {
+      sent.put(lastCallId, exchange);
+    }
+    counters.requests += request instanceof Request.Heartbeat ? 0 : 1;
+    leases.onCall();
+    current.link.send(new Call(lastCallId, request));
+    unflushed = true;
+  }
+
+  /** A page with a fetch in flight must wait, or that fetch's word that it is tracked is false. */
+  private void sendForget() {
+    if (!cache.hasForgettable()) {
+      return;
+    }
+    Set<Long> fetching = new HashSet<>();
+    for (Exchange exchange : sent.values()) {
+      if (exchange.request instanceof Request.Fetch fetch) {
+        fetch.queries().forEach(query -> fetching.add(query.page()));
+      }
+    }
+    long[] pages = cache.takeForgettable(fetching::contains);
+    if (pages.length > 0) {
+      post(new Request.Forget(pages), null);
+    }
+  }
+
+  /** Has another thread write what a callback sent, since a callback must not block. */
+  private void flushLater() {
+    if (unflushed) {
+      unflushed = false;
+      platform.schedule(0, this::flush);
+    }
+  }
+
+  private synchronized void tick() {
+    if (closed) {
+      return;
+    }
+    platform.schedule(Liveness.TICK_NANOS, this::tick);
+    cache.dropUnneededCopies();
+    Connection current = connection;
+    if (current == null) {
+      return;
+    }
+    boolean workDue =
+        sent.values().stream().anyMatch(call -> !(call.request instanceof Request.Heartbeat));
+    String verdict = liveness.tick(!sent.isEmpty(), workDue);
+    if (verdict != null) {
+      drop(current, verdict, false);
+      return;
+    }
+    if (leases.tick(cache.pins(platform.nanoTime()).length > 0) || liveness.wantsPing()) {
+      postHeartbeat();
+    }
+    if (current.open) {
+      if (!probing && liveness.wantsProbe(tenants.stream().anyMatch(Tenant::isRelying))) {
+        probing = true;
+        post(new Request.Sync(List.of()), _ -> probing = false);
+      }
+      sendForget();
+      tenants.forEach(Tenant::onTick);
+    }
+    flushLater();
+  }
+}

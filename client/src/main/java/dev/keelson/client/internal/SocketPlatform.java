@@ -1,0 +1,97 @@
+package dev.keelson.client.internal;
+
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.Hello;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The real world: sockets, the system clock and virtual threads, so that one JVM can hold thousands
+ * of clients. Timers run on virtual threads too. If the application starves the reader it starves
+ * them as well, and the gateway is not blamed for it.
+ */
+final class SocketPlatform implements Platform {
+  private static final SecureRandom SEEDS = new SecureRandom();
+
+  private final @Nullable Credentials credentials;
+
+  /** Sets this client apart from one in another process that started at the same instant. */
+  private final long salt = SEEDS.nextLong();
+
+  SocketPlatform(ClientOptions options) {
+    options.addresses().forEach(SocketLink::parse);
+    Path folder = options.credentials();
+    try {
+      credentials = folder == null ? null : Credentials.load(folder);
+    } catch (IOException e) {
+      throw new KeelsonException("Cannot load credentials: " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public long nanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long randomLong() {
+    return ThreadLocalRandom.current().nextLong() ^ salt;
+  }
+
+  @Override
+  public Link connect(String address, Hello.Client hello, Listener listener) {
+    SocketLink link = new SocketLink(address, credentials, hello, listener);
+    start("keelson-reader", link::run);
+    return link;
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    long dueNanos = System.nanoTime() + delayNanos;
+    Thread.startVirtualThread(
+        () -> {
+          newSignal().await(dueNanos);
+          task.run();
+        });
+  }
+
+  @Override
+  public void start(String name, Runnable task) {
+    Thread.ofVirtual().name(name).start(task);
+  }
+
+  @Override
+  public Signal newSignal() {
+    return new ParkingSignal();
+  }
+
+  /** An interrupt ends the wait like a deadline, and stays set. */
+  private static final class ParkingSignal implements Signal {
+    private final Thread waiter = Thread.currentThread();
+    private volatile boolean raised;
+
+    @Override
+    public boolean await(long deadlineNanos) {
+      while (!raised) {
+        long left = deadlineNanos - System.nanoTime();
+        if (left <= 0 || waiter.isInterrupted()) {
+          return false;
+        }
+        LockSupport.parkNanos(this, left);
+      }
+      return true;
+    }
+
+    @Override
+    public void raise() {
+      raised = true;
+      LockSupport.unpark(waiter);
+    }
+  }
+}

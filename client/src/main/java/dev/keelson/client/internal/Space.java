@@ -1,0 +1,78 @@
+package dev.keelson.client.internal;
+
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The room that a client has for new objects in one history. */
+final class Space {
+  /** Larger batches would fill one shard at a time. */
+  private static final int MOST_PAGES_AT_ONCE = 256;
+
+  private static final int MOST_HOMES = 1024;
+  private static final int MOST_PAGES_A_HOME = 64;
+
+  private final Session session;
+  private final Cache cache;
+  private final long timeoutNanos;
+  private final ArrayDeque<Long> empty = new ArrayDeque<>();
+
+  /** Partly filled pages, by the page whose overflow they take. */
+  private final LinkedHashMap<Long, ArrayDeque<Long>> overflow = new LinkedHashMap<>();
+
+  private int batchPages = 1;
+
+  Space(Session session, Cache cache, long timeoutNanos) {
+    this.session = session;
+    this.cache = cache;
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  boolean isVoid() {
+    return cache.isVoid();
+  }
+
+  /** A page that is empty and that nobody else will ever be given. */
+  long takeEmptyPage() {
+    int pages;
+    synchronized (session) {
+      if (!empty.isEmpty()) {
+        return empty.removeFirst();
+      }
+      pages = batchPages;
+      batchPages = Math.min(batchPages * 2, MOST_PAGES_AT_ONCE);
+    }
+    Reply.Allocated allocated =
+        new Caller(session, timeoutNanos)
+            .call(cache, new Request.Allocate(0, pages), Reply.Allocated.class);
+    synchronized (session) {
+      for (int i = 1; i < allocated.pages(); i++) {
+        empty.add(allocated.firstPage() + i);
+      }
+    }
+    return allocated.firstPage();
+  }
+
+  /** Borrows a partly filled page, so that this client's transactions do not collide in it. */
+  @Nullable Long takeOverflow(long home) {
+    synchronized (session) {
+      ArrayDeque<Long> pages = overflow.get(home);
+      return pages == null ? null : pages.pollLast();
+    }
+  }
+
+  void offerOverflow(long home, long page) {
+    synchronized (session) {
+      ArrayDeque<Long> pages = overflow.computeIfAbsent(home, _ -> new ArrayDeque<>(1));
+      if (pages.size() < MOST_PAGES_A_HOME) {
+        pages.add(page);
+      }
+      overflow.putLast(home, pages);
+      if (overflow.size() > MOST_HOMES) {
+        overflow.pollFirstEntry();
+      }
+    }
+  }
+}

@@ -1,0 +1,315 @@
+package dev.keelson.client.internal;
+
+import dev.keelson.client.ConflictException;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.LimitExceededException;
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.OpenTransaction;
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Version;
+import dev.keelson.protocol.Write;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A run that also writes, and that commits only if all that it read is still current. */
+final class Tx extends Run implements OpenTransaction {
+  /** What {@link #tryCommit} returns after a conflict. */
+  static final long CONFLICT = -1;
+
+  private static final long RESYNC_NANOS = 5_000_000;
+  private static final byte[] NO_VALUE = {};
+
+  final WriteSet writes = new WriteSet();
+  final PageMasks created = new PageMasks();
+
+  private final Client client;
+  private final PageMasks overwritten = new PageMasks();
+  private final @Nullable Reservation reservation;
+  private final boolean explainsConflicts;
+  private @Nullable Placement placement;
+  private int readCount;
+  private boolean interrupted;
+  private boolean over;
+
+  /** If conflicts are explained: the id and then the version of each object looked at. */
+  private long[] seen = {};
+
+  private int seenSize;
+
+  /**
+   * Begins where the cache stands.
+   *
+   * @param explainsConflicts whether a {@link ConflictException} may reach the application
+   */
+  Tx(
+      Client client,
+      Cache cache,
+      long present,
+      @Nullable Reservation reservation,
+      boolean explainsConflicts) {
+    super(client.session, client.fetcher, cache, present);
+    this.client = client;
+    this.reservation = reservation;
+    this.explainsConflicts = explainsConflicts;
+  }
+
+  @Override
+  void locate(long id, Need need) {
+    Write write = writes.get(id);
+    if (write == null || (need == Need.VERSION && !created.contains(id))) {
+      super.locate(id, need);
+      return;
+    }
+    checkOpen();
+    boolean exists = write.kind() != Write.Kind.DELETE;
+    long number = need == Need.VERSION ? 0 : UNCOMMITTED;
+    at.pointAt(Copy.of(number, exists, exists ? write.value() : null));
+  }
+
+  @Override
+  public long create(byte[] value) {
+    return create(value, 0);
+  }
+
+  @Override
+  public long create(byte[] value, long near) {
+    WriteSet.checkSize(value);
+    return add(placement().near(near, value.length), value);
+  }
+
+  @Override
+  public long createApart(byte[] value) {
+    WriteSet.checkSize(value);
+    return add(placement().apart(value.length), value);
+  }
+
+  /** Creates an object under an id of the caller's choice, in a page that has been handed out. */
+  void createAt(long id, byte[] value) {
+    if (version(id) != 0) {
+      throw new KeelsonException("Object " + id + " cannot be restored: its id has been used");
+    }
+    add(id, value);
+  }
+
+  @Override
+  public void put(long id, byte[] value) {
+    readExisting(id);
+    writes.put(id, Write.Kind.PUT, value);
+  }
+
+  @Override
+  public void overwrite(long id, byte[] value) {
+    Write earlier = writes.get(id);
+    if (!isObject(id) || !inspect(id).exists()) {
+      readExisting(id); // Finding it absent is a read.
+    }
+    if (earlier == null) {
+      remember(id);
+    }
+    writes.put(id, earlier == null ? Write.Kind.BLIND : earlier.kind(), value);
+    overwritten.add(id);
+  }
+
+  @Override
+  public void delete(long id) {
+    readExisting(id);
+    writes.put(id, Write.Kind.DELETE, NO_VALUE);
+  }
+
+  @Override
+  public void setRoot(String name, long id) {
+    Roots.checkName(name);
+    if (!isObject(id)) {
+      throw new NoSuchObjectException(id + " is not an object's id");
+    }
+    changeRoots(name, roots -> roots.put(name, id));
+  }
+
+  @Override
+  public void removeRoot(String name) {
+    changeRoots(name, roots -> roots.remove(name));
+  }
+
+  @Override
+  public long commitNumber() {
+    if (!isConfirmed() && !isKnownStale()) {
+      checkOpen();
+      catchUp();
+    }
+    return snapshot();
+  }
+
+  @Override
+  public long commit() {
+    long number = tryCommit();
+    if (number == CONFLICT) {
+      throw conflict();
+    }
+    return number;
+  }
+
+  @Override
+  public boolean isDoomed() {
+    checkOpen();
+    try {
+      return isKnownStale() || !catchUp();
+    } catch (HistoryChangedException e) {
+      return true;
+    }
+  }
+
+  @Override
+  public void abort() {
+    end(false);
+  }
+
+  /** An ordinary transaction that cannot advance cannot commit, so it needs no old versions. */
+  @Override
+  public boolean needsPin(long nowNanos) {
+    return false;
+  }
+
+  /** Ends the transaction. Returns its commit number or {@link #CONFLICT}. */
+  long tryCommit() {
+    checkOpen();
+    endReading();
+    long number = CONFLICT;
+    try {
+      if (writes.isEmpty()) {
+        number = !isKnownStale() && catchUp() ? snapshot() : CONFLICT;
+      } else {
+        advance(false);
+        number = isKnownStale() ? CONFLICT : client.committer.commit(this, reservation);
+      }
+      return number;
+    } finally {
+      end(number != CONFLICT);
+    }
+  }
+
+  /** Whether a read had to throw because the transaction is doomed. */
+  boolean wasInterrupted() {
+    return interrupted;
+  }
+
+  boolean wasEmpty(long page) {
+    return placement != null && placement.wasEmpty(page);
+  }
+
+  /** Points at an object without reading it. */
+  Cursor inspect(long id) {
+    locate(id, Need.EXISTENCE);
+    return at;
+  }
+
+  /** Reads a slot of a page that is known to be empty. */
+  void readAsUnused(long id) {
+    at.pointAt(Copy.NEVER_USED);
+    onFirstRead(id);
+    reads.add(id);
+  }
+
+  ConflictException conflict() {
+    Version newer = conflicts.getFirst();
+    long versionRead = snapshot();
+    for (int i = 0; i < seenSize; i += 2) {
+      versionRead = seen[i] == newer.id() ? seen[i + 1] : versionRead;
+    }
+    return new ConflictException(newer.id(), versionRead, newer.number());
+  }
+
+  @Override
+  void onFirstRead(long id) {
+    if (readCount == Limits.TRANSACTION_READS) {
+      throw new LimitExceededException(
+          "A transaction that can write reads at most %d objects. Use read or snapshot for more."
+              .formatted(Limits.TRANSACTION_READS));
+    }
+    readCount++;
+    remember(id);
+  }
+
+  @Override
+  long slotsThatMustExist(long pageId) {
+    return overwritten.maskOf(pageId);
+  }
+
+  @Override
+  boolean gainsByAdvancing() {
+    return true;
+  }
+
+  @Override
+  boolean syncsForHotObject(long nanosSinceSync) {
+    return reservation == null && (!isConfirmed() || nanosSinceSync > RESYNC_NANOS);
+  }
+
+  @Override
+  KeelsonException stuck(SnapshotTooOldException cause) {
+    interrupted = true;
+    return conflict();
+  }
+
+  private void remember(long id) {
+    if (explainsConflicts) {
+      if (seenSize == seen.length) {
+        seen = Arrays.copyOf(seen, Math.max(32, seenSize * 2));
+      }
+      seen[seenSize++] = id;
+      seen[seenSize++] = at.number;
+    }
+  }
+
+  private void readExisting(long id) {
+    if (isObject(id)) {
+      locate(id, Need.VERSION);
+      Write write = writes.get(id);
+      if (write == null ? at.exists() : write.kind() != Write.Kind.DELETE) {
+        return;
+      }
+    }
+    throw new NoSuchObjectException("Object " + id + " was deleted or never existed");
+  }
+
+  private long add(long id, byte[] value) {
+    writes.put(id, Write.Kind.PUT, value);
+    created.add(id);
+    return id;
+  }
+
+  private void changeRoots(String name, Consumer<Map<String, Long>> change) {
+    long id = Roots.bucketOf(name);
+    Map<String, Long> before = bucket(id);
+    Map<String, Long> after = new TreeMap<>(before);
+    change.accept(after);
+    if (!after.equals(before)) {
+      writes.put(id, Write.Kind.PUT, Roots.encode(after));
+    }
+  }
+
+  private Placement placement() {
+    checkOpen();
+    if (placement == null) {
+      placement = new Placement(this, client.spaceIn(cache));
+    }
+    return placement;
+  }
+
+  private void end(boolean committed) {
+    endReading();
+    if (over) {
+      return;
+    }
+    over = true;
+    if (placement != null) {
+      placement.end(committed);
+    }
+    if (committed) {
+      client.count(counters -> counters.commits++);
+    }
+  }
+}
