@@ -123,6 +123,7 @@ final class Page {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // Results are cached by decoder identity.
   @Nullable Object decoded(int slot, long number, Object decoder) {
     @Nullable Decoded[] all = decoded;
     for (Decoded one = all == null ? null : all[slot]; one != null; one = one.other) {

@@ -17,7 +17,7 @@ final class PageTable {
   private int size;
 
   static int hash(long page) {
-    return (int) (page * 0x9E3779B97F4A7C15L >>> 33);
+    return (int) ((page * 0x9E3779B97F4A7C15L) >>> 33);
   }
 
   @Nullable Page get(long id) {

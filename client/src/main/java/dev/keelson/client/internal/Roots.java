@@ -24,7 +24,7 @@ final class Roots {
   private Roots() {}
 
   static long bucketOf(String name) {
-    return Ids.of(Ids.ROOT_PAGE, name.hashCode() * 0x9E3779B9 >>> 26);
+    return Ids.of(Ids.ROOT_PAGE, (name.hashCode() * 0x9E3779B9) >>> 26);
   }
 
   static void checkName(String name) {
