@@ -1,5 +1,7 @@
 package dev.keelson.server.node;
 
+import dev.keelson.server.core.Genesis;
+import dev.keelson.server.core.NodeCore;
 import dev.keelson.server.host.Host;
 import dev.keelson.server.host.NodeLogic;
 import dev.keelson.server.host.Recovered;
@@ -62,7 +64,7 @@ public final class Node implements AutoCloseable {
       NodeConfig config, List<Topology.Node> nodes, int shards, int replication) {
     long identity =
         config.database() == 0 ? new SecureRandom().nextLong(1, Long.MAX_VALUE) : config.database();
-    WalRecord genesis = notWired();
+    WalRecord genesis = Genesis.create(identity, nodes, shards, replication);
     try {
       Disk.found(folderOf(config.withDatabase(identity)), genesis);
       return identity;
@@ -82,7 +84,7 @@ public final class Node implements AutoCloseable {
 
   /** Like {@link #start(NodeConfig)}, for a node that does not have the heap to itself. */
   public static Node start(NodeConfig config, Tuning tuning) {
-    return start(config, (host, disk) -> notWired());
+    return start(config, (host, disk) -> new NodeCore(config.node(), tuning, host, disk));
   }
 
   static Node start(NodeConfig config, BiFunction<Host, Recovered, NodeLogic> logic) {
@@ -104,13 +106,6 @@ public final class Node implements AutoCloseable {
   public void close() {
     stop(Optional.empty());
     stopped.join();
-  }
-
-  // Becomes Genesis.create(identity, nodes, shards, replication) in found, and
-  // new NodeCore(config.node(), tuning, host, disk) in start.
-  @SuppressWarnings("TypeParameterUnusedInFormals")
-  private static <T> T notWired() {
-    throw new UnsupportedOperationException("not built yet");
   }
 
   private void live(Network.Settings port, BiFunction<Host, Recovered, NodeLogic> logic) {
