@@ -4,6 +4,7 @@ import dev.keelson.protocol.MalformedException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
@@ -53,7 +54,9 @@ final class Complaints {
         thrown instanceof DecoderException && thrown.getCause() != null
             ? thrown.getCause()
             : thrown;
-    if (cause instanceof MalformedException || cause instanceof SSLException) {
+    if (cause instanceof NotSslRecordException) {
+      close(channel, "the other side does not use TLS"); // The message would dump its bytes.
+    } else if (cause instanceof MalformedException || cause instanceof SSLException) {
       close(channel, String.valueOf(cause.getMessage()));
     } else if (cause instanceof IOException) {
       abort(channel);

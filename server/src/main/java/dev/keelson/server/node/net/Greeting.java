@@ -11,6 +11,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -87,6 +88,13 @@ abstract class Greeting extends ChannelInboundHandlerAdapter {
     }
     if (heardPreamble && !heardHello && received.readableBytes() >= Integer.BYTES) {
       readHello(context.channel());
+    }
+  }
+
+  @Override
+  public final void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent handshake && !handshake.isSuccess()) {
+      complaints.close(context.channel(), handshake.cause());
     }
   }
 

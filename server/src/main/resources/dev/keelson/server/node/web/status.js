@@ -14,8 +14,8 @@ function size(bytes) {
   return `${(bytes / 1024 ** power).toFixed(power === 0 ? 0 : 1)} ${units[power]}`;
 }
 
-function element(tag, text = "", className = "") {
-  return Object.assign(document.createElement(tag), { textContent: text, className });
+function element(tag, text = "") {
+  return Object.assign(document.createElement(tag), { textContent: text });
 }
 
 const byId = (id) => document.getElementById(id);
@@ -56,7 +56,7 @@ const charts = [
 
 function fillTable(id, rows, whenEmpty) {
   const filled = rows.map((cells) => cells.map((cell) => element("td", cell)));
-  const none = Object.assign(element("td", whenEmpty, "none"), { colSpan: 5 });
+  const none = Object.assign(element("td", whenEmpty), { className: "none", colSpan: 5 });
   byId(id).replaceChildren(
     ...(filled.length > 0 ? filled : [[none]]).map((cells) => {
       const row = element("tr");

@@ -1,0 +1,113 @@
+package dev.keelson.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Wire;
+import dev.keelson.server.wire.LogSnapshot;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.AskPresent;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class PeerLinksTest {
+  @TempDir Path folder;
+  private Puppet one;
+  private Puppet two;
+
+  @BeforeEach
+  void start() {
+    one = new Puppet(Puppet.config(1, folder));
+    two = new Puppet(Puppet.config(2, folder));
+    one.order(host -> host.locate(2, two.config.advertise()));
+  }
+
+  @AfterEach
+  void stop() {
+    one.close();
+    two.close();
+  }
+
+  @Test
+  void messagesKeepTheirOrderAndAStrangerIsCalledBack() throws Exception {
+    for (int round = 0; round < 1000; round++) {
+      AskPresent message = new AskPresent(round);
+      one.order(host -> host.send(2, message));
+    }
+    for (int round = 0; round < 1000; round++) {
+      assertThat(two.messages.take()).isEqualTo(new Puppet.Message(1, new AskPresent(round)));
+    }
+    two.order(host -> host.send(1, new AskPresent(7)));
+    assertThat(one.messages.take()).isEqualTo(new Puppet.Message(2, new AskPresent(7)));
+    assertThat(one.linksDown).isEmpty();
+  }
+
+  @Test
+  void aStoppedNodeIsNoticedAndRedialed() throws Exception {
+    one.order(host -> host.send(2, new AskPresent(1)));
+    two.messages.take();
+    two.close();
+    assertThat(one.linksDown.take()).isEqualTo(2);
+
+    two = new Puppet(two.config);
+    one.order(host -> host.send(2, new AskPresent(2)));
+    assertThat(two.messages.take().message()).isEqualTo(new AskPresent(2));
+  }
+
+  @Test
+  void nothingIsDeliveredToTheWrongNode() throws Exception {
+    one.order(
+        host -> {
+          host.locate(3, two.config.advertise());
+          host.send(3, new AskPresent(1));
+        });
+    assertThat(one.linksDown.take()).isEqualTo(3);
+    one.order(host -> host.send(2, new AskPresent(2)));
+    assertThat(two.messages.take().message()).isEqualTo(new AskPresent(2));
+  }
+
+  @Test
+  void aNewConnectionSilencesTheOldOneOfItsLane() throws Exception {
+    try (Caller old = dialAsNodeNine(false);
+        Caller bulk = dialAsNodeNine(true);
+        Caller replacement = dialAsNodeNine(false)) {
+      old.expectEnd();
+      assertThat(one.linksDown.take()).isEqualTo(9);
+      for (Caller caller : List.of(bulk, replacement)) {
+        caller.write(Caller.frame(PeerMessage.CODEC, new AskPresent(4)));
+        assertThat(one.messages.take()).isEqualTo(new Puppet.Message(9, new AskPresent(4)));
+      }
+    }
+  }
+
+  @Test
+  void theLargestMessagePassesAndAFloodIsCutOff() throws Exception {
+    LogSnapshot snapshot = new LogSnapshot(1, 1, List.of(), new byte[Limits.FRAME_BYTES - 100]);
+    one.order(
+        host -> {
+          for (int term = 1; term <= 4; term++) {
+            host.send(2, new PeerMessage.Install(1, term, snapshot));
+          }
+          host.send(2, new AskPresent(1));
+        });
+    assertThat(Stream.of(two.messages.take(), two.messages.take(), two.messages.take()))
+        .filteredOn(received -> received.message().bulk())
+        .hasSize(2);
+    assertThat(one.measure("peer_messages_dropped")).isEqualTo(2);
+  }
+
+  private Caller dialAsNodeNine(boolean bulk) throws IOException {
+    Caller caller = new Caller(one).greet(new Hello.Peer(9, two.config.advertise(), bulk));
+    assertThat(caller.read(Wire.HELLO)).isEqualTo(new Hello.Peer(1, one.config.advertise(), bulk));
+    return caller;
+  }
+}

@@ -1,0 +1,150 @@
+package dev.keelson.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Wire;
+import dev.keelson.server.host.Principal;
+import dev.keelson.server.wire.PeerMessage.AskPresent;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class TlsTest {
+  @TempDir Path folder;
+  private TestAuthority authority;
+  private Puppet node;
+
+  @BeforeEach
+  void start() throws Exception {
+    authority = new TestAuthority(folder);
+    node = start(1);
+  }
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  @Test
+  void theCertificateNamesTheClient() throws Exception {
+    try (Caller caller = callWith(authority.issue("ada", "reader"))) {
+      caller.greet(new Hello.Client("root")).expectService();
+      assertThat(node.connected.take().principal())
+          .isEqualTo(new Principal("ada", Principal.Role.READER));
+      assertThat(caller.send(2, new Request.Forget(new long[3 << 20])).read(Wire.ANSWER).id())
+          .isEqualTo(2);
+    }
+  }
+
+  @Test
+  void nobodyWithoutAValidCertificateIsHeard() throws Exception {
+    Path foreign = new TestAuthority(folder).issue("eve", "admin");
+    Path ownAuthority = Objects.requireNonNull(node.config.credentials()).resolve("ca.pem");
+    Files.copy(ownAuthority, foreign.resolve("ca.pem"), StandardCopyOption.REPLACE_EXISTING);
+    List<SocketFactory> strangers =
+        List.of(
+            SocketFactory.getDefault(),
+            withoutCertificate(),
+            socketsOf(foreign),
+            socketsOf(authority.issue("ada", "admin", Duration.ofDays(-1))),
+            socketsOf(authority.issue("ada", "janitor")));
+    for (SocketFactory stranger : strangers) {
+      try (Caller caller = new Caller(node, stranger)) {
+        assertThatThrownBy(() -> caller.greet(new Hello.Client("x")).expectService())
+            .isInstanceOfAny(IOException.class, AssertionError.class);
+      }
+    }
+    Puppet.await(() -> node.measure("connections_dropped") == strangers.size());
+    assertThat(node.connected).isEmpty();
+  }
+
+  @Test
+  void onlyANodesOwnCertificateMaySpeakForIt() throws Exception {
+    for (Path posing :
+        List.of(authority.issue("node-2", "admin"), authority.issue("node-3", "node"))) {
+      try (Caller caller = callWith(posing)) {
+        caller.greet(new Hello.Peer(2, node.config.advertise(), false)).expectEnd();
+      }
+    }
+    try (Puppet two = start(2)) {
+      two.order(
+          host -> {
+            host.locate(3, node.config.advertise());
+            host.send(3, new AskPresent(1));
+          });
+      assertThat(two.linksDown.take()).isEqualTo(3);
+      two.order(
+          host -> {
+            host.locate(1, node.config.advertise());
+            host.send(1, new AskPresent(2));
+          });
+      assertThat(node.messages.take()).isEqualTo(new Puppet.Message(2, new AskPresent(2)));
+    }
+  }
+
+  @Test
+  void theWebNeedsACertificateToo() throws Exception {
+    try (Caller known = callWith(authority.issue("ada", "reader"));
+        Caller unknown = new Caller(node, withoutCertificate())) {
+      assertThat(known.http("GET /", "db.example")).startsWith("HTTP/1.1 200");
+      assertThatThrownBy(() -> unknown.http("GET /", "localhost")).isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void aNodeRefusesCredentialsThatAreNotItsOwnOrNotPrivate() throws Exception {
+    NodeConfig config = Puppet.config(2, folder);
+    NodeTest.assertRefused(
+        config.withCredentials(authority.issue("node-3", "node")), "needs CN=node-2, OU=node");
+    NodeTest.assertRefused(
+        config.withCredentials(authority.issue("node-2", "node", Duration.ofDays(-1))),
+        "is not valid today");
+    Path exposed = authority.issue("node-2", "node");
+    Files.setPosixFilePermissions(
+        exposed.resolve("key.pem"), PosixFilePermissions.fromString("rw-r--r--"));
+    NodeTest.assertRefused(config.withCredentials(exposed), "chmod 600");
+  }
+
+  private Puppet start(int id) throws Exception {
+    return new Puppet(
+        Puppet.config(id, folder).withCredentials(authority.issue("node-" + id, "node")));
+  }
+
+  private Caller callWith(Path credentials) throws IOException {
+    return new Caller(node, socketsOf(credentials));
+  }
+
+  private static SocketFactory socketsOf(Path credentials) throws IOException {
+    return Credentials.load(credentials).context().getSocketFactory();
+  }
+
+  private SocketFactory withoutCertificate() throws Exception {
+    KeyStore trusted = KeyStore.getInstance("PKCS12");
+    trusted.load(null, null);
+    trusted.setCertificateEntry("node", Credentials.load(node.config.credentials()).certificate());
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(trusted);
+    SSLContext context = SSLContext.getInstance(Credentials.PROTOCOL);
+    context.init(null, trust.getTrustManagers(), null);
+    return context.getSocketFactory();
+  }
+}

@@ -1,0 +1,138 @@
+package dev.keelson.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.NodeStatus.Contended;
+import dev.keelson.protocol.NodeStatus.Measure;
+import dev.keelson.protocol.NodeStatus.Member;
+import dev.keelson.protocol.NodeStatus.Shard;
+import dev.keelson.protocol.Reply;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(90)
+class WebTest {
+  private static final String HOLDER = "<img src=x> \"O'Hara\" & Åse";
+
+  @TempDir Path folder;
+  private Puppet node;
+  private long seconds;
+
+  @BeforeEach
+  void start() {
+    node = new Puppet(Puppet.config(1, folder));
+    node.answerer = _ -> new Reply.Status(statusAfter(++seconds));
+  }
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  @Test
+  void metricsAreInPrometheusFormat() throws IOException {
+    assertThat(get("/metrics"))
+        .startsWith("HTTP/1.1 200")
+        .contains("# TYPE keelson_commits_total counter\nkeelson_commits_total 400\n")
+        .contains("# TYPE keelson_client_connections gauge\nkeelson_client_connections 12\n")
+        .contains("\nkeelson_ready 0\n");
+  }
+
+  @Test
+  void theJsonKeepsTheIdentityAndNamesExact() throws IOException {
+    JsonNode status = new ObjectMapper().readTree(get("/status.json?x").split("\r\n\r\n", 2)[1]);
+    assertThat(status.get("identity").textValue()).isEqualTo("7fffffffffffffff");
+    assertThat(status.at("/contended/0/holder").textValue()).isEqualTo(HOLDER);
+    assertThat(status.at("/counters/commits").longValue()).isEqualTo(400);
+  }
+
+  @Test
+  void otherRequestsAreRefused() throws IOException {
+    assertThat(get("/../status.js")).startsWith("HTTP/1.1 404");
+    assertThat(request("POST /metrics", "localhost")).startsWith("HTTP/1.1 405");
+    assertThat(request("GET /metrics", "rebound.example:7400")).startsWith("HTTP/1.1 403");
+    assertThat(request("GET /metrics", "127.0.0.1.example")).startsWith("HTTP/1.1 403");
+    node.answerer = _ -> new Reply.Refused(Reply.Reason.DENIED, "revoked");
+    assertThat(get("/metrics")).startsWith("HTTP/1.1 403").endsWith("revoked");
+  }
+
+  @Test
+  void aBrowserShowsLiveFiguresAndNamesAsText() throws Exception {
+    Optional<Path> chromium =
+        Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+            .map(entry -> Path.of(entry, "chromium"))
+            .filter(Files::isExecutable)
+            .findFirst();
+    assumeTrue(chromium.isPresent(), "chromium is not on the PATH");
+    Path page = folder.resolve("page.html");
+    Process browser =
+        new ProcessBuilder(
+                chromium.get().toString(),
+                "--headless",
+                "--no-sandbox", // Containers run tests as root, where the sandbox cannot start.
+                "--disable-background-networking",
+                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+                "--user-data-dir=" + folder.resolve("profile"),
+                "--virtual-time-budget=3500",
+                "--dump-dom",
+                "http://" + node.config.listen())
+            .redirectOutput(page.toFile())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try {
+      assertThat(browser.waitFor()).isZero();
+    } finally {
+      browser.destroyForcibly();
+    }
+    assertThat(Files.readString(page))
+        .contains("<title>Keelson node 1</title>", "<li>Node 1 is copying shard 1</li>")
+        .contains("<td>voter, draining</td>", "<td>3.0 GiB</td>")
+        .contains("<output>1,200</output>", "<output>2.50 ms</output>")
+        .contains("<td>&lt;img src=x&gt; \"O'Hara\" &amp; Åse</td>")
+        .doesNotContain("<img");
+  }
+
+  private String get(String path) throws IOException {
+    return request("GET " + path, node.config.listen());
+  }
+
+  private String request(String line, String host) throws IOException {
+    try (Caller caller = new Caller(node)) {
+      return caller.http(line, host);
+    }
+  }
+
+  private static NodeStatus statusAfter(long seconds) {
+    return new NodeStatus(
+        1,
+        Long.MAX_VALUE,
+        1,
+        4,
+        1200 * seconds,
+        List.of("is copying shard 1"),
+        List.of(
+            new Member(1, "a:7400", "north", true, false), new Member(2, "b:7400", "", true, true)),
+        List.of(new Shard(0, List.of(1, 2), 0, 9, 3L << 30), new Shard(1, List.of(2), 1, 9, 0)),
+        List.of(
+            new Measure("commits", 400 * seconds),
+            new Measure("commit_micros", 1_000_000 * seconds)),
+        List.of(
+            new Measure("client_connections", 12),
+            new Measure("jvm_uptime_millis", 1000 * seconds)),
+        List.of(new Contended(128, 31, HOLDER)));
+  }
+}

@@ -1,0 +1,207 @@
+package dev.keelson.server.node.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.server.wire.LogSnapshot;
+import dev.keelson.server.wire.WalRecord;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class WriteAheadLogTest {
+  private static final WriteAheadLog.Layout LAYOUT = new WriteAheadLog.Layout(64 << 10, 8);
+
+  @TempDir Path folder;
+  private final BlockingQueue<Long> durable = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final List<String> written = new ArrayList<>();
+  private WriteAheadLog log;
+
+  @BeforeEach
+  void create() throws IOException {
+    WriteAheadLog.create(folder, LAYOUT, List.of());
+    reopen(LogPosition.START);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    log.close();
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void recordsOfAnySizeSurviveManyRestarts() throws Exception {
+    for (int run = 0; run < 8; run++) {
+      for (int batch = 0; batch < 20; batch++) {
+        write(random.nextInt(10), random.nextInt(9000));
+      }
+      write(run == 3 ? 3 << 20 : 0);
+      assertThat(log.backlogBytes()).isZero();
+      assertThat(reopen(LogPosition.START)).isEqualTo(written);
+    }
+  }
+
+  @Test
+  void nothingIsWrittenBeforeItIsSubmittedAndThenInOneSync() throws Exception {
+    for (int i = 1; i <= 100; i++) {
+      assertThat(log.append(record(100))).isEqualTo(i);
+    }
+    assertThat(log.backlogBytes()).isEqualTo(10_000);
+    assertThat(log.totals().syncs()).isZero();
+    log.submit();
+    assertThat(durable.take()).isEqualTo(100);
+    assertThat(log.totals().syncs()).isOne();
+  }
+
+  @Test
+  void aTornLastBatchIsDroppedWhicheverSectorWasLost() throws Exception {
+    LogPosition start = write(700);
+    List<String> kept = List.copyOf(written);
+    for (int lost = 0; lost < 5000; lost += 512) {
+      write(5000);
+      log.close();
+      overwrite(start.segment(), start.offset() + lost, new byte[512]);
+      assertThat(reopen(LogPosition.START)).isEqualTo(kept);
+    }
+    written.retainAll(kept);
+    write(10);
+    assertThat(reopen(LogPosition.START)).isEqualTo(written);
+  }
+
+  @Test
+  void anyFlippedByteBeforeTheLastBatchIsDamage() throws Exception {
+    LogPosition start = write(1);
+    LogPosition end = write(55); // A batch that needs no padding.
+    write(1);
+    log.close();
+    byte[] good = Files.readAllBytes(Segment.fileOf(folder, 1));
+    IntStream batch = IntStream.range(start.offset(), end.offset());
+    for (int at : IntStream.concat(IntStream.range(0, 40), batch).toArray()) {
+      overwrite(1, at, new byte[] {(byte) (good[at] ^ 0x10)});
+      assertRefused("is damaged");
+      overwrite(1, at, new byte[] {good[at]});
+    }
+    assertThat(reopen(LogPosition.START)).isEqualTo(written);
+  }
+
+  @Test
+  void aBadLastBatchOfAnEarlierSegmentIsDamage() throws Exception {
+    LogPosition endOfFirst = write(100);
+    for (LogPosition end = write(9000); end.segment() == 1; end = write(9000)) {
+      endOfFirst = end;
+    }
+    log.close();
+    overwrite(1, endOfFirst.offset() - 50, new byte[20]);
+    assertRefused("is lost");
+  }
+
+  @Test
+  void aMissingSegmentIsDamage() throws Exception {
+    fillUpTo(3);
+    log.close();
+    Files.delete(Segment.fileOf(folder, 2));
+    assertRefused("2.log is damaged: it is missing");
+  }
+
+  @Test
+  void aCutInTheMiddleOfAStepKeepsOnlyWhatFollows() throws Exception {
+    log.append(record(10));
+    CompletableFuture<LogPosition> cut = log.cut();
+    written.clear();
+    write(20, 30);
+    assertThat(reopen(cut.get())).hasSize(2).isEqualTo(written);
+  }
+
+  @Test
+  void reusedSegmentsNeverBringOldRecordsBack() throws Exception {
+    Object firstFile = identityOf(1);
+    LogPosition cut = fillUpTo(4);
+    log.discardBefore(cut);
+    written.clear();
+    LogPosition end = fillUpTo(7);
+
+    assertThat(List.of(identityOf(5), identityOf(6))).contains(firstFile);
+    assertThat(reopen(cut)).isEqualTo(written);
+    assertThat(reopen(end)).isEmpty();
+  }
+
+  private LogPosition fillUpTo(long segment) throws Exception {
+    while (true) {
+      LogPosition end = write(9000);
+      if (end.segment() == segment) {
+        return end;
+      }
+    }
+  }
+
+  /** Writes one batch with records of these sizes, and returns its end. */
+  private LogPosition write(int... sizes) throws Exception {
+    for (int size : sizes) {
+      log.append(record(size));
+    }
+    CompletableFuture<LogPosition> end = log.cut();
+    log.submit();
+    return end.get();
+  }
+
+  private WalRecord record(int size) {
+    byte[] bytes = new byte[size];
+    random.nextBytes(bytes);
+    WalRecord record = new WalRecord.Snapshot(new LogSnapshot(written.size(), 1, List.of(), bytes));
+    written.add(digest(record));
+    return record;
+  }
+
+  private static String digest(WalRecord record) {
+    byte[] bytes = WalRecord.CODEC.encode(record);
+    return bytes.length + ":" + Arrays.hashCode(bytes);
+  }
+
+  private List<String> reopen(LogPosition cut) throws IOException {
+    if (log != null) {
+      log.close();
+    }
+    RecoveredLog recovered = new RecoveredLog(folder, cut);
+    log = new WriteAheadLog(folder, recovered, LAYOUT, durable::add, failures::add);
+    List<String> records = new ArrayList<>();
+    recovered.forEach(record -> records.add(digest(record)));
+    return records;
+  }
+
+  private void assertRefused(String problem) {
+    assertThatThrownBy(() -> new RecoveredLog(folder, LogPosition.START))
+        .isInstanceOf(UnusableFolderException.class)
+        .hasMessageContainingAll(problem, "wipe it");
+  }
+
+  private void overwrite(long segment, int offset, byte[] bytes) throws IOException {
+    try (RandomAccessFile file =
+        new RandomAccessFile(Segment.fileOf(folder, segment).toFile(), "rw")) {
+      file.seek(offset);
+      file.write(bytes);
+    }
+  }
+
+  private Object identityOf(long segment) throws IOException {
+    return Files.readAttributes(Segment.fileOf(folder, segment), BasicFileAttributes.class)
+        .fileKey();
+  }
+}
