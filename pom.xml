@@ -264,5 +264,12 @@
         </plugins>
       </build>
     </profile>
+    <profile>
+      <!-- PostgreSQL and Ignite drivers for the benchmark, which are no part of the product. -->
+      <id>peers</id>
+      <modules>
+        <module>peers</module>
+      </modules>
+    </profile>
   </profiles>
 </project>

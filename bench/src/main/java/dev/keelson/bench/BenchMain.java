@@ -3,24 +3,25 @@ package dev.keelson.bench;
 import dev.keelson.bench.run.Slice;
 import dev.keelson.bench.store.StoreException;
 import dev.keelson.cli.CommandException;
-import dev.keelson.client.KeelsonException;
-import java.io.IOException;
-import java.nio.file.FileSystemException;
-import org.jspecify.annotations.Nullable;
+import dev.keelson.cli.Main;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** The entry to {@code keelson bench} and {@code keelson demo}. */
 @Command(
     name = "keelson",
-    subcommands = {BenchCommand.class, DemoCommand.class},
-    mixinStandardHelpOptions = true,
-    usageHelpAutoWidth = true,
-    scope = CommandLine.ScopeType.INHERIT)
+    subcommands = {BenchCommand.class, DemoCommand.class})
 public final class BenchMain {
-  static final int WRONG_ANSWER = 1;
-  static final int BAD_USAGE = 2;
-  static final int COULD_NOT_RUN = 3;
+  /** The exit status after a wrong answer. A failure to run is 1, and bad usage 2. */
+  static final int WRONG_ANSWER = 3;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = CommandLine.ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
 
   private BenchMain() {}
 
@@ -29,13 +30,12 @@ public final class BenchMain {
   }
 
   static CommandLine commandLine() {
-    return new CommandLine(new BenchMain())
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .setExpandAtFiles(false)
-        .registerConverter(Slice.class, BenchMain::slice)
-        .setParameterExceptionHandler(
-            (mistake, _) -> fail(mistake.getCommandLine(), mistake.getMessage(), BAD_USAGE))
-        .setExecutionExceptionHandler((failure, command, _) -> explain(failure, command));
+    CommandLine command =
+        Main.commandLine(new BenchMain()).registerConverter(Slice.class, BenchMain::slice);
+    var usual = command.getExecutionExceptionHandler();
+    return command.setExecutionExceptionHandler(
+        (failure, failed, parsed) ->
+            usual.handleExecutionException(explained(failure), failed, parsed));
   }
 
   private static Slice slice(String text) {
@@ -46,25 +46,13 @@ public final class BenchMain {
     }
   }
 
-  private static int explain(Exception failure, CommandLine command) {
-    return switch (failure) {
-      case IllegalArgumentException _ -> fail(command, failure.getMessage(), BAD_USAGE);
-      case FileSystemException _ -> fail(command, failure.toString(), COULD_NOT_RUN);
-      case IOException _,
-          IllegalStateException _,
-          KeelsonException _,
-          StoreException _,
-          CommandException _ ->
-          fail(command, failure.getMessage(), COULD_NOT_RUN);
-      default -> {
-        failure.printStackTrace(command.getErr());
-        yield COULD_NOT_RUN;
-      }
-    };
-  }
-
-  private static int fail(CommandLine command, @Nullable String message, int status) {
-    command.getErr().println("keelson: " + message);
-    return status;
+  /** Marks the failures whose messages were written for the user. */
+  private static Exception explained(Exception failure) {
+    if (failure instanceof IllegalStateException || failure instanceof StoreException) {
+      var explained = new CommandException(String.valueOf(failure.getMessage()));
+      explained.addSuppressed(failure);
+      return explained;
+    }
+    return failure;
   }
 }

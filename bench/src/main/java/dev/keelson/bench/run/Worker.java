@@ -29,7 +29,7 @@ public final class Worker {
 
   private Worker() {}
 
-  @SuppressWarnings("CatchAndPrintStackTrace") // The parent shares this process's standard error.
+  
   public static void main(String[] arguments) {
     BlockingQueue<String> orders = new LinkedBlockingQueue<>();
     Thread.ofPlatform()
@@ -39,7 +39,7 @@ public final class Worker {
               try {
                 serve(orders, System.out);
               } catch (Exception | Error e) {
-                e.printStackTrace();
+                complain(e);
               } finally {
                 Runtime.getRuntime().halt(1);
               }
@@ -48,6 +48,14 @@ public final class Worker {
         .lines()
         .forEach(orders::add);
     System.exit(0);
+  }
+
+  /** The parent shares this process's standard error. */
+  private static void complain(Throwable failure) {
+    System.err.println("keelson: in a worker: " + failure);
+    if (System.getenv("KEELSON_TRACE") != null) {
+      failure.printStackTrace(System.err);
+    }
   }
 
   private static void serve(BlockingQueue<String> orders, PrintStream out)

@@ -1,0 +1,115 @@
+package dev.keelson.peers;
+
+import dev.keelson.bench.ship.Footprint;
+import dev.keelson.bench.ship.Ship;
+import dev.keelson.bench.store.Client;
+import dev.keelson.bench.store.StoreException;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * A workstation with a cache of assemblies in front of a peer. It has the advantage of knowing a
+ * transaction's footprint beforehand, so one request brings all that it will read up to date.
+ */
+public final class CachingClient implements Client {
+  /** A peer's side of an attempt. Each method returns false after a conflict. */
+  public interface Backend {
+    /** Makes the picture one consistent state with every acknowledged commit, and keeps it. */
+    boolean refresh(Picture picture);
+
+    /** Brings the picture up to date, runs the body on it, and commits its writes. */
+    boolean update(Picture picture, Runnable body);
+
+    /** See {@link Client#everyRunIsConsistent}. */
+    boolean everyRunIsConsistent();
+  }
+
+  /** As long as Keelson's client keeps trying. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private static final long BACK_OFF_NANOS = 200_000;
+
+  private final Backend backend;
+  private final Ship ship;
+  private final AssemblyCache cache;
+  private final LongAdder hits = new LongAdder();
+  private final LongAdder misses = new LongAdder();
+  private final LongAdder requests = new LongAdder();
+  private final LongAdder bytesSent = new LongAdder();
+  private final LongAdder bytesReceived = new LongAdder();
+  private final LongAdder planFetches = new LongAdder();
+
+  public CachingClient(Backend backend, Ship ship, long cacheBytes) {
+    this.backend = backend;
+    this.ship = ship;
+    cache = new AssemblyCache(ship, cacheBytes);
+  }
+
+  @Override
+  public void read(Footprint footprint, Consumer<Reader> body) {
+    body.accept(retry(footprint, backend::refresh));
+  }
+
+  @Override
+  public void update(Footprint footprint, Consumer<Writer> body) {
+    retry(footprint, picture -> backend.update(picture, () -> body.accept(picture)));
+  }
+
+  @Override
+  public void warm(Footprint footprint) {
+    retry(footprint, backend::refresh);
+  }
+
+  @Override
+  public boolean everyRunIsConsistent() {
+    return backend.everyRunIsConsistent();
+  }
+
+  @Override
+  public Stats stats() {
+    return new Stats(
+        hits.sum(),
+        misses.sum(),
+        requests.sum(),
+        bytesSent.sum(),
+        bytesReceived.sum(),
+        planFetches.sum());
+  }
+
+  @Override
+  public void close() {}
+
+  private Picture retry(Footprint footprint, Predicate<Picture> attempt) {
+    long deadline = System.nanoTime() + TIMEOUT.toNanos();
+    for (int failures = 0; System.nanoTime() - deadline < 0; failures++) {
+      if (failures > 1) {
+        long most = BACK_OFF_NANOS << Math.min(failures, 7);
+        LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(most));
+      }
+      var picture = new Picture(cache, footprint, ship);
+      boolean committed = attempt.test(picture);
+      count(footprint, picture);
+      if (committed) {
+        return picture;
+      }
+    }
+    throw StoreException.refused(
+        "A transaction still conflicted after " + TIMEOUT.toSeconds() + " s");
+  }
+
+  /** Counts payload only: ids, versions and values, without the peer's framing. */
+  private void count(Footprint footprint, Picture picture) {
+    int steps = picture.writes().isEmpty() ? 1 : 2;
+    hits.add(footprint.objects() - picture.misses);
+    misses.add(picture.misses);
+    requests.add(steps);
+    planFetches.add(picture.planFetches);
+    bytesReceived.add(picture.fetchedBytes);
+    bytesSent.add(2L * Integer.BYTES * picture.numbers().length * steps);
+    picture.writes().values().forEach(value -> bytesSent.add(Long.BYTES + value.length));
+  }
+}

@@ -1,0 +1,132 @@
+package dev.keelson.peers;
+
+import dev.keelson.bench.ship.Footprint;
+import dev.keelson.bench.ship.Ship;
+import dev.keelson.bench.store.Client;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * One attempt's copies of the assemblies that it reads, in ascending order, and its writes. It
+ * starts from the cache, is brought up to date by the store, and only then goes back to the cache.
+ */
+public final class Picture implements Client.Writer {
+  private final AssemblyCache cache;
+  private final int[] numbers;
+  private final long[] masks;
+  private final Assembly[] cached;
+  private final Assembly[] current;
+  private final NavigableMap<Long, byte[]> writes = new TreeMap<>();
+  private int lastRead;
+
+  /** What was fetched: objects that the attempt reads, deck plans, and bytes. */
+  int misses;
+
+  int planFetches;
+  long fetchedBytes;
+  private final int plans;
+
+  Picture(AssemblyCache cache, Footprint footprint, Ship ship) {
+    this.cache = cache;
+    plans = ship.plans();
+    int[] visited = new int[footprint.visits()];
+    Arrays.setAll(visited, footprint::assembly);
+    Arrays.sort(visited);
+    int distinct = 0;
+    for (int number : visited) {
+      if (distinct == 0 || visited[distinct - 1] != number) {
+        visited[distinct++] = number;
+      }
+    }
+    numbers = Arrays.copyOf(visited, distinct);
+    masks = new long[distinct];
+    for (int visit = 0; visit < footprint.visits(); visit++) {
+      masks[indexOf(footprint.assembly(visit))] |= footprint.mask(visit);
+    }
+    cached = cache.get(numbers);
+    current = cached.clone();
+  }
+
+  public int[] numbers() {
+    return numbers;
+  }
+
+  /** The slots read of each assembly. */
+  public long[] masks() {
+    return masks;
+  }
+
+  public int[] versions() {
+    int[] versions = new int[current.length];
+    Arrays.setAll(versions, i -> current[i].version());
+    return versions;
+  }
+
+  public int indexOf(int assembly) {
+    return Arrays.binarySearch(numbers, assembly);
+  }
+
+  /** The new values, by object number. */
+  public NavigableMap<Long, byte[]> writes() {
+    return writes;
+  }
+
+  /** Takes an object that has changed between the cached version of its assembly and this one. */
+  public void fetched(int assembly, int version, int slot, byte[] value) {
+    int index = indexOf(assembly);
+    set(index, version, slot, value);
+    misses += (int) (masks[index] >>> slot) & 1;
+    planFetches += assembly < plans ? 1 : 0;
+    fetchedBytes += value.length;
+  }
+
+  /** Takes the attempt's own writes, unless the assembly's new version shows others in between. */
+  public void committed(int assembly, int version) {
+    int index = indexOf(assembly);
+    Map<Long, byte[]> own = writesIn(assembly);
+    if (version == current[index].version() + own.size()) {
+      own.forEach((object, value) -> set(index, version, Ship.slotOf(object), value));
+    }
+  }
+
+  public Map<Long, byte[]> writesIn(int assembly) {
+    return writes.subMap(Ship.object(assembly, 0), Ship.object(assembly + 1, 0));
+  }
+
+  /** Gives the cache what is newer here. Call only once that is known to be committed. */
+  public void keep() {
+    for (int i = 0; i < current.length; i++) {
+      if (current[i].version() != cached[i].version()) {
+        cache.put(current[i]);
+        cached[i] = current[i];
+      }
+    }
+  }
+
+  @Override
+  public int read(long object, byte[] into) {
+    if (numbers[lastRead] != Ship.assemblyOf(object)) {
+      lastRead = indexOf(Ship.assemblyOf(object));
+    }
+    byte[] value = current[lastRead].values()[Ship.slotOf(object)];
+    if (value == null) {
+      return -1;
+    }
+    System.arraycopy(value, 0, into, 0, Math.min(value.length, into.length));
+    return value.length;
+  }
+
+  @Override
+  public void write(long object, byte[] value) {
+    writes.put(object, value);
+  }
+
+  private void set(int index, int version, int slot, byte[] value) {
+    if (current[index].version() != version) {
+      current[index] = current[index].at(version);
+    }
+    current[index].values()[slot] = value;
+  }
+}

@@ -1,0 +1,119 @@
+package dev.keelson.peers;
+
+import dev.keelson.bench.store.ServerSpec;
+import dev.keelson.bench.store.Servers;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+
+/** A peer's server processes on loopback, pinned as the spec says. */
+public final class ServerProcesses implements Servers {
+  private final ServerSpec spec;
+  private final Path folder;
+  private final List<Integer> ports = new ArrayList<>();
+  private final List<Process> processes = new CopyOnWriteArrayList<>();
+
+  /** Chooses a free port for each node. Starts nothing. */
+  public ServerProcesses(Path folder, ServerSpec spec) throws IOException {
+    this.folder = folder;
+    this.spec = spec;
+    while (ports.size() < spec.nodes()) {
+      try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+        if (!ports.contains(socket.getLocalPort())) {
+          ports.add(socket.getLocalPort());
+        }
+      }
+    }
+  }
+
+  /** The text of a resource beside a class. */
+  public static String resource(Class<?> beside, String name) {
+    try (InputStream in = Objects.requireNonNull(beside.getResourceAsStream(name), name)) {
+      return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public int port(int node) {
+    return ports.get(node);
+  }
+
+  /** Starts the next node. */
+  public void start(List<String> command) throws IOException {
+    List<String> pinned =
+        new ArrayList<>(spec.cpus() == null ? List.of() : List.of("taskset", "-c", spec.cpus()));
+    pinned.addAll(command);
+    processes.add(
+        new ProcessBuilder(pinned)
+            .redirectErrorStream(true)
+            .redirectOutput(log(processes.size()).toFile())
+            .start());
+  }
+
+  /** Waits until a node's log says that it is ready. */
+  public void await(int node, String words) throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+    for (String log = ""; !log.contains(words); log = Files.readString(log(node))) {
+      if (!processes.get(node).isAlive() || System.nanoTime() - deadline > 0) {
+        String all = Files.readString(log(node));
+        throw new IOException(
+            "A server did not start: " + all.substring(Math.max(0, all.length() - 1500)));
+      }
+      Thread.sleep(100);
+    }
+  }
+
+  @Override
+  public List<String> addresses() {
+    return ports.stream().map(port -> "127.0.0.1:" + port).toList();
+  }
+
+  /** The run's private folder, which holds the password if there is one. */
+  @Override
+  public Optional<Path> credentials() {
+    return Optional.of(folder);
+  }
+
+  @Override
+  public List<ProcessHandle> processes() {
+    return processes.stream().map(Process::toHandle).toList();
+  }
+
+  /** Uses SIGQUIT, on which PostgreSQL ends its children and frees its shared memory at once. */
+  @Override
+  public void close() {
+    for (Process process : processes) {
+      try {
+        process.getOutputStream().close();
+        if (process.isAlive()) {
+          new ProcessBuilder("sh", "-c", "kill -QUIT $0", Long.toString(process.pid()))
+              .start()
+              .onExit()
+              .join();
+        }
+      } catch (IOException e) {
+        process.destroyForcibly();
+      }
+    }
+    for (Process process : processes) {
+      process.onExit().completeOnTimeout(process, 20, TimeUnit.SECONDS).join().destroyForcibly();
+    }
+  }
+
+  private Path log(int node) {
+    return folder.resolve("node" + node + ".log");
+  }
+}

@@ -1,0 +1,170 @@
+package dev.keelson.peers.postgres;
+
+import dev.keelson.bench.ship.Ship;
+import dev.keelson.bench.store.Client;
+import dev.keelson.bench.store.Driver;
+import dev.keelson.bench.store.Endpoint;
+import dev.keelson.bench.store.Parallel;
+import dev.keelson.bench.store.StoreException;
+import dev.keelson.peers.CachingClient;
+import dev.keelson.peers.Picture;
+import dev.keelson.peers.ServerProcesses;
+import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Semaphore;
+import org.postgresql.PGConnection;import org.postgresql.ds.PGSimpleDataSource;
+import org.postgresql.copy.PGCopyOutputStream;
+
+/** One process's pool of connections, which its workstations share. */
+final class PostgresDriver implements Driver, CachingClient.Backend {
+  private static final int LOADERS = 4;
+  private static final byte[] COPY_HEADER =
+      "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(StandardCharsets.ISO_8859_1);
+
+  private interface Work {
+    boolean on(PostgresSession session) throws SQLException;
+  }
+
+  private final Endpoint endpoint;
+  private final Ship ship;
+  private final Semaphore permits;
+
+  /** Last in, first out, so that a light load keeps to a few warm server processes. */
+  private final Deque<PostgresSession> idle = new ConcurrentLinkedDeque<>();
+
+  PostgresDriver(Endpoint endpoint, Ship ship) {
+    this.endpoint = endpoint;
+    this.ship = ship;
+    permits = new Semaphore(endpoint.connections(), true);
+  }
+
+  @Override
+  public void load(int from, int to) {
+    execute(ServerProcesses.resource(PostgresDriver.class, "schema.sql"));
+    execute("insert into assembly select generate_series(%d, %d)".formatted(from, to - 1));
+    Parallel.run(
+        LOADERS,
+        LOADERS,
+        part ->
+            copy(
+                from + Parallel.share(to - from, part, LOADERS),
+                from + Parallel.share(to - from, part + 1, LOADERS)));
+    execute("vacuum (freeze, analyze) assembly, object");
+    // Any write that waits for a standby's replay will do, so that the load is over everywhere.
+    execute("set synchronous_commit = remote_apply; create table loaded ()");
+  }
+
+  @Override
+  public Client connect(String name, long cacheBytes) {
+    return new CachingClient(this, ship, cacheBytes);
+  }
+
+  @Override
+  public boolean refresh(Picture picture) {
+    withSession(session -> session.refresh(picture), false);
+    picture.keep();
+    return true;
+  }
+
+  @Override
+  public boolean update(Picture picture, Runnable body) {
+    refresh(picture);
+    body.run();
+    boolean committed = withSession(session -> session.commit(picture), true);
+    picture.keep();
+    return committed;
+  }
+
+  @Override
+  public boolean everyRunIsConsistent() {
+    return true;
+  }
+
+  @Override
+  public void close() {
+    idle.forEach(PostgresSession::close);
+  }
+
+  private boolean withSession(Work work, boolean writes) {
+    permits.acquireUninterruptibly();
+    PostgresSession session = idle.pollFirst();
+    try {
+      session = session != null ? session : new PostgresSession(open());
+      boolean outcome = work.on(session);
+      idle.addFirst(session);
+      return outcome;
+    } catch (SQLException e) {
+      if (session != null) {
+        session.close();
+      }
+      throw writes ? StoreException.inDoubt(e) : StoreException.refused(e);
+    } finally {
+      permits.release();
+    }
+  }
+
+  private void copy(int from, int to) throws SQLException, IOException {
+    try (Connection connection = open();
+        var out =
+            new DataOutputStream(
+                new BufferedOutputStream(
+                    new PGCopyOutputStream(
+                        connection.unwrap(PGConnection.class),
+                        "copy object from stdin (format binary)")))) {
+      out.write(COPY_HEADER);
+      for (int assembly = from; assembly < to; assembly++) {
+        for (int slot = 0; slot < ship.objectsIn(assembly); slot++) {
+          byte[] value = ship.initialValue(Ship.object(assembly, slot));
+          out.writeShort(3);
+          out.writeInt(Integer.BYTES);
+          out.writeInt(assembly);
+          out.writeInt(Short.BYTES);
+          out.writeShort(slot);
+          out.writeInt(value.length);
+          out.write(value);
+        }
+      }
+      out.writeShort(-1);
+    }
+  }
+
+  private void execute(String sql) {
+    try (Connection connection = open();
+        Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    } catch (SQLException e) {
+      throw StoreException.refused(e);
+    }
+  }
+
+  private Connection open() throws SQLException {
+    var source = new PGSimpleDataSource();
+    source.setUrl("jdbc:postgresql://" + endpoint.addresses().getFirst() + "/postgres");
+    source.setSslMode("disable");
+    // Prepared on the server, with binary transfer, from the first use.
+    source.setPrepareThreshold(-1);
+    return source.getConnection(PostgresStore.USER, password());
+  }
+
+  private String password() {
+    try {
+      return Files.readString(
+          Path.of(Objects.requireNonNull(endpoint.credentials()), PostgresStore.PASSWORD_FILE));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
