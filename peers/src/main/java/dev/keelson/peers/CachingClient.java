@@ -8,8 +8,9 @@ import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A workstation with a cache of assemblies in front of a peer. It has the advantage of knowing a
@@ -21,8 +22,12 @@ public final class CachingClient implements Client {
     /** Makes the picture one consistent state with every acknowledged commit, and keeps it. */
     boolean refresh(Picture picture);
 
-    /** Brings the picture up to date, runs the body on it, and commits its writes. */
-    boolean update(Picture picture, Runnable body);
+    /**
+     * Brings the picture up to date, runs the body on it, and commits its writes.
+     *
+     * @param failed the attempt before this one, if there was one
+     */
+    boolean update(Picture picture, Runnable body, @Nullable Picture failed);
 
     /** See {@link Client#everyRunIsConsistent}. */
     boolean everyRunIsConsistent();
@@ -51,17 +56,19 @@ public final class CachingClient implements Client {
 
   @Override
   public void read(Footprint footprint, Consumer<Reader> body) {
-    body.accept(retry(footprint, backend::refresh));
+    body.accept(retry(footprint, (picture, _) -> backend.refresh(picture)));
   }
 
   @Override
   public void update(Footprint footprint, Consumer<Writer> body) {
-    retry(footprint, picture -> backend.update(picture, () -> body.accept(picture)));
+    retry(
+        footprint,
+        (picture, failed) -> backend.update(picture, () -> body.accept(picture), failed));
   }
 
   @Override
   public void warm(Footprint footprint) {
-    retry(footprint, backend::refresh);
+    retry(footprint, (picture, _) -> backend.refresh(picture));
   }
 
   @Override
@@ -83,7 +90,8 @@ public final class CachingClient implements Client {
   @Override
   public void close() {}
 
-  private Picture retry(Footprint footprint, Predicate<Picture> attempt) {
+  private Picture retry(Footprint footprint, BiPredicate<Picture, @Nullable Picture> attempt) {
+    Picture failed = null;
     long deadline = System.nanoTime() + TIMEOUT.toNanos();
     for (int failures = 0; System.nanoTime() - deadline < 0; failures++) {
       if (failures > 1) {
@@ -91,11 +99,12 @@ public final class CachingClient implements Client {
         LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(most));
       }
       var picture = new Picture(cache, footprint, ship);
-      boolean committed = attempt.test(picture);
+      boolean committed = attempt.test(picture, failed);
       count(footprint, picture);
       if (committed) {
         return picture;
       }
+      failed = picture;
     }
     throw StoreException.refused(
         "A transaction still conflicted after " + TIMEOUT.toSeconds() + " s");

@@ -29,7 +29,6 @@ public final class Worker {
 
   private Worker() {}
 
-  
   public static void main(String[] arguments) {
     BlockingQueue<String> orders = new LinkedBlockingQueue<>();
     Thread.ofPlatform()

@@ -31,6 +31,7 @@ import org.apache.ignite.cluster.ClusterState;
 import org.apache.ignite.configuration.CacheConfiguration;
 import org.apache.ignite.transactions.Transaction;
 import org.apache.ignite.transactions.TransactionOptimisticException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One process's client node, which its workstations share. A transaction reads its assemblies'
@@ -86,11 +87,11 @@ final class IgniteDriver implements Driver, CachingClient.Backend {
 
   @Override
   public boolean refresh(Picture picture) {
-    return update(picture, () -> {});
+    return update(picture, () -> {}, null);
   }
 
   @Override
-  public boolean update(Picture picture, Runnable body) {
+  public boolean update(Picture picture, Runnable body, @Nullable Picture failed) {
     Map<Integer, Header> raised = new HashMap<>();
     try (Transaction transaction = ignite.transactions().txStart(OPTIMISTIC, SERIALIZABLE)) {
       Map<Integer, Header> headers = fetch(picture);

@@ -17,16 +17,16 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Deque;
 import java.util.Objects;
-import java.util.Properties;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
-import org.postgresql.PGConnection;import org.postgresql.ds.PGSimpleDataSource;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
 import org.postgresql.copy.PGCopyOutputStream;
+import org.postgresql.ds.PGSimpleDataSource;
 
 /** One process's pool of connections, which its workstations share. */
 final class PostgresDriver implements Driver, CachingClient.Backend {
@@ -80,10 +80,18 @@ final class PostgresDriver implements Driver, CachingClient.Backend {
   }
 
   @Override
-  public boolean update(Picture picture, Runnable body) {
-    refresh(picture);
-    body.run();
-    boolean committed = withSession(session -> session.commit(picture), true);
+  public boolean update(Picture picture, Runnable body, @Nullable Picture failed) {
+    if (failed == null) {
+      refresh(picture);
+      body.run();
+    }
+    boolean committed =
+        withSession(
+            session ->
+                failed == null
+                    ? session.commit(picture)
+                    : session.rerunLocked(picture, body, failed),
+            true);
     picture.keep();
     return committed;
   }

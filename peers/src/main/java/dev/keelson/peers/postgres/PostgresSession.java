@@ -8,7 +8,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 
-/** A connection and its two statements. Each is one round trip and its own transaction. */
+/** A connection and its statements. Outside a rerun, each is a transaction of its own. */
 final class PostgresSession {
   /** In one snapshot, the objects that have changed since the given versions of the assemblies. */
   private static final String REFRESH =
@@ -23,10 +23,12 @@ final class PostgresSession {
   private final Connection connection;
   private final PreparedStatement refresh;
   private final PreparedStatement commit;
+  private final PreparedStatement lock;
 
   PostgresSession(Connection connection) throws SQLException {
     this.connection = connection;
     refresh = connection.prepareStatement(REFRESH);
+    lock = connection.prepareStatement("select lock_all(?, ?)");
     commit = connection.prepareStatement("select commit_writes(?, ?, ?, ?, ?, ?, ?)");
   }
 
@@ -44,12 +46,12 @@ final class PostgresSession {
   /** Returns false if something that the picture read has changed. */
   boolean commit(Picture picture) throws SQLException {
     int count = picture.writes().size();
-    boolean[] writing = new boolean[picture.numbers().length];
+
     int[] assemblies = new int[count];
     short[] slots = new short[count];
     int next = 0;
     for (long object : picture.writes().keySet()) {
-      writing[picture.indexOf(Ship.assemblyOf(object))] = true;
+
       assemblies[next] = Ship.assemblyOf(object);
       slots[next++] = (short) Ship.slotOf(object);
     }
@@ -60,7 +62,7 @@ final class PostgresSession {
             picture.numbers(),
             picture.versions(),
             picture.masks(),
-            writing,
+            writing(picture),
             assemblies,
             slots,
             values)) {
@@ -75,12 +77,32 @@ final class PostgresSession {
     }
   }
 
+  /** Takes the locks before it reads, so that a transaction that has failed once cannot again. */
+  boolean rerunLocked(Picture picture, Runnable body, Picture failed) throws SQLException {
+    connection.setAutoCommit(false);
+    query(lock, failed.numbers(), writing(failed)).close();
+    refresh(picture);
+    body.run();
+    boolean committed = commit(picture);
+    connection.setAutoCommit(true); // This commits.
+    return committed;
+  }
+
   void close() {
     try {
       connection.close();
     } catch (SQLException alreadyBroken) {
       // Nothing is left to release.
     }
+  }
+
+  private static boolean[] writing(Picture picture) {
+    boolean[] writing = new boolean[picture.numbers().length];
+    picture
+        .writes()
+        .keySet()
+        .forEach(object -> writing[picture.indexOf(Ship.assemblyOf(object))] = true);
+    return writing;
   }
 
   private static ResultSet query(PreparedStatement statement, Object... parameters)

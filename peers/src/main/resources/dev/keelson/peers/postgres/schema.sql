@@ -22,7 +22,15 @@ language sql immutable as $$
       63}'::smallint[] end
 $$;
 
--- Locks the assemblies read in the order given, checks that no object read has changed, and
+-- Locks assemblies until commit, in the order given, which is ascending.
+create function lock_all(ids int[], writing boolean[]) returns void language plpgsql as $$
+begin
+  perform case when exclusive then pg_advisory_xact_lock(id) else pg_advisory_xact_lock_shared(id) end
+  from unnest(ids, writing) as wanted (id, exclusive);
+end
+$$;
+
+-- Locks the assemblies read, checks that no object read has changed, and
 -- writes. Returns the written assemblies' ids and new versions in turn, or null after a conflict.
 -- At READ COMMITTED each statement takes its snapshot after the locks are held.
 create function commit_writes(
@@ -32,8 +40,7 @@ create function commit_writes(
 declare
   result int[];
 begin
-  perform case when exclusive then pg_advisory_xact_lock(id) else pg_advisory_xact_lock_shared(id) end
-  from unnest(ids, writing) as wanted (id, exclusive);
+  perform lock_all(ids, writing);
 
   perform from assembly a
   where a.id = any (ids)
