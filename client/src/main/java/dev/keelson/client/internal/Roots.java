@@ -16,10 +16,10 @@ import java.util.TreeMap;
  * Named roots, which hash into the 64 objects of {@link Ids#ROOT_PAGE}. Such a bucket is a format
  * byte and then each name, in UTF-8, with its id.
  */
-final class Roots {
+public final class Roots {
   private static final int FORMAT = 1;
 
-  static final Decoder<Map<String, Long>> DECODER = Roots::decode;
+  public static final Decoder<Map<String, Long>> DECODER = Roots::decode;
 
   private Roots() {}
 

@@ -72,6 +72,18 @@ final class DataFolder implements Closeable {
     return Files.exists(markerIn(path));
   }
 
+  /** The node whose marker is in the folder. */
+  static int ownerOf(Path path) throws IOException {
+    if (!isUsed(path)) {
+      throw new UnusableFolderException(path + " is not a Keelson data folder");
+    }
+    Matcher owner = OWNER.matcher(Files.readString(markerIn(path), StandardCharsets.ISO_8859_1));
+    if (!owner.find()) {
+      throw UnusableFolderException.damaged(markerIn(path), "it does not name its node");
+    }
+    return (int) Long.parseLong(owner.group(1));
+  }
+
   Path path() {
     return path;
   }
