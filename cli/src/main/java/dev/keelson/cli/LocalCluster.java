@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -229,16 +230,25 @@ public final class LocalCluster implements AutoCloseable {
     int node = others.isEmpty() ? 1 : others.getLast().node() + 1;
     Set<String> taken = others.stream().map(NodeConfig::listen).collect(Collectors.toSet());
     int port = spec.firstPort + node - 1;
-    if (spec.firstPort == 0) {
-      do {
-        port = ThreadLocalRandom.current().nextInt(LOWEST_PORT, HIGHEST_PORT);
-      } while (taken.contains(loopback(port)) || !isFree(port));
-    } else if (!isFree(port)) {
+    if (spec.firstPort != 0 && !isFree(port)) {
       throw new CommandException("Port " + port + " is not free. Choose others with --port.");
     }
-    return NodeConfig.of(node, loopback(port), ClusterFolder.DEFAULT_DATA)
-        .withAdvertise(spec.advertise.apply(loopback(port)))
+    String listen =
+        spec.firstPort != 0
+            ? loopback(port)
+            : freeAddresses().filter(address -> !taken.contains(address)).findFirst().orElseThrow();
+    return NodeConfig.of(node, listen, ClusterFolder.DEFAULT_DATA)
+        .withAdvertise(spec.advertise.apply(listen))
         .withDiskLimitBytes(spec.diskLimitBytes);
+  }
+
+  /** Different loopback addresses at which nothing listens just now. */
+  static Stream<String> freeAddresses() {
+    return ThreadLocalRandom.current()
+        .ints(HIGHEST_PORT - LOWEST_PORT, LOWEST_PORT, HIGHEST_PORT)
+        .distinct()
+        .filter(LocalCluster::isFree)
+        .mapToObj(LocalCluster::loopback);
   }
 
   private static String loopback(int port) {

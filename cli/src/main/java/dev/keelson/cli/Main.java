@@ -34,6 +34,7 @@ import picocli.CommandLine.ScopeType;
       ResolveCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      SalvageCommand.class,
     },
     footer = "%nIn a checkout also: demo, bench, torture, build, test, format, package.")
 public final class Main {

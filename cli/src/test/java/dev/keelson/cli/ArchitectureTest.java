@@ -1,7 +1,5 @@
 package dev.keelson.cli;
 
-import dev.keelson.server.wire.PeerMessage;
-import dev.keelson.server.host.Principal;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
@@ -15,6 +13,8 @@ import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.syntax.ArchRuleDefinition;
+import dev.keelson.server.host.Principal;
+import dev.keelson.server.wire.PeerMessage;
 import java.util.Random;
 import java.util.Timer;
 import java.util.stream.Stream;
@@ -63,9 +63,13 @@ class ArchitectureTest {
 
   @Test
   void noPackagesFormACycle() {
-    slices().matching("dev.keelson.(**)").should().beFreeOfCycles()
-// The one step back: a forwarded request names its sender in the host's terms.
-.ignoreDependency(PeerMessage.Forward.class, Principal.class).check(PRODUCT);
+    slices()
+        .matching("dev.keelson.(**)")
+        .should()
+        .beFreeOfCycles()
+        // The one step back: a forwarded request names its sender in the host's terms.
+        .ignoreDependency(PeerMessage.Forward.class, Principal.class)
+        .check(PRODUCT);
   }
 
   @Test

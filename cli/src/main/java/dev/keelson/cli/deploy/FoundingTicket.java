@@ -8,6 +8,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.server.node.Node;
 import dev.keelson.server.node.NodeConfig;
 import dev.keelson.server.node.StartupException;
+import dev.keelson.server.node.disk.Disk;
 import dev.keelson.server.wire.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,7 +19,6 @@ import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -100,7 +100,7 @@ public record FoundingTicket(
       throw new StartupException(
           file + " must be deleted as it is used, but this user cannot write to its folder");
     }
-    if (isUsed(config.data())) {
+    if (Disk.isUsed(config.data())) {
       LOG.warn("Deleting {} unused, since {} already holds a node's data", file, config.data());
     } else {
       long identity = Node.found(config, ticket.nodes, ticket.shards, ticket.replication);
@@ -108,14 +108,5 @@ public record FoundingTicket(
     }
     Files.delete(file);
     PrivateFiles.syncFolderOf(file);
-  }
-
-  private static boolean isUsed(Path data) throws IOException {
-    if (!Files.isDirectory(data)) {
-      return false;
-    }
-    try (Stream<Path> files = Files.list(data)) {
-      return files.anyMatch(file -> !file.endsWith("lost+found"));
-    }
   }
 }

@@ -99,7 +99,8 @@ class BackupFileTest {
 
   @Test
   void theLayoutChangesOnlyWithTheFormat() {
-    assertThat(Section.FORMAT + " " + Section.CODEC.layout()).isEqualTo("1 {1=(long long long long*), 2=((long bytes)*), 3=(long long (string long)*)}");
+    assertThat(Section.FORMAT + " " + Section.CODEC.layout())
+        .isEqualTo("1 {1=(long long long long*), 2=((long bytes)*), 3=(long long (string long)*)}");
   }
 
   private static int after(byte[] file, int section) {

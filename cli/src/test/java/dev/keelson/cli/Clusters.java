@@ -1,0 +1,34 @@
+package dev.keelson.cli;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** Small clusters of real processes, for tests. */
+final class Clusters {
+  static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private Clusters() {}
+
+  /** Processes that start quickly, even on two cores. */
+  static LocalCluster.Spec small(int nodes) {
+    return LocalCluster.Spec.of(nodes)
+        .withHeapMegabytes(512)
+        .withJvmOptions(List.of("-XX:TieredStopAtLevel=1"));
+  }
+
+  static LocalCluster started(Path folder, LocalCluster.Spec spec) {
+    LocalCluster cluster = LocalCluster.create(folder, spec);
+    cluster.start();
+    cluster.awaitReady(PATIENCE);
+    return cluster;
+  }
+
+  /** The command-line options that reach the cluster as its admin. */
+  static List<String> at(LocalCluster cluster) {
+    String nodes = "--cluster=" + String.join(",", cluster.addresses());
+    return cluster.credentials() == null
+        ? List.of(nodes)
+        : List.of(nodes, "--credentials=" + cluster.credentials());
+  }
+}

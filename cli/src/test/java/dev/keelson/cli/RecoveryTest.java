@@ -1,0 +1,147 @@
+package dev.keelson.cli;
+
+import static dev.keelson.cli.Clusters.at;
+import static dev.keelson.cli.Clusters.small;
+import static dev.keelson.cli.Run.keelson;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.cli.backup.BackupReader;
+import dev.keelson.cli.backup.Contents;
+import dev.keelson.cli.backup.Restore;
+import dev.keelson.client.Database;
+import dev.keelson.client.Snapshot;
+import dev.keelson.client.View;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backups, restores and salvage, against real processes. */
+@Timeout(300)
+class RecoveryTest {
+  @TempDir Path scratch;
+
+  @Test
+  void aBackupUnderLoadRestoresIntoAnotherSizeAndOldCachesDiscardThemselves() {
+    Path file = scratch.resolve("backup");
+    Path cacheFile = scratch.resolve("cache");
+    long before;
+    long after;
+    long counter;
+    try (LocalCluster old = Clusters.started(scratch.resolve("old"), small(3))) {
+      try (Bank bank = new Bank(old.clientOptions())) {
+        before = bank.goOn();
+        keelson("backup", file, at(old)).succeeds();
+        after = bank.acknowledged() + 1;
+        bank.goOn();
+      }
+      try (Database survivor = Database.connect(old.clientOptions().withCacheFile(cacheFile))) {
+        assertThat(survivor.read(Bank::audit)).isGreaterThan(after);
+        counter = survivor.read(view -> view.commitNumber());
+      }
+      keelson("backup", file, at(old)).failsWith("already exists");
+      keelson("restore", file, at(old)).failsWith("not empty");
+    }
+    assertThat(keelson("backup", "verify", file).succeeds()).contains("65 objects", "65 roots");
+
+    try (LocalCluster fresh = Clusters.started(scratch.resolve("fresh"), small(1))) {
+      keelson("restore", file, at(fresh)).succeeds();
+      try (Database database = Database.connect(fresh.clientOptions())) {
+        // Commit numbers overtake those that the old cache knows, with its objects untouched.
+        for (long number = 0; number <= counter; ) {
+          number = database.write(tx -> tx.create(new byte[0]));
+        }
+      }
+      try (Database survivor = Database.connect(fresh.clientOptions().withCacheFile(cacheFile))) {
+        assertThat(survivor.read(Bank::audit)).isBetween(before, after);
+      }
+    }
+  }
+
+  @Test
+  void anInterruptedRestoreShowsNothingAndIsFinishedByTheNext() throws IOException {
+    Path file = scratch.resolve("backup");
+    Map<Long, ByteBuffer> objects;
+    Map<String, Long> roots;
+    long deleted;
+    try (LocalCluster old = Clusters.started(scratch.resolve("old"), small(1));
+        Database database = Database.connect(old.clientOptions())) {
+      Random random = new Random(2);
+      for (int i = 0; i < 40; i++) {
+        byte[] value = new byte[1 << 20];
+        random.nextBytes(value);
+        database.write(tx -> tx.setRoot("newest", tx.createApart(value)));
+      }
+      deleted = database.update(tx -> tx.createApart(new byte[0]));
+      database.write(tx -> tx.setRoot("dangling", deleted));
+      database.write(tx -> tx.delete(deleted));
+      keelson("backup", file, at(old)).succeeds();
+      objects = everything(database);
+      roots = database.read(View::roots);
+    }
+
+    try (LocalCluster fresh = Clusters.started(scratch.resolve("fresh"), small(1));
+        Database database = Database.connect(fresh.clientOptions())) {
+      Contents contents = BackupReader.verify(file, (_, _) -> {});
+      assertThatThrownBy(
+              () ->
+                  Restore.run(
+                      fresh.clientOptions(),
+                      file,
+                      contents,
+                      (count, _) -> {
+                        if (count == objects.size()) {
+                          throw new CommandException("interrupted");
+                        }
+                      }))
+          .hasMessage("interrupted");
+      assertThat(everything(database).size()).isBetween(2, objects.size());
+      assertThat(database.read(View::roots)).containsOnlyKeys(Restore.UNFINISHED);
+      keelson("backup", scratch.resolve("partial"), at(fresh)).failsWith("partly restored");
+
+      keelson("restore", file, at(fresh)).succeeds();
+      assertThat(everything(database)).isEqualTo(objects);
+      assertThat(database.read(View::roots)).isEqualTo(roots);
+      for (int i = 0; i < 200; i++) {
+        assertThat(database.<Long>update(tx -> tx.createApart(new byte[0]))).isNotEqualTo(deleted);
+      }
+      keelson("restore", file, at(fresh)).failsWith("not empty");
+    }
+  }
+
+  @Test
+  void oneDiskOfThreeIsSalvaged() {
+    Path file = scratch.resolve("salvaged");
+    long transfers;
+    try (LocalCluster old = Clusters.started(scratch.resolve("old"), small(3))) {
+      try (Bank bank = new Bank(old.clientOptions())) {
+        transfers = bank.goOn();
+        bank.goOn();
+      }
+      keelson("salvage", "--out", file, old.dataFolder(3)).failsWith("in use");
+      old.close();
+      keelson("salvage", "--out", file, scratch).failsWith("not a Keelson data folder");
+      keelson("salvage", "--out", file, old.dataFolder(3)).succeeds();
+    }
+    try (LocalCluster fresh = Clusters.started(scratch.resolve("fresh"), small(1))) {
+      keelson("restore", file, at(fresh)).succeeds();
+      try (Database database = Database.connect(fresh.clientOptions())) {
+        assertThat(database.read(Bank::audit)).isGreaterThanOrEqualTo(transfers);
+      }
+    }
+  }
+
+  private static Map<Long, ByteBuffer> everything(Database database) {
+    Map<Long, ByteBuffer> objects = new TreeMap<>();
+    try (Snapshot snapshot = database.snapshot()) {
+      snapshot.scan((id, value) -> objects.put(id, ByteBuffer.wrap(value)));
+    }
+    return objects;
+  }
+}

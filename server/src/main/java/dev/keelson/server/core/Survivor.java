@@ -1,0 +1,119 @@
+package dev.keelson.server.core;
+
+import dev.keelson.server.host.Recovered;
+import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.ledger.Decision;
+import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.shard.ShardsImage;
+import dev.keelson.server.wire.Batch;
+import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.LogEntry;
+import dev.keelson.server.wire.LogSnapshot;
+import dev.keelson.server.wire.Staged;
+import dev.keelson.server.wire.WalRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What a stopped node's disk tells of the database's history, read as its next start would. */
+final class Survivor {
+  /** A decision, with the epoch in which it was made. */
+  record Logged(long epoch, Decision decision) {}
+
+  final StoredObjects objects;
+  final List<ShardsImage.ReplicaImage> replicas;
+  final List<Staged> staged = new ArrayList<>();
+
+  /** The ledger as of the log's last snapshot, all of which was committed. */
+  final Ledger committed;
+
+  /** The ledger as of the log's end, which may hold what was never committed. */
+  final Ledger logged;
+
+  /** In order: all that wrote a shard above its floor in {@link #committed}, and some more. */
+  final List<Logged> decisions = new ArrayList<>();
+
+  final long lastTerm;
+  final long lastIndex;
+
+  /** Returns null for a node that never received the database. */
+  static @Nullable Survivor read(Recovered disk) {
+    NodeImage image = disk.state() == null ? null : NodeImage.CODEC.decode(disk.state());
+    LogSnapshot base = image == null ? null : image.log();
+    List<LogEntry> tail = new ArrayList<>();
+    List<Staged> staged = new ArrayList<>();
+    for (WalRecord record : disk.log()) {
+      switch (record) {
+        case WalRecord.Snapshot(LogSnapshot snapshot) -> {
+          base = snapshot;
+          tail.clear();
+        }
+        case WalRecord.Entries(long first, List<LogEntry> entries) -> {
+          int kept = (int) (first - 1 - Objects.requireNonNull(base).index());
+          tail.subList(kept, tail.size()).clear();
+          tail.addAll(entries);
+        }
+        case WalRecord.Stage stage -> staged.add(stage.staged());
+        case WalRecord.Term _ -> {}
+      }
+    }
+    if (base == null) {
+      return null;
+    }
+    Survivor survivor =
+        new Survivor(
+            disk.objects(), image == null ? ShardsImage.EMPTY : image.shards(), base, tail);
+    survivor.staged.addAll(staged);
+    return survivor;
+  }
+
+  private Survivor(
+      StoredObjects objects, ShardsImage shards, LogSnapshot base, List<LogEntry> tail) {
+    this.objects = objects;
+    replicas = shards.replicas();
+    lastTerm = tail.isEmpty() ? base.term() : tail.getLast().term();
+    lastIndex = base.index() + tail.size();
+    Feed.Image image = Feed.CODEC.decode(base.state());
+    committed = new Ledger(image.ledger());
+    logged = new Ledger(image.ledger());
+    for (Feed.Unsettled unsettled : image.unsettled()) {
+      long number = unsettled.afterNumber();
+      for (Command command : Batch.CODEC.decode(unsettled.batch()).commands()) {
+        if (command instanceof Command.Commit commit) {
+          note(++number, commit);
+        }
+      }
+    }
+    for (LogEntry entry : tail) {
+      if (entry.body() instanceof LogEntry.Data data) {
+        apply(Batch.CODEC.decode(data.bytes()));
+      }
+    }
+  }
+
+  private void apply(Batch batch) {
+    logged.advanceTo(batch.timeMillis());
+    for (Command command : batch.commands()) {
+      logged.apply(command);
+      if (command instanceof Command.Commit commit) {
+        note(logged.commitNumber(), commit);
+      }
+    }
+  }
+
+  private void note(long number, Command.Commit commit) {
+    decisions.add(new Logged(logged.epoch(), new Decision(number, 0, commit)));
+  }
+
+  /** The number after which this node knows every decision that wrote the shard. */
+  long knowsAfter(int shard) {
+    return committed.topology().hasShard(shard) ? committed.shard(shard).floor() : 0;
+  }
+
+  /** Whether that history has all that this node knows to be committed. */
+  boolean agreesWith(Ledger history) {
+    return history.descendsFrom(committed.epoch(), committed.commitNumber());
+  }
+}
