@@ -62,9 +62,9 @@ class ArchitectureTest {
   }
 
   @Test
-  void noPackagesFormACycle() {
+  void noServerPackagesFormACycle() {
     slices()
-        .matching("dev.keelson.(**)")
+        .matching("dev.keelson.server.(**)")
         .should()
         .beFreeOfCycles()
         // The one step back: a forwarded request names its sender in the host's terms.

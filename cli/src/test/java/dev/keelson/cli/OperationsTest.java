@@ -84,8 +84,8 @@ class OperationsTest {
       List<String> walt =
           List.of("--cluster=" + cluster.address(1), "--credentials=" + scratch.resolve("walt"));
       keelson("status", walt).succeeds();
-      keelson("credentials", "revoke", "rita", walt).failsWith("admin");
-      keelson("drain-node", 1, walt).failsWith("admin");
+      keelson("credentials", "revoke", "rita", walt).failsWith("needs ADMIN");
+      keelson("drain-node", 1, walt).failsWith("needs ADMIN");
       keelson("credentials", "revoke", "admin", at(cluster)).failsWith("shut you out");
 
       keelson("credentials", "revoke", "walt", at(cluster)).succeeds();
