@@ -46,12 +46,15 @@ class TlsTest {
 
   @Test
   void theCertificateNamesTheClient() throws Exception {
-    try (Caller caller = callWith(authority.issue("ada", "reader"))) {
-      caller.greet(new Hello.Client("root")).expectService();
-      assertThat(node.connected.take().principal())
-          .isEqualTo(new Principal("ada", Principal.Role.READER));
-      assertThat(caller.send(2, new Request.Forget(new long[3 << 20])).read(Wire.ANSWER).id())
-          .isEqualTo(2);
+    SocketFactory ada = socketsOf(authority.issue("ada", "reader"));
+    for (int visit = 0; visit < 3; visit++) { // Later visits may resume the TLS session.
+      try (Caller caller = new Caller(node, ada)) {
+        caller.greet(new Hello.Client("root")).expectService();
+        assertThat(node.connected.take().principal())
+            .isEqualTo(new Principal("ada", Principal.Role.READER));
+        assertThat(caller.send(2, new Request.Forget(new long[3 << 20])).read(Wire.ANSWER).id())
+            .isEqualTo(2);
+      }
     }
   }
 

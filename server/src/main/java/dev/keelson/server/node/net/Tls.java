@@ -4,23 +4,30 @@ import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Limits;
 import dev.keelson.server.host.Principal;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.security.cert.CertificateException;
 import java.util.Set;
-import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** Mutual TLS 1.3 with a node's credentials, and what a certificate entitles its holder to. */
 public final class Tls {
-  private final Credentials credentials;
+  private final SslContext answering;
+  private final SslContext dialing;
 
-  private Tls(Credentials credentials) {
-    this.credentials = credentials;
+  private Tls(Path folder) throws IOException {
+    File certificate = folder.resolve("cert.pem").toFile();
+    File key = folder.resolve("key.pem").toFile();
+    answering = build(SslContextBuilder.forServer(certificate, key), folder);
+    dialing = build(SslContextBuilder.forClient().keyManager(certificate, key), folder);
   }
 
   /** Loads a folder, and checks that it holds this node's valid certificate and a private key. */
@@ -39,15 +46,11 @@ public final class Tls {
     } catch (CertificateException e) {
       throw new IOException(file + " is not valid today: " + e.getMessage(), e);
     }
-    return new Tls(credentials);
+    return new Tls(folder);
   }
 
-  SslHandler handler(Channel channel, boolean dialing) {
-    SSLEngine engine = credentials.context().createSSLEngine();
-    engine.setEnabledProtocols(new String[] {Credentials.PROTOCOL});
-    engine.setUseClientMode(dialing);
-    engine.setNeedClientAuth(!dialing);
-    return new SslHandler(engine);
+  SslHandler handler(Channel channel, boolean isDialing) {
+    return (isDialing ? dialing : answering).newHandler(channel.alloc());
   }
 
   /** Whose certificate the other side has shown, or null on a connection without TLS. */
@@ -74,6 +77,16 @@ public final class Tls {
       throw new SSLPeerUnverifiedException("the certificate has no usable name");
     }
     return new Principal(subject.name(), role);
+  }
+
+  /** Uses BoringSSL where its library loads, and the JDK's TLS elsewhere. */
+  private static SslContext build(SslContextBuilder builder, Path folder) throws IOException {
+    return builder
+        .trustManager(folder.resolve("ca.pem").toFile())
+        .clientAuth(ClientAuth.REQUIRE)
+        .protocols(Credentials.PROTOCOL)
+        .endpointIdentificationAlgorithm(null) // The subject says who a node is, not its host.
+        .build();
   }
 
   private static void checkPrivate(Path key) throws IOException {
