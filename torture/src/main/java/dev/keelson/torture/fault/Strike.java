@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -331,21 +332,16 @@ final class Strike {
         .toList();
   }
 
-  private void backUp() throws InterruptedException {
-    CompletableFuture<Void> killed = new CompletableFuture<>();
-    Thread scans =
-        Thread.ofPlatform()
-            .start(
-                () -> {
-                  while (!killed.isDone()) {
-                    scene.supervisor.scan();
-                  }
-                });
-    Thread.sleep(random.nextLong(200, 500));
-    cluster.kill(victim);
-    killed.complete(null);
+  /** Takes one backup after another until the node is gone, so that one is under way. */
+  private void backUp() throws IOException, InterruptedException {
+    CompletableFuture<Void> killed =
+        CompletableFuture.runAsync(
+            () -> cluster.kill(victim),
+            CompletableFuture.delayedExecutor(random.nextLong(200, 800), TimeUnit.MILLISECONDS));
+    while (!killed.isDone()) {
+      scene.supervisor.backUp(rig.addresses(), rig.folder.resolve("backup"));
+    }
     crash(victim);
-    scans.join();
   }
 
   /** Repeats a command, as an operator would while another fault holds the cluster up. */

@@ -107,8 +107,17 @@ final class Recorder {
 
   /** Records values that must be one picture, but need not be fresh. */
   void observe(Consumer<Attempt> body) {
+    outsideTransactions(Result.ABORTED, body);
+  }
+
+  /** Records values that must be one picture, with every commit acknowledged before this call. */
+  void copy(Consumer<Attempt> body) {
+    outsideTransactions(Result.COMMITTED, body);
+  }
+
+  private void outsideTransactions(Result success, Consumer<Attempt> body) {
     Call call = new Call(Mode.READ);
-    call.make(Result.ABORTED, () -> call.run(body, (attempt, same) -> same.accept(attempt)));
+    call.make(success, () -> call.run(database, (attempt, _) -> body.accept(attempt)));
   }
 
   /** How many updates have been acknowledged. */

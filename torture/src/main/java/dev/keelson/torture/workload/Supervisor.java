@@ -1,5 +1,8 @@
 package dev.keelson.torture.workload;
 
+import dev.keelson.cli.backup.Backup;
+import dev.keelson.cli.backup.BackupReader;
+import dev.keelson.cli.backup.Meter;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.KeelsonException;
@@ -7,7 +10,12 @@ import dev.keelson.client.Outcome;
 import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.Event.Result;
 import dev.keelson.torture.history.HistoryFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -59,28 +67,43 @@ public final class Supervisor implements AutoCloseable {
         });
   }
 
-  /** Records a scan of the whole database, such as a backup makes. */
-  public void scan() {
-    transactions(database).scan();
+  /** Takes a backup, and records what the file holds as the reads of one transaction. */
+  public void backUp(List<String> addresses, Path file) throws IOException {
+    Meter silent = (_, _) -> {};
+    recorder(database)
+        .copy(
+            attempt -> {
+              Map<Long, Value> image = new HashMap<>();
+              try {
+                Backup.take(optionsFor("backup", addresses), file, silent);
+                try (BackupReader reader = BackupReader.open(file, silent)) {
+                  reader
+                      .batches()
+                      .flatMap(List::stream)
+                      .forEach(item -> image.put(item.id(), new Value(item.value())));
+                }
+              } catch (IOException e) {
+                throw new KeelsonException("The backup failed: " + e.getMessage(), e);
+              }
+              Transactions.noteImage(attempt, data, image);
+            });
+    Files.deleteIfExists(file);
   }
 
   /** Reads everything through a new client, whose empty cache cannot stand in for the servers. */
   public void audit(List<String> addresses) {
     resolvers.close();
-    try (Database fresh =
-        Database.connect(
-            new ClientOptions(
-                addresses,
-                "auditor",
-                options.cacheBytes(),
-                null,
-                options.timeout(),
-                options.credentials()))) {
+    try (Database fresh = Database.connect(optionsFor("auditor", addresses))) {
       transactions(fresh).audit();
       transactions(fresh).scan();
     } catch (KeelsonException e) {
       history.add(new Event.Incident("The audit failed: " + e.getMessage()));
     }
+  }
+
+  private ClientOptions optionsFor(String name, List<String> addresses) {
+    return new ClientOptions(
+        addresses, name, options.cacheBytes(), null, options.timeout(), options.credentials());
   }
 
   private Recorder recorder(Database client) {
