@@ -5,6 +5,8 @@ import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.StoredObjects;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -99,6 +101,7 @@ final class ObjectStore implements AutoCloseable {
       Thread.sleep(50);
     }
     commit(checkpoint, cut);
+    preload(tableOf(last.number()));
     FullDisk.outlast("a checkpoint", this::takeIn);
   }
 
@@ -204,6 +207,16 @@ final class ObjectStore implements AutoCloseable {
       }
     }
     DurableFiles.sync(folder);
+  }
+
+  /** RocksDB drops a table from the page cache as it writes it, but scans will soon want it. */
+  private static void preload(Path table) throws IOException {
+    if (Files.exists(table)) {
+      try (FileChannel file = FileChannel.open(table);
+          Arena mapping = Arena.ofConfined()) {
+        file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), mapping).load();
+      }
+    }
   }
 
   private void takeIn() throws IOException {

@@ -34,7 +34,10 @@ final class Picture implements StoredObjects {
       return;
     }
     try (Slice bound = new Slice(Rows.key(toId));
-        ReadOptions options = options().setFillCache(toId - fromId <= CACHED_SCAN_IDS);
+        ReadOptions options =
+            options()
+                .setFillCache(toId - fromId <= CACHED_SCAN_IDS)
+                .setTotalOrderSeek(!Rows.sharePrefix(fromId, toId - 1));
         RocksIterator rows = db.newIterator(options.setIterateUpperBound(bound))) {
       byte[] key = Rows.key(fromId);
       byte[] value = new byte[1024];

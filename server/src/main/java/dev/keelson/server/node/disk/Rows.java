@@ -14,6 +14,9 @@ import org.rocksdb.SstFileWriter;
  * number doubled, plus one if it is deleted, and then its bytes. Numbers are big-endian.
  */
 final class Rows {
+  /** Keys that share this many bytes, those of four pages, share an entry in a file's filter. */
+  static final int PREFIX_BYTES = 7;
+
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
@@ -23,6 +26,10 @@ final class Rows {
     byte[] key = new byte[Long.BYTES];
     LONG.set(key, 0, id);
     return key;
+  }
+
+  static boolean sharePrefix(long id, long other) {
+    return (id ^ other) >>> (Long.SIZE - Byte.SIZE * PREFIX_BYTES) == 0;
   }
 
   static long id(byte[] key) {

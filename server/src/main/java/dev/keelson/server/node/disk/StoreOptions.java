@@ -5,11 +5,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
+import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
@@ -31,6 +33,7 @@ final class StoreOptions implements AutoCloseable {
     Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
   }
 
+  private final Filter filter = new BloomFilter(10);
   private final Cache cache;
   private final Options options;
 
@@ -41,9 +44,12 @@ final class StoreOptions implements AutoCloseable {
             .setTableFormatConfig(
                 new BlockBasedTableConfig()
                     .setBlockCache(cache)
+                    .setFilterPolicy(filter)
+                    .setWholeKeyFiltering(false)
                     .setBlockSize(16 << 10)
                     .setIndexType(IndexType.kTwoLevelIndexSearch)
                     .setCacheIndexAndFilterBlocks(true))
+            .useFixedLengthPrefixExtractor(Rows.PREFIX_BYTES)
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
             .setLevel0FileNumCompactionTrigger(COMPACT_AT_RUNS)
@@ -61,7 +67,7 @@ final class StoreOptions implements AutoCloseable {
             .setStatsDumpPeriodSec(0);
     try (CompactionOptionsUniversal universal = new CompactionOptionsUniversal()) {
       options.setCompactionOptionsUniversal(
-          universal.setSizeRatio(20).setMaxSizeAmplificationPercent(100));
+          universal.setSizeRatio(20).setMaxSizeAmplificationPercent(50));
     }
   }
 
@@ -73,6 +79,7 @@ final class StoreOptions implements AutoCloseable {
   public void close() {
     options.close();
     cache.close();
+    filter.close();
   }
 
   /** Left to itself, RocksDB leaves a copy of its library behind whenever a process is killed. */
