@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
@@ -50,15 +51,13 @@ final class StoreOptions implements AutoCloseable {
                     .setCacheIndexAndFilterBlocks(true))
             .useFixedLengthPrefixExtractor(Rows.PREFIX_BYTES)
             .setCompressionType(CompressionType.NO_COMPRESSION)
-            .setCompactionStyle(CompactionStyle.LEVEL)
-            .setLevelCompactionDynamicLevelBytes(true)
-            .setMaxBytesForLevelBase(256 << 20)
+            .setCompactionStyle(CompactionStyle.UNIVERSAL)
             .setLevel0FileNumCompactionTrigger(COMPACT_AT_RUNS)
             .setLevel0SlowdownWritesTrigger(Integer.MAX_VALUE)
             .setLevel0StopWritesTrigger(Integer.MAX_VALUE)
             .setSoftPendingCompactionBytesLimit(0)
             .setHardPendingCompactionBytesLimit(0)
-            .setTargetFileSizeBase(64 << 20)
+            .setTargetFileSizeBase(256 << 20)
             .setMaxBackgroundJobs(4)
             .setBytesPerSync(SYNC_BYTES)
             .setAllowFAllocate(false)
@@ -66,6 +65,10 @@ final class StoreOptions implements AutoCloseable {
             .setMaxLogFileSize(4 << 20)
             .setKeepLogFileNum(2)
             .setStatsDumpPeriodSec(0);
+    try (CompactionOptionsUniversal universal = new CompactionOptionsUniversal()) {
+      options.setCompactionOptionsUniversal(
+          universal.setSizeRatio(20).setMaxSizeAmplificationPercent(50));
+    }
   }
 
   Options options() {
