@@ -57,8 +57,8 @@ public record Dataset(
           return keys;
         };
     return new Dataset(
-        create.apply(new Group(16, 1, i -> i % 8 == 0 ? 10_000 : i % 2 * 2000)),
-        create.apply(new Group(512, 16, i -> i % 5 * 100)),
+        create.apply(new Group(32, 1, i -> i % 16 == 0 ? 10_000 : i % 2 * 2000)),
+        create.apply(new Group(1024, 16, i -> i % 5 * 100)),
         create.apply(new Group(2048, 16, i -> i % 64 == 0 ? 20_000 : 500)),
         create.apply(new Group(16, 2, _ -> 0)),
         create.apply(new Group(64, 4, _ -> 0)),
