@@ -1,5 +1,6 @@
 package dev.keelson.torture.check;
 
+import java.util.Arrays;
 import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.Event.Fault;
 import dev.keelson.torture.history.Event.Span;
@@ -66,12 +67,13 @@ final class Availability {
     return pauses;
   }
 
-  /** Updates whose own process got the acknowledgement. */
+  /** Updates whose own process got the acknowledgement, apart from making the dataset. */
   private Stream<Run> updates() {
     LongOpenHashSet doubted = new LongOpenHashSet();
     history.events(Event.Resolved.class).forEach(resolved -> doubted.add(resolved.run()));
     return history.runs.stream()
-        .filter(run -> run.acknowledged() && run.writes.length > 0 && !doubted.contains(run.id));
+        .filter(run -> run.acknowledged() && !doubted.contains(run.id))
+        .filter(run -> Arrays.stream(run.writes).anyMatch(write -> write.change != Event.Change.CREATE));
   }
 
   private void attributeGaps(Stream<Run> updates, String client, Map<Fault, Long> pauses) {
