@@ -8,26 +8,26 @@ import org.jspecify.annotations.Nullable;
  * while an answer is due, or <i>stalled</i>, unable to show that it reaches the sequencer.
  *
  * <p>It counts ticks, not time, so a pause of the client's own is not held against the gateway.
- * Each verdict doubles its patience for a while, so that a slow cluster is not made slower by
- * clients that keep moving.
+ * Each verdict doubles its patience until answers have come promptly for a while, so that a slow
+ * cluster is not made slower by clients that keep moving.
  */
 final class Liveness {
   static final long TICK_NANOS = 125_000_000;
 
   private static final int PING_TICKS = 2;
-  private static final int SILENT_TICKS = 8;
+  private static final int SILENT_TICKS = 6;
   private static final int PROBE_TICKS = 4;
   private static final int STALLED_TICKS = 12;
   private static final int IDLE_PROBE_TICKS = 16;
-  private static final int FORGIVEN_TICKS = 40;
-  private static final int MOST_PATIENCE = 4;
+  private static final int FORGIVEN_TICKS = 6;
+  private static final int MOST_PATIENCE = 6;
 
   private boolean heard;
   private boolean turnedAway;
   private int silentTicks;
   private int stalledTicks;
   private int ticksSinceQuorum;
-  private int ticksSinceVerdict;
+  private int promptTicks;
   private int patience = 1;
 
   void onConnecting() {
@@ -69,7 +69,8 @@ final class Liveness {
     heard = false;
     turnedAway = false;
     ticksSinceQuorum++;
-    if (++ticksSinceVerdict > FORGIVEN_TICKS * patience) {
+    promptTicks = silentTicks < PING_TICKS && stalledTicks < PROBE_TICKS ? promptTicks + 1 : 0;
+    if (promptTicks > FORGIVEN_TICKS * (patience - 1)) {
       patience = 1;
     }
     String verdict =
@@ -78,7 +79,6 @@ final class Liveness {
             : stalledTicks > STALLED_TICKS * patience ? "it cannot reach a quorum" : null;
     if (verdict != null) {
       patience = Math.min(patience * 2, MOST_PATIENCE);
-      ticksSinceVerdict = 0;
     }
     return verdict;
   }
