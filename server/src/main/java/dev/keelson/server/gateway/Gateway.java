@@ -42,7 +42,7 @@ public final class Gateway implements Feed.Listener {
   private static final long CUT_OFF_MICROS = 500_000;
 
   /** The same while it hears the voters, who may just be holding an election. */
-  private static final long STALLED_MICROS = 2_000_000;
+  private static final long STALLED_MICROS = 1_000_000;
 
   private final Context context;
   private final Raft raft;

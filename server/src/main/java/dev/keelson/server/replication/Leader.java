@@ -18,7 +18,11 @@ import java.util.function.Supplier;
 /** A leader's term: sends the log to every member, and works out how far it is committed. */
 final class Leader {
   static final long HEARTBEAT_MICROS = 50_000;
-  private static final long QUORUM_SILENCE_MICROS = 700_000;
+  private static final long QUORUM_SILENCE_MICROS = 400_000;
+
+  /** Followers answer a new leader only once its term is on their disks. */
+  private static final long FIRST_ANSWER_MICROS = 700_000;
+
   private static final long SNAPSHOT_RETRY_MICROS = 2_000_000;
   private static final long MESSAGE_WEIGHT = 256 << 10;
   private static final long WINDOW_WEIGHT = 4 << 20;
@@ -141,7 +145,7 @@ final class Leader {
                             && counts(p)
                             && p.heardMicros > since))
             .count();
-    return startMicros < since && present <= log.voters().size() / 2;
+    return startMicros < context.now() - FIRST_ANSWER_MICROS && present <= log.voters().size() / 2;
   }
 
   /** Whether that node has caught up and is answering, so that it would be of use as a voter. */
