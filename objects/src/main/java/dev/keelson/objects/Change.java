@@ -1,0 +1,46 @@
+package dev.keelson.objects;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The newest state of a watched object. */
+public final class Change<T> {
+  private final Ref<T> ref;
+  private final long version;
+  private final byte @Nullable [] bytes;
+
+  Change(Ref<T> ref, long version, byte @Nullable [] bytes) {
+    this.ref = ref;
+    this.version = version;
+    this.bytes = bytes;
+  }
+
+  /** The object that changed. */
+  public Ref<T> ref() {
+    return ref;
+  }
+
+  /** The number of the commit that changed it. */
+  public long version() {
+    return version;
+  }
+
+  /**
+   * The new value, or empty if the object was deleted. It is decoded by this call, so that one
+   * object which this program cannot read does not hide the changes of the others.
+   *
+   * @throws WrongTypeException if it is not a {@code T}
+   */
+  public Optional<T> value() {
+    try {
+      return bytes == null ? Optional.empty() : Optional.of(ref.codec().decode(bytes));
+    } catch (WrongTypeException e) {
+      throw e.at("Cannot read " + ref);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return ref + (bytes == null ? " deleted" : " changed") + " by commit " + version;
+  }
+}

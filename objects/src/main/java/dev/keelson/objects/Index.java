@@ -1,0 +1,140 @@
+package dev.keelson.objects;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A persistent sorted map from keys to references, such as part numbers to parts.
+ *
+ * <p>It is a B+tree of ordinary objects, so it is cached and serializable like them. Looking up a
+ * key or a range reads the leaves where its entries are or would be, which covers phantoms. Writers
+ * conflict only if they meet in one leaf, or one splits or merges a node on the other's path. For
+ * that reason the size is stored nowhere: count {@link #entries} instead.
+ *
+ * <p>This is a handle, like a {@link Ref}: it outlives transactions, and can be a field or a root.
+ *
+ * @param <K> {@code String} (up to 1,024 characters), a number, a {@code UUID} or a {@code
+ *     java.time} value, in its natural order
+ * @param <V> the type of the objects that it refers to
+ */
+public final class Index<K extends Comparable<? super K>, V> implements Handle {
+  private final NodeCodec nodes;
+  private final ObjectCodec<V> values;
+  private final long root;
+
+  Index(NodeCodec nodes, ObjectCodec<V> values, long root) {
+    this.nodes = nodes;
+    this.values = values;
+    this.root = root;
+  }
+
+  @Override
+  public long id() {
+    return root;
+  }
+
+  /** The reference under this key, if any. */
+  public Optional<Ref<V>> get(ObjectView view, K key) {
+    Objects.requireNonNull(key, "key");
+    Node node = nodes.load(view.raw(), root);
+    while (!node.isLeaf()) {
+      node = nodes.load(view.raw(), node.id(node.childFor(key)));
+    }
+    int position = node.search(key);
+    return position < 0 ? Optional.empty() : Optional.of(new Ref<>(values, node.id(position)));
+  }
+
+  /** Adds or replaces an entry, and returns the reference that was there. */
+  public Optional<Ref<V>> put(ObjectTransaction tx, K key, Ref<V> value) {
+    Optional<Ref<V>> before = get(tx, key);
+    putAll(tx, Map.of(key, value));
+    return before;
+  }
+
+  /** Adds or replaces many entries, writing each node once. This is the fast way to load. */
+  public void putAll(ObjectTransaction tx, Map<K, Ref<V>> entries) {
+    List<Map.Entry<K, Ref<V>>> sorted = new ArrayList<>(entries.entrySet());
+    sorted.sort(Map.Entry.comparingByKey());
+    Node.Builder added = new Node.Builder(0, sorted.size());
+    K previous = null;
+    for (Map.Entry<K, Ref<V>> entry : sorted) {
+      K key = entry.getKey();
+      nodes.checkKey(key);
+      if (previous != null && previous.compareTo(key) == 0) {
+        throw new IllegalArgumentException(previous + " and " + key + " are the same key");
+      }
+      added.add(key, entry.getValue().id());
+      previous = key;
+    }
+    new TreeWriter(tx.raw(), nodes, root).putAll(added.build());
+  }
+
+  /** Removes an entry, and returns the reference that was there. The object itself stays. */
+  public Optional<Ref<V>> remove(ObjectTransaction tx, K key) {
+    Optional<Ref<V>> before = get(tx, key);
+    if (before.isPresent()) {
+      new TreeWriter(tx.raw(), nodes, root).remove(key);
+    }
+    return before;
+  }
+
+  /** All entries in ascending order. See {@link #range}. */
+  public Stream<Map.Entry<K, Ref<V>>> entries(ObjectView view) {
+    return range(view, null, null);
+  }
+
+  /**
+   * The entries from one key up to, but not including, another; null leaves that end open.
+   *
+   * <p>The stream reads only as far as it is consumed, and must be consumed before the view ends.
+   * The transaction may change the index meanwhile: no entry then comes twice, but a change just
+   * ahead of the stream may go unseen.
+   */
+  public Stream<Map.Entry<K, Ref<V>>> range(ObjectView view, @Nullable K from, @Nullable K to) {
+    return scan(view, from, to, true);
+  }
+
+  /** The same entries as {@link #range}, last first. */
+  public Stream<Map.Entry<K, Ref<V>>> descendingRange(
+      ObjectView view, @Nullable K from, @Nullable K to) {
+    return scan(view, from, to, false);
+  }
+
+  @SuppressWarnings("unchecked") // The node codec was chosen by K, and checks each node's keys.
+  private Stream<Map.Entry<K, Ref<V>>> scan(
+      ObjectView view, @Nullable K from, @Nullable K to, boolean ascending) {
+    TreeScan.Entries<Map.Entry<K, Ref<V>>> entries =
+        (key, id) -> Map.entry((K) key, new Ref<>(values, id));
+    return StreamSupport.stream(
+        new TreeScan<>(view.raw(), nodes, root, from, to, ascending, entries), false);
+  }
+
+  /**
+   * Deletes the index itself, but not the objects that it refers to. That is a write for about
+   * every 40 entries, so an index of millions must first be emptied over several transactions.
+   */
+  public void delete(ObjectTransaction tx) {
+    new TreeWriter(tx.raw(), nodes, root).delete();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Index<?, ?> index && root == index.root;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(root);
+  }
+
+  @Override
+  public String toString() {
+    return "Index#" + root;
+  }
+}

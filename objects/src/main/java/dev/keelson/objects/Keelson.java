@@ -1,0 +1,145 @@
+package dev.keelson.objects;
+
+import dev.keelson.client.Checkout;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.ClientStats;
+import dev.keelson.client.Database;
+import dev.keelson.client.Outcome;
+import dev.keelson.client.Watch;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to a cluster that stores Java records. Open one per process and share it: all
+ * threads use its cache.
+ *
+ * <p>The bodies given to {@link #read}, {@link #update} and {@link #write} may run more than once,
+ * so they should have no effects outside the transaction. {@link Database} has the details.
+ */
+public final class Keelson implements AutoCloseable {
+  private final Database database;
+
+  private Keelson(Database database) {
+    this.database = database;
+  }
+
+  /** Connects with default options to the cluster of these {@code host:port} nodes. */
+  public static Keelson connect(String... addresses) {
+    return of(Database.connect(addresses));
+  }
+
+  /** Connects with these options. */
+  public static Keelson connect(ClientOptions options) {
+    return of(Database.connect(options));
+  }
+
+  /** Uses an open connection, and closes it when closed. */
+  public static Keelson of(Database database) {
+    return new Keelson(database);
+  }
+
+  /** Runs a read-only transaction. It never conflicts; a stale first run is repeated once. */
+  public <T extends @Nullable Object> T read(Function<ObjectView, T> body) {
+    return database.read(view -> body.apply(new ObjectView(view)));
+  }
+
+  /** Runs a transaction, again after each conflict, until it commits or the timeout passes. */
+  public <T extends @Nullable Object> T update(Function<ObjectTransaction, T> body) {
+    return database.update(tx -> body.apply(new ObjectTransaction(tx)));
+  }
+
+  /** Like {@link #update} for a body without a result. Returns the commit number. */
+  public long write(Consumer<ObjectTransaction> body) {
+    return database.write(tx -> body.accept(new ObjectTransaction(tx)));
+  }
+
+  /** Begins a transaction that the caller commits or closes. It is not retried. */
+  public OpenObjectTransaction begin() {
+    return new OpenObjectTransaction(database.begin());
+  }
+
+  /** Pins a picture of the whole database, with every commit acknowledged so far, until closed. */
+  public ObjectSnapshot snapshot() {
+    return new ObjectSnapshot(database.snapshot());
+  }
+
+  /**
+   * A consistent, possibly old picture of the cache that needs no server and has no commit. Reading
+   * what is not cached throws {@link UnavailableException}.
+   */
+  public ObjectView offline() {
+    return new ObjectView(database.offline());
+  }
+
+  /**
+   * Checks objects out, all or none, so that no other client can change them.
+   *
+   * @throws LockedException if another client holds one of them
+   */
+  public Checkout lock(Collection<? extends Ref<?>> refs) {
+    return database.lock(ObjectView.ids(refs));
+  }
+
+  /** Like {@link #lock(Collection)}. */
+  public Checkout lock(Ref<?>... refs) {
+    return lock(List.of(refs));
+  }
+
+  /** The name of the client that has this object checked out, if any. */
+  public Optional<String> lockHolder(Ref<?> ref) {
+    return database.lockHolder(ref.id());
+  }
+
+  /**
+   * Tells the listener of each change to these objects after this call, coalesced and in commit
+   * order, also across reconnections. The listener runs on a thread of the watch.
+   */
+  public <T> Watch watch(Collection<Ref<T>> refs, Consumer<List<Change<T>>> listener) {
+    Map<Long, Ref<T>> byId = new HashMap<>();
+    refs.forEach(ref -> byId.put(ref.id(), ref));
+    return database.watch(
+        ObjectView.ids(refs),
+        changes ->
+            listener.accept(
+                changes.stream()
+                    .map(change -> typed(Objects.requireNonNull(byId.get(change.id())), change))
+                    .toList()));
+  }
+
+  /** Like {@link #watch(Collection, Consumer)} for one object. */
+  public <T> Watch watch(Ref<T> ref, Consumer<Change<T>> listener) {
+    return watch(List.of(ref), changes -> changes.forEach(listener));
+  }
+
+  private static <T> Change<T> typed(Ref<T> ref, Watch.Change change) {
+    return new Change<>(ref, change.version(), change.value());
+  }
+
+  /** Settles a commit that ended in {@link InDoubtException}, from this process or another. */
+  public Outcome resolve(String transactionId) {
+    return database.resolve(transactionId);
+  }
+
+  /** Counters since this client connected. */
+  public ClientStats stats() {
+    return database.stats();
+  }
+
+  /** The same connection and cache, as ids and bytes. */
+  public Database raw() {
+    return database;
+  }
+
+  /** Releases locks, saves the cache file if there is one, and disconnects. */
+  @Override
+  public void close() {
+    database.close();
+  }
+}

@@ -1,0 +1,64 @@
+package dev.keelson.objects;
+
+import dev.keelson.client.Decoder;
+import org.jspecify.annotations.Nullable;
+
+/** Turns whole objects of one type into bytes and back. One per type, since it keys the cache. */
+final class ObjectCodec<T> implements Decoder<T> {
+  private static final ClassValue<ObjectCodec<?>> CODECS =
+      new ClassValue<>() {
+        @Override
+        protected ObjectCodec<?> computeValue(Class<?> type) {
+          return new ObjectCodec<>(type);
+        }
+      };
+
+  private final Class<T> type;
+
+  /** Bound on first use, because types refer to each other in cycles. A race only repeats work. */
+  private volatile @Nullable SealedBinding family;
+
+  private ObjectCodec(Class<T> type) {
+    this.type = type;
+  }
+
+  @SuppressWarnings("unchecked") // Each codec is made for the class that keys it.
+  static <T> ObjectCodec<T> of(Class<T> type) {
+    return (ObjectCodec<T>) CODECS.get(type);
+  }
+
+  Class<T> type() {
+    return type;
+  }
+
+  @Override
+  public T decode(byte[] bytes) {
+    Document document = Document.decode(bytes);
+    return type.cast(family().named(document.type()).read(document.fields()));
+  }
+
+  byte[] encode(T value) {
+    RecordBinding record = family().of(value);
+    return new Document(record.name(), record.write(value, Binding.NOTHING)).encode();
+  }
+
+  /** Encodes the next version of an object, keeping the stored fields that the type lacks. */
+  byte[] encodeOver(T value, byte[] stored) {
+    RecordBinding record = family().of(value);
+    Document before = Document.decode(stored);
+    if (!before.type().equals(record.name())) {
+      throw new WrongTypeException(
+          "its type is " + before.type() + ", and cannot become " + record.name());
+    }
+    return new Document(record.name(), record.write(value, before.fields())).encode();
+  }
+
+  private SealedBinding family() {
+    SealedBinding bound = family;
+    if (bound == null) {
+      bound = new Binder().family(type);
+      family = bound;
+    }
+    return bound;
+  }
+}

@@ -1,0 +1,109 @@
+package dev.keelson.objects;
+
+import dev.keelson.client.Transaction;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+
+/** A view that can also write. It sees its own writes; others see all of them or none. */
+public sealed class ObjectTransaction extends ObjectView permits OpenObjectTransaction {
+  private final Transaction transaction;
+
+  ObjectTransaction(Transaction transaction) {
+    super(transaction);
+    this.transaction = transaction;
+  }
+
+  /** Stores a record as a new object. The reference can be used at once. */
+  public final <T> Ref<T> create(T value) {
+    return create(value, transaction::create);
+  }
+
+  /** Stores a new object on the page of {@code near} if there is room, so both ship together. */
+  public final <T> Ref<T> create(T value, Handle near) {
+    return create(value, bytes -> transaction.create(bytes, near.id()));
+  }
+
+  /** Stores a new object on a page of its own, as the first of a group that is created near it. */
+  public final <T> Ref<T> createApart(T value) {
+    return create(value, transaction::createApart);
+  }
+
+  private static <T> Ref<T> create(T value, ToLongFunction<byte[]> store) {
+    @SuppressWarnings("unchecked") // An object keeps its class, which is T or one of T's records.
+    ObjectCodec<T> codec = ObjectCodec.of((Class<T>) value.getClass());
+    return new Ref<>(codec, store.applyAsLong(codec.encode(value)));
+  }
+
+  /** Makes an empty sorted map. Keep it in a field or a root. */
+  public final <K extends Comparable<? super K>, V> Index<K, V> createIndex(
+      Class<K> keyType, Class<V> valueType) {
+    NodeCodec nodes = NodeCodec.of(keyType);
+    return new Index<>(nodes, ObjectCodec.of(valueType), TreeWriter.create(transaction, nodes));
+  }
+
+  /**
+   * Replaces an object's value, keeping any stored fields that this program's record lacks. This
+   * counts as reading it.
+   *
+   * @throws NoSuchObjectException if it was deleted
+   * @throws WrongTypeException if it is another kind of record
+   */
+  public final <T> void put(Ref<T> ref, T value) {
+    byte[] stored = transaction.get(ref.id());
+    if (stored == null) {
+      throw missing(ref);
+    }
+    try {
+      transaction.put(ref.id(), ref.codec().encodeOver(value, stored));
+    } catch (WrongTypeException e) {
+      throw e.at("Cannot replace " + ref);
+    }
+  }
+
+  /** Replaces an object's value by a function of it, and returns the new value. */
+  public final <T> T modify(Ref<T> ref, UnaryOperator<T> change) {
+    T value = change.apply(get(ref));
+    put(ref, value);
+    return value;
+  }
+
+  /**
+   * Replaces an object blindly: the last writer wins, and only a deletion conflicts. Since the old
+   * value is not read, its type is not checked, and fields that this program lacks are dropped.
+   */
+  public final <T> void overwrite(Ref<T> ref, T value) {
+    transaction.overwrite(ref.id(), ref.codec().encode(value));
+  }
+
+  /** Deletes an object. References to it stay, and {@link #find} gives empty for them. */
+  public final void delete(Ref<?> ref) {
+    transaction.delete(ref.id());
+  }
+
+  /** Gives a name to an object or an index, in place of whatever had that name. */
+  public final <H extends Handle> void setRoot(Root<H> root, H target) {
+    transaction.setRoot(root.name(), target.id());
+  }
+
+  /** What has this name, after making and naming it if nothing has. */
+  public final <H extends Handle> H root(Root<H> root, Supplier<H> ifAbsent) {
+    return findRoot(root)
+        .orElseGet(
+            () -> {
+              H target = ifAbsent.get();
+              setRoot(root, target);
+              return target;
+            });
+  }
+
+  /** Removes a name, if it is there. The object stays. */
+  public final void removeRoot(Root<?> root) {
+    transaction.removeRoot(root.name());
+  }
+
+  @Override
+  public final Transaction raw() {
+    return transaction;
+  }
+}

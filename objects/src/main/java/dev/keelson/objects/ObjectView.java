@@ -1,0 +1,111 @@
+package dev.keelson.objects;
+
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.View;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads typed objects from one consistent picture of the database. For one thread at a time. The
+ * values are immutable, and may be kept and shared after the view has ended.
+ */
+public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
+  private final View view;
+
+  ObjectView(View view) {
+    this.view = view;
+  }
+
+  /**
+   * The object's value.
+   *
+   * @throws NoSuchObjectException if it was deleted; {@link #find} allows for that
+   * @throws WrongTypeException if it is not a {@code T}
+   */
+  public final <T> T get(Ref<T> ref) {
+    T value = decoded(ref);
+    if (value == null) {
+      throw missing(ref);
+    }
+    return value;
+  }
+
+  /** The object's value, or empty if it was deleted. */
+  public final <T> Optional<T> find(Ref<T> ref) {
+    return Optional.ofNullable(decoded(ref));
+  }
+
+  /** Like {@link #get} for each, in order, with what is not cached fetched in batches. */
+  public final <T> List<T> getAll(Collection<Ref<T>> refs) {
+    prefetch(refs);
+    List<T> values = new ArrayList<>(refs.size());
+    for (Ref<T> ref : refs) {
+      values.add(get(ref));
+    }
+    return Collections.unmodifiableList(values);
+  }
+
+  /** Brings these objects into the cache in batches. They do not count as read. */
+  public final void prefetch(Collection<? extends Handle> objects) {
+    view.prefetch(ids(objects));
+  }
+
+  /**
+   * What has this name.
+   *
+   * @throws NoSuchObjectException if nothing has; {@link #findRoot} allows for that
+   */
+  public final <H extends Handle> H root(Root<H> root) {
+    return findRoot(root)
+        .orElseThrow(
+            () ->
+                new NoSuchObjectException(
+                    "There is no root named \"%s\". Set it with setRoot, or list the roots with `keelson roots`."
+                        .formatted(root)));
+  }
+
+  /** What has this name, if anything. */
+  public final <H extends Handle> Optional<H> findRoot(Root<H> root) {
+    OptionalLong id = view.root(root.name());
+    return id.isPresent() ? Optional.of(root.handle(id.getAsLong())) : Optional.empty();
+  }
+
+  /** The commit number of the object's last change, its deletion included. */
+  public final long version(Ref<?> ref) {
+    return view.version(ref.id());
+  }
+
+  /** The same picture, as ids and bytes. */
+  public View raw() {
+    return view;
+  }
+
+  private <T> @Nullable T decoded(Ref<T> ref) {
+    try {
+      return view.get(ref.id(), ref.codec());
+    } catch (WrongTypeException e) {
+      throw e.at("Cannot read " + ref);
+    }
+  }
+
+  final NoSuchObjectException missing(Ref<?> ref) {
+    long version = view.version(ref.id());
+    String fate = version > 0 ? " was deleted by commit " + version : " does not exist";
+    return new NoSuchObjectException(
+        ref + fate + ". Use find where a reference may outlive its object.");
+  }
+
+  static long[] ids(Collection<? extends Handle> objects) {
+    long[] ids = new long[objects.size()];
+    int count = 0;
+    for (Handle object : objects) {
+      ids[count++] = object.id();
+    }
+    return ids;
+  }
+}

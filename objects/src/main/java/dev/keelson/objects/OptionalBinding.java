@@ -1,0 +1,32 @@
+package dev.keelson.objects;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Optional;
+
+/** Binds an {@link Optional} to its content or null, so that a field can become optional. */
+record OptionalBinding(Binding content) implements Binding {
+  @Override
+  public Object read(JsonNode node) {
+    return Optional.of(content.read(node));
+  }
+
+  @Override
+  public JsonNode write(Object value, JsonNode stored) {
+    return content.writeNullable(((Optional<?>) value).orElse(null), stored);
+  }
+
+  @Override
+  public Object whenMissing() {
+    return Optional.empty();
+  }
+
+  @Override
+  public Object whenNull() {
+    return Optional.empty();
+  }
+
+  @Override
+  public boolean holdsRecords() {
+    return content.holdsRecords();
+  }
+}

@@ -1,0 +1,76 @@
+package dev.keelson.objects;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Binds a closed set of records, told apart by name. Data can choose no class outside the set. */
+final class SealedBinding implements Binding {
+  /** The field that names the record when it is nested in an object. */
+  static final String TYPE_FIELD = "@type";
+
+  private final Map<String, RecordBinding> byName = new TreeMap<>();
+  private final Map<Class<?>, RecordBinding> byClass = new HashMap<>();
+
+  SealedBinding(Collection<RecordBinding> records) {
+    for (RecordBinding record : records) {
+      RecordBinding other = byName.put(record.name(), record);
+      if (other != null && other.type() != record.type()) {
+        throw new IllegalArgumentException(
+            "%s and %s are both stored as \"%s\". Give one another name with @StoredAs."
+                .formatted(other.type().getName(), record.type().getName(), record.name()));
+      }
+      byClass.put(record.type(), record);
+    }
+  }
+
+  RecordBinding named(String name) {
+    RecordBinding record = byName.get(name);
+    if (record == null) {
+      throw new WrongTypeException(
+          "its type is " + name + ", not " + String.join(" or ", byName.keySet()));
+    }
+    return record;
+  }
+
+  RecordBinding of(Object value) {
+    RecordBinding record = byClass.get(value.getClass());
+    if (record == null) {
+      throw new IllegalArgumentException(
+          "Expected a %s but got a %s"
+              .formatted(String.join(" or ", byName.keySet()), value.getClass().getName()));
+    }
+    return record;
+  }
+
+  @Override
+  public Object read(JsonNode node) {
+    if (!node.path(TYPE_FIELD).isTextual()) {
+      throw WrongTypeException.expected("a record with an \"" + TYPE_FIELD + "\"", node);
+    }
+    return named(node.path(TYPE_FIELD).textValue()).read(node);
+  }
+
+  @Override
+  public JsonNode write(Object value, JsonNode stored) {
+    RecordBinding record = of(value);
+    return record.write(value, stored).put(TYPE_FIELD, record.name());
+  }
+
+  @Override
+  public boolean holdsRecords() {
+    return true;
+  }
+
+  @Override
+  public JsonNode identity(JsonNode node) {
+    String name = node.path(TYPE_FIELD).asText();
+    RecordBinding record = byName.get(name);
+    return record == null
+        ? NOTHING
+        : JsonNodeFactory.instance.arrayNode().add(name).add(record.identity(node));
+  }
+}

@@ -1,0 +1,118 @@
+package dev.keelson.objects;
+
+import dev.keelson.client.View;
+import java.util.Spliterator;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Walks a range of an {@link Index}, a leaf at a time.
+ *
+ * <p>Leaves are not linked, since a split would then write to its neighbour. Each next leaf is
+ * found from the root by narrowing the range, which also holds when the transaction changes the
+ * tree.
+ */
+final class TreeScan<E> implements Spliterator<E> {
+  /** Makes what the scan yields. */
+  interface Entries<E> {
+    E of(Object key, long id);
+  }
+
+  private final View view;
+  private final NodeCodec nodes;
+  private final long root;
+  private final boolean ascending;
+  private final Entries<E> entries;
+
+  // The range beyond the current leaf, unless exhausted. A null end is open.
+  private @Nullable Object from;
+  private @Nullable Object to;
+  private boolean exhausted;
+
+  // The current leaf, and the positions in it that are still to come.
+  private Node leaf = Node.EMPTY;
+  private int low;
+  private int high;
+
+  private boolean pastFirstLeaf;
+  private long prefetchedBranch;
+
+  TreeScan(
+      View view,
+      NodeCodec nodes,
+      long root,
+      @Nullable Object from,
+      @Nullable Object to,
+      boolean ascending,
+      Entries<E> entries) {
+    this.view = view;
+    this.nodes = nodes;
+    this.root = root;
+    this.from = from;
+    this.to = to;
+    this.ascending = ascending;
+    this.entries = entries;
+    if (from != null && to != null && Node.compare(from, to) > 0) {
+      throw new IllegalArgumentException("The range starts at " + from + ", after its end " + to);
+    }
+  }
+
+  @Override
+  public boolean tryAdvance(Consumer<? super E> action) {
+    while (low == high) {
+      if (exhausted || (from != null && to != null && Node.compare(from, to) >= 0)) {
+        return false;
+      }
+      nextLeaf();
+    }
+    int position = ascending ? low++ : --high;
+    action.accept(entries.of(leaf.key(position), leaf.id(position)));
+    return true;
+  }
+
+  private void nextLeaf() {
+    Object fence = null;
+    long id = root;
+    Node node = nodes.load(view, id);
+    while (!node.isLeaf()) {
+      int first = from == null ? 0 : node.childFor(from);
+      int last = to == null ? node.size() - 1 : node.childBelow(to);
+      // A scan that ends within its first leaf, as most short ones do, fetches nothing more.
+      if (node.height() == 1 && pastFirstLeaf && id != prefetchedBranch) {
+        view.prefetch(node.ids(first, last + 1));
+        prefetchedBranch = id;
+      }
+      if (first < last) {
+        fence = node.key(ascending ? first + 1 : last);
+      }
+      id = node.id(ascending ? first : last);
+      node = nodes.load(view, id);
+    }
+    leaf = node;
+    low = from == null ? 0 : node.ceiling(from);
+    high = to == null ? node.size() : node.ceiling(to);
+    pastFirstLeaf = true;
+    exhausted = fence == null;
+    if (ascending) {
+      from = fence;
+    } else {
+      to = fence;
+    }
+  }
+
+  /** Never splits: a view is for one thread. */
+  @Override
+  public @Nullable Spliterator<E> trySplit() {
+    return null;
+  }
+
+  @Override
+  public long estimateSize() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
+  public int characteristics() {
+    return ORDERED | DISTINCT | NONNULL;
+  }
+}

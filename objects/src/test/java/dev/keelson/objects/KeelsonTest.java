@@ -1,0 +1,136 @@
+package dev.keelson.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.ConflictException;
+import dev.keelson.client.LockedException;
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.testkit.TestDatabase;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** The typed surface against a real database. */
+class KeelsonTest {
+  record Deck(String name, List<Ref<Pipe>> pipes) {}
+
+  record Pipe(String name, int bore) {}
+
+  @StoredAs("Pipe")
+  record OldPipe(String name) {}
+
+  @AutoClose static final TestDatabase DATABASE = TestDatabase.start();
+  @AutoClose final Keelson alice = Keelson.of(DATABASE.connect());
+  @AutoClose final Keelson bob = Keelson.of(DATABASE.connect());
+  final Ref<Pipe> pipe = alice.update(tx -> tx.create(new Pipe("P1", 50)));
+
+  @Test
+  void anotherClientFollowsARootAndItsReferences() {
+    var root = Root.of("deck", Deck.class);
+    assertThatThrownBy(() -> bob.read(tx -> tx.root(root)))
+        .hasMessageContaining("no root named \"deck\"");
+    Ref<Deck> deck =
+        alice.update(tx -> tx.root(root, () -> tx.create(new Deck("A", List.of(pipe)), pipe)));
+
+    List<Pipe> pipes = bob.read(tx -> tx.getAll(tx.get(tx.root(root)).pipes()));
+    assertThat(pipes).containsExactly(new Pipe("P1", 50));
+    Ref<Deck> again = bob.update(tx -> tx.root(root, () -> tx.create(new Deck("B", List.of()))));
+    assertThat(again).isEqualTo(deck);
+    bob.write(tx -> tx.removeRoot(root));
+    assertThat(alice.<Optional<Ref<Deck>>>read(tx -> tx.findRoot(root))).isEmpty();
+  }
+
+  @Test
+  void aDecodedValueIsSharedUntilTheObjectChanges() {
+    assertThat(read(bob)).isSameAs(read(bob));
+    alice.write(tx -> tx.modify(pipe, p -> new Pipe(p.name(), p.bore() + 1)));
+    assertThat(read(bob)).isEqualTo(new Pipe("P1", 51));
+  }
+
+  @Test
+  void anOlderToolKeepsWhatItDoesNotKnow() {
+    bob.write(tx -> tx.put(pipe.as(OldPipe.class), new OldPipe("renamed")));
+    assertThat(read(alice)).isEqualTo(new Pipe("renamed", 50));
+  }
+
+  @Test
+  void aDeletedTargetIsNamedWithItsCommit() {
+    long commit = alice.write(tx -> tx.delete(pipe));
+    assertThatThrownBy(() -> read(bob))
+        .isInstanceOf(NoSuchObjectException.class)
+        .hasMessageStartingWith("Pipe#" + pipe.id() + " was deleted by commit " + commit);
+    assertThat(bob.<Optional<Pipe>>read(tx -> tx.find(pipe))).isEmpty();
+    assertThatThrownBy(() -> bob.write(tx -> tx.put(pipe, new Pipe("P1", 1))))
+        .isInstanceOf(NoSuchObjectException.class);
+  }
+
+  @Test
+  void aWrongTypeIsNeitherReadNorReplaced() {
+    Ref<Deck> wrong = pipe.as(Deck.class);
+    assertThatThrownBy(() -> bob.read(tx -> tx.get(wrong)))
+        .isInstanceOf(WrongTypeException.class)
+        .hasMessage("Cannot read " + wrong + ": its type is Pipe, not Deck");
+    assertThatThrownBy(() -> bob.write(tx -> tx.put(wrong, new Deck("A", List.of()))))
+        .hasMessageEndingWith("its type is Pipe, and cannot become Deck");
+    assertThat(read(bob)).isEqualTo(new Pipe("P1", 50));
+    long plain = bob.raw().update(tx -> tx.create(new byte[] {1}));
+    assertThatThrownBy(() -> bob.read(tx -> tx.get(Ref.of(Pipe.class, plain))))
+        .hasMessageContaining("plain bytes");
+  }
+
+  @Test
+  void anOpenTransactionConflictsUnlessItWritesBlindly() {
+    try (var careful = bob.begin();
+        var blind = bob.begin()) {
+      careful.put(pipe, new Pipe("careful", 1));
+      blind.overwrite(pipe, new Pipe("blind", 2));
+      alice.write(tx -> tx.put(pipe, new Pipe("first", 3)));
+      assertThat(careful.isDoomed()).isTrue();
+      assertThatThrownBy(careful::commit).isInstanceOf(ConflictException.class);
+      blind.commit();
+    }
+    assertThat(read(alice)).isEqualTo(new Pipe("blind", 2));
+  }
+
+  @Test
+  void aLockKeepsOthersOut() {
+    try (var _ = alice.lock(pipe)) {
+      assertThat(bob.lockHolder(pipe)).isPresent();
+      assertThatThrownBy(() -> bob.lock(pipe)).isInstanceOf(LockedException.class);
+      alice.write(tx -> tx.put(pipe, new Pipe("mine", 1)));
+    }
+    assertThat(bob.lockHolder(pipe)).isEmpty();
+  }
+
+  @Test
+  void aWatchGivesTypedValuesAndDeletions() throws InterruptedException {
+    var changes = new LinkedBlockingQueue<Change<Pipe>>();
+    try (var _ = bob.watch(pipe, changes::add)) {
+      long commit = alice.write(tx -> tx.put(pipe, new Pipe("P1", 65)));
+      Change<Pipe> change = changes.poll(30, TimeUnit.SECONDS);
+      assertThat(change.ref()).isEqualTo(pipe);
+      assertThat(change.version()).isEqualTo(commit);
+      assertThat(change.value()).contains(new Pipe("P1", 65));
+      alice.write(tx -> tx.delete(pipe));
+      assertThat(changes.poll(30, TimeUnit.SECONDS).value()).isEmpty();
+    }
+  }
+
+  @Test
+  void aSnapshotStaysAsItWasAndTheOfflineViewReadsTheCache() {
+    try (ObjectSnapshot snapshot = bob.snapshot()) {
+      alice.write(tx -> tx.put(pipe, new Pipe("P1", 80)));
+      assertThat(snapshot.get(pipe).bore()).isEqualTo(50);
+    }
+    assertThat(read(bob).bore()).isEqualTo(80);
+    assertThat(bob.offline().getAll(List.of(pipe))).containsExactly(new Pipe("P1", 80));
+  }
+
+  private Pipe read(Keelson client) {
+    return client.read(tx -> tx.get(pipe));
+  }
+}
