@@ -34,6 +34,10 @@ import picocli.CommandLine.ScopeType;
       ResolveCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      RootsCommand.class,
+      GetCommand.class,
+      ImportCommand.class,
+      ExportCommand.class,
       SalvageCommand.class,
     },
     footer = "%nIn a checkout also: demo, bench, torture, build, test, format, package.")

@@ -1,0 +1,89 @@
+package dev.keelson.cli;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import dev.keelson.cli.transfer.Exporter;
+import dev.keelson.cli.transfer.Reporter;
+import dev.keelson.client.Database;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "export", description = "Write one snapshot of the database as JSON Lines.")
+final class ExportCommand extends Subcommand {
+  @Parameters(
+      paramLabel = "FILE",
+      defaultValue = "-",
+      description = "The file to make. Default: standard output.")
+  private Path file;
+
+  @Option(names = "--force", description = "Replace the file if it exists.")
+  private boolean force;
+
+  @Mixin private TransferOptions transfer;
+  @Mixin private ConnectionOptions connection;
+  @Spec private CommandSpec command;
+
+  @Override
+  public Integer call() throws IOException {
+    Exporter.Result result;
+    try (var job = new InterruptibleJob(progress())) {
+      // Unlike System.out, this stream reports a full disk or a closed pipe.
+      result =
+          file.toString().equals("-")
+              ? export(new FileOutputStream(FileDescriptor.out), job)
+              : exportToFile(job);
+    }
+    PrintWriter err = command.commandLine().getErr();
+    err.printf(
+        "Exported %s as of commit %d.%n",
+        TransferOptions.summary(result.objects(), result.roots()), result.commitNumber());
+    if (result.plainObjects() > 0) {
+      err.printf(
+          "%,d of them are plain bytes. An import gives objects new ids, and cannot update ids inside those.%n",
+          result.plainObjects());
+    }
+    return 0;
+  }
+
+  /** The file appears only once it is whole and on disk. */
+  private Exporter.Result exportToFile(Reporter reporter) throws IOException {
+    if (Files.exists(file) && !Files.isRegularFile(file)) {
+      throw new CommandException(
+          file + " is not a file. Leave it out to write to standard output.");
+    }
+    if (Files.exists(file) && !force) {
+      throw new CommandException(file + " already exists. Give --force to replace it.");
+    }
+    Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
+    Path partial = Files.createTempFile(folder.toRealPath(), file.getFileName() + ".", ".partial");
+    try {
+      Exporter.Result result;
+      try (var output = new FileOutputStream(partial.toFile())) {
+        result = export(output, reporter);
+        output.getFD().sync();
+      }
+      Files.move(partial, file, ATOMIC_MOVE);
+      return result;
+    } finally {
+      Files.deleteIfExists(partial);
+    }
+  }
+
+  private Exporter.Result export(OutputStream output, Reporter reporter) throws IOException {
+    try (Database database = connection.connect()) {
+      return Exporter.run(database, output, transfer.scratch, reporter);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package dev.keelson.cli;
+
+import dev.keelson.cli.transfer.Importer;
+import dev.keelson.client.Database;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "import", description = "Add the objects and roots in a JSON Lines file.")
+final class ImportCommand extends Subcommand {
+  @Parameters(paramLabel = "FILE", description = "The file, or - for standard input.")
+  private Path file;
+
+  @Option(names = "--replace-roots", description = "Take over the names of roots that exist.")
+  private boolean replaceRoots;
+
+  @Mixin private TransferOptions transfer;
+  @Mixin private ConnectionOptions connection;
+
+  @Override
+  public Integer call() throws IOException {
+    try (var job = new InterruptibleJob(progress());
+        InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file);
+        Database database =
+            Database.connect(connection.clientOptions().withCacheBytes(Importer.CACHE_BYTES))) {
+      Importer.Result result =
+          new Importer(database, replaceRoots, job).run(input, transfer.scratch);
+      out().printf("Imported %s.%n", TransferOptions.summary(result.objects(), result.roots()));
+      if (result.roots() == 0 && result.objects() > 0) {
+        out().println("The file names no root, so only an export will find these objects.");
+      }
+    }
+    return 0;
+  }
+}

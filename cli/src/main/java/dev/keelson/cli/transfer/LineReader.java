@@ -1,0 +1,254 @@
+package dev.keelson.cli.transfer;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.io.JsonEOFException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.BigIntegerNode;
+import com.fasterxml.jackson.databind.node.BinaryNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.DoubleNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.LongNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.keelson.cli.CommandException;
+import dev.keelson.objects.Document;
+import dev.keelson.protocol.Limits;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.math.BigDecimal;
+import java.util.Base64;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Parses a file into {@link Line}s, and refuses whatever it would have to guess at. */
+final class LineReader implements Closeable {
+  private static final int MAX_TOKEN_CHARS = 2 * Limits.OBJECT_BYTES;
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(StreamReadFeature.USE_FAST_BIG_NUMBER_PARSER)
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxStringLength(MAX_TOKEN_CHARS)
+                  .maxNameLength(MAX_TOKEN_CHARS)
+                  .maxNumberLength(MAX_TOKEN_CHARS)
+                  .build())
+          .build();
+
+  private final JsonParser in;
+  private final ToLongFunction<String> references;
+  private long lineNumber = 1;
+
+  /** A lower bound on the stored size of the current line, which bounds its memory. */
+  private long weight;
+
+  /** The function gives the number to put in a reference to each id. */
+  LineReader(InputStream input, ToLongFunction<String> references) throws IOException {
+    this.in = JSON.createParser(input);
+    this.references = references;
+  }
+
+  /** Where the latest line began. */
+  long lineNumber() {
+    return lineNumber;
+  }
+
+  CommandException error(String problem) {
+    return error(lineNumber, problem);
+  }
+
+  static CommandException error(long lineNumber, String problem) {
+    return new CommandException("line " + lineNumber + ": " + problem);
+  }
+
+  /** The next line, or null at the end of the file. */
+  @Nullable Line next() throws IOException {
+    boolean begun = false;
+    try {
+      JsonToken token = in.nextToken();
+      if (token == null) {
+        return null;
+      }
+      begun = true;
+      lineNumber = in.currentTokenLocation().getLineNr();
+      weight = 0;
+      if (token != JsonToken.START_OBJECT) {
+        throw error("expected one JSON object a line, with no array around them");
+      }
+      return interpret(readObject());
+    } catch (JsonEOFException e) {
+      throw error("the file ends in the middle of this line");
+    } catch (JsonProcessingException e) {
+      long at = in.currentLocation().getLineNr();
+      String problem = "invalid JSON: " + e.getOriginalMessage();
+      throw begun && at != lineNumber
+          ? error(problem + " (seen on line " + at + ")")
+          : error(at, problem);
+    }
+  }
+
+  private Line interpret(JsonNode line) {
+    if (has(line, "id", "type", "value")) {
+      if (!(line.path("value") instanceof ObjectNode fields)) {
+        throw error("\"value\" must be a JSON object of fields");
+      }
+      return new Line.Typed(id(line.path("id")), new Document(text(line, "type"), fields));
+    }
+    if (has(line, "id", "bytes")) {
+      return new Line.Plain(id(line.path("id")), base64(line, "bytes"));
+    }
+    if (has(line, "id", "deleted") && line.path("deleted").booleanValue()) {
+      return new Line.Deleted(id(line.path("id")));
+    }
+    if (has(line, "root", "id")) {
+      return new Line.Root(text(line, "root"), id(line.path("id")));
+    }
+    if (has(line, "keelson") || has(line, "keelson", "snapshot")) {
+      if (line.path("keelson").longValue() != Line.FORMAT_VERSION) {
+        throw error(
+            "the file is in format version %s, and this program reads version %d"
+                .formatted(line.path("keelson"), Line.FORMAT_VERSION));
+      }
+      return new Line.Header(line.has("snapshot"));
+    }
+    if (has(line, "end")) {
+      return new Line.End();
+    }
+    throw error(
+        "expected the keys [id, type, value], [id, bytes] or [root, id], but found %.200s"
+            .formatted(line.propertyStream().map(Map.Entry::getKey).toList()));
+  }
+
+  private static boolean has(JsonNode line, String... keys) {
+    for (String key : keys) {
+      if (!line.has(key)) {
+        return false;
+      }
+    }
+    return line.size() == keys.length;
+  }
+
+  private String id(JsonNode node) {
+    if (!node.isTextual() && !node.isIntegralNumber()) {
+      throw error("an id must be a string or a whole number, not %.80s".formatted(node));
+    }
+    return node.asText();
+  }
+
+  private String text(JsonNode object, String key) {
+    if (!object.path(key).isTextual()) {
+      throw error("\"" + key + "\" must be a string");
+    }
+    return object.path(key).textValue();
+  }
+
+  private byte[] base64(JsonNode object, String key) {
+    try {
+      return Base64.getDecoder().decode(text(object, key));
+    } catch (IllegalArgumentException e) {
+      throw error("\"" + key + "\" is not Base64: " + e.getMessage());
+    }
+  }
+
+  private JsonNode read(JsonToken token) throws IOException {
+    weigh(token == JsonToken.VALUE_STRING ? in.getTextLength() / 2 : 1);
+    return switch (token) {
+      case START_OBJECT -> readObject();
+      case START_ARRAY -> {
+        ArrayNode array = JsonNodeFactory.instance.arrayNode();
+        for (JsonToken item = in.nextToken(); item != JsonToken.END_ARRAY; item = in.nextToken()) {
+          array.add(read(item));
+        }
+        yield array;
+      }
+      case VALUE_STRING -> TextNode.valueOf(in.getText());
+      case VALUE_NUMBER_INT ->
+          in.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+              ? BigIntegerNode.valueOf(in.getBigIntegerValue())
+              : LongNode.valueOf(in.getLongValue());
+      case VALUE_NUMBER_FLOAT -> fraction(in.getText());
+      case VALUE_TRUE, VALUE_FALSE -> BooleanNode.valueOf(token == JsonToken.VALUE_TRUE);
+      default -> NullNode.getInstance();
+    };
+  }
+
+  /** A double if that prints as these very digits, and otherwise an exact decimal. */
+  private JsonNode fraction(String digits) {
+    double value = Double.parseDouble(digits);
+    if (Double.toString(value).equals(digits)) {
+      return DoubleNode.valueOf(value);
+    }
+    try {
+      return DecimalNode.valueOf(new BigDecimal(digits));
+    } catch (NumberFormatException e) {
+      throw error("the exponent of %.80s is out of range".formatted(digits));
+    }
+  }
+
+  private JsonNode readObject() throws IOException {
+    ObjectNode object = JsonNodeFactory.instance.objectNode();
+    String marker = null;
+    while (in.nextToken() == JsonToken.FIELD_NAME) {
+      String key = in.currentName();
+      weigh(key.length() / 2);
+      if (key.startsWith("$$")) {
+        key = key.substring(1);
+      } else if (key.startsWith("$")) {
+        marker = key;
+      }
+      object.set(key, read(in.nextToken()));
+    }
+    return marker == null ? object : special(marker, object);
+  }
+
+  private JsonNode special(String marker, ObjectNode object) {
+    if (object.size() == 1 && marker.equals("$ref")) {
+      return Document.reference(references.applyAsLong(id(object.path(marker))));
+    }
+    if (object.size() == 1 && marker.equals("$bytes")) {
+      return BinaryNode.valueOf(base64(object, marker));
+    }
+    if (object.size() == 1 && marker.equals("$double")) {
+      String name = text(object, marker);
+      if (!Set.of("NaN", "Infinity", "-Infinity").contains(name)) {
+        throw error("\"$double\" must be \"NaN\", \"Infinity\" or \"-Infinity\"");
+      }
+      return DoubleNode.valueOf(Double.parseDouble(name));
+    }
+    throw error(
+        ("the key \"%1$.80s\" is reserved: $ref, $bytes and $double stand alone in an object."
+                + " For a field of that name write \"$%1$.80s\"")
+            .formatted(marker));
+  }
+
+  private void weigh(int bytes) {
+    weight += bytes;
+    if (weight > Limits.OBJECT_BYTES) {
+      throw tooLarge(lineNumber);
+    }
+  }
+
+  static CommandException tooLarge(long lineNumber) {
+    return error(
+        lineNumber,
+        "the object is larger than the limit of " + (Limits.OBJECT_BYTES >> 20) + " MiB");
+  }
+
+  @Override
+  public void close() throws IOException {
+    in.close();
+  }
+}

@@ -1,0 +1,168 @@
+package dev.keelson.cli.transfer;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
+import com.fasterxml.jackson.core.util.Separators;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.LongNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.keelson.objects.Document;
+import dev.keelson.objects.WrongTypeException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.Writer;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes objects and roots as the lines that import reads. */
+public final class LineWriter implements Closeable {
+  private static final JsonFactory JSON =
+      new JsonFactoryBuilder()
+          .rootValueSeparator("")
+          .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
+          .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+          .disable(StreamWriteFeature.AUTO_CLOSE_CONTENT)
+          .build();
+
+  private final JsonGenerator out;
+  private final LongConsumer references;
+
+  /** The consumer is told of each id that is referred to. */
+  LineWriter(OutputStream output, LongConsumer references) throws IOException {
+    this.out = JSON.createGenerator(output);
+    this.references = references;
+  }
+
+  /** A writer for people: indented, or a line an object. */
+  public LineWriter(Writer output, boolean indented) throws IOException {
+    this.out = JSON.createGenerator(output);
+    this.references = _ -> {};
+    if (indented) {
+      out.setPrettyPrinter(
+          new DefaultPrettyPrinter()
+              .withSeparators(
+                  Separators.createDefaultInstance()
+                      .withRootSeparator("")
+                      .withObjectFieldValueSpacing(Separators.Spacing.AFTER)));
+    }
+  }
+
+  void header(long snapshot) throws IOException {
+    out.writeStartObject();
+    out.writeNumberField("keelson", Line.FORMAT_VERSION);
+    out.writeNumberField("snapshot", snapshot);
+    endLine();
+  }
+
+  /** Writes an object, and returns false if it had to be written as plain bytes. */
+  public boolean object(long id, byte[] bytes) throws IOException {
+    out.writeStartObject();
+    out.writeNumberField("id", id);
+    Document document = exactDocument(bytes);
+    if (document == null) {
+      out.writeBinaryField("bytes", bytes);
+    } else {
+      out.writeStringField("type", document.type());
+      out.writeFieldName("value");
+      write(document.fields());
+    }
+    endLine();
+    return document != null;
+  }
+
+  /** The document that says all there is in these bytes, or null if there is none. */
+  private static @Nullable Document exactDocument(byte[] bytes) {
+    if (!Document.isDocument(bytes)) {
+      return null;
+    }
+    try {
+      Document document = Document.decode(bytes);
+      return Arrays.equals(document.encode(), bytes) ? document : null;
+    } catch (WrongTypeException | IllegalArgumentException e) {
+      return null;
+    }
+  }
+
+  void deleted(long id) throws IOException {
+    out.writeStartObject();
+    out.writeNumberField("id", id);
+    out.writeBooleanField("deleted", true);
+    endLine();
+  }
+
+  /** Writes a root. */
+  public void root(String name, long id) throws IOException {
+    references.accept(id);
+    out.writeStartObject();
+    out.writeStringField("root", name);
+    out.writeNumberField("id", id);
+    endLine();
+  }
+
+  void end() throws IOException {
+    out.writeStartObject();
+    out.writeBooleanField("end", true);
+    endLine();
+  }
+
+  private void endLine() throws IOException {
+    out.writeEndObject();
+    out.writeRaw('\n');
+  }
+
+  private void write(JsonNode node) throws IOException {
+    switch (node.getNodeType()) {
+      case OBJECT -> {
+        out.writeStartObject();
+        for (Map.Entry<String, JsonNode> field : node.properties()) {
+          out.writeFieldName(
+              field.getKey().startsWith("$") ? "$" + field.getKey() : field.getKey());
+          write(field.getValue());
+        }
+        out.writeEndObject();
+      }
+      case ARRAY -> {
+        out.writeStartArray();
+        for (JsonNode item : node) {
+          write(item);
+        }
+        out.writeEndArray();
+      }
+      case POJO -> {
+        references.accept(Document.target(node));
+        special("$ref", LongNode.valueOf(Document.target(node)));
+      }
+      case BINARY -> special("$bytes", TextNode.valueOf(node.asText()));
+      case NUMBER -> {
+        if (node.isDouble() && !Double.isFinite(node.doubleValue())) {
+          special("$double", TextNode.valueOf(Double.toString(node.doubleValue())));
+        } else {
+          out.writeNumber(node.numberValue().toString());
+        }
+      }
+      case STRING -> out.writeString(node.textValue());
+      case BOOLEAN -> out.writeBoolean(node.booleanValue());
+      case NULL, MISSING -> out.writeNull();
+    }
+  }
+
+  private void special(String marker, JsonNode value) throws IOException {
+    out.writeStartObject();
+    out.writeFieldName(marker);
+    write(value);
+    out.writeEndObject();
+  }
+
+  /** Flushes, and leaves the output open. */
+  @Override
+  public void close() throws IOException {
+    out.close();
+  }
+}

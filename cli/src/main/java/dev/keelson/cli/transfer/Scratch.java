@@ -1,0 +1,60 @@
+package dev.keelson.cli.transfer;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A private folder for whatever grows with the input, so that memory does not. For one thread. */
+final class Scratch implements Closeable {
+  private final Path folder;
+  private final Arena arena = Arena.ofConfined();
+  private final List<Closeable> opened = new ArrayList<>();
+
+  Scratch(Path parent) throws IOException {
+    folder = Files.createTempDirectory(parent, "keelson-");
+  }
+
+  FileChannel file() throws IOException {
+    FileChannel file = FileChannel.open(nextPath(), CREATE_NEW, READ, WRITE);
+    opened.add(file);
+    return file;
+  }
+
+  DiskLongs longs() throws IOException {
+    return new DiskLongs(file(), arena);
+  }
+
+  Names names() {
+    Names names = new Names(nextPath());
+    opened.add(names);
+    return names;
+  }
+
+  private Path nextPath() {
+    return folder.resolve(Integer.toString(opened.size()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    arena.close();
+    for (Closeable resource : opened) {
+      resource.close();
+    }
+    try (Stream<Path> paths = Files.walk(folder)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+}

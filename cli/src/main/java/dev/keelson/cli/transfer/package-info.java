@@ -1,0 +1,5 @@
+/** Import and export of object graphs as JSON Lines. The guide describes the format. */
+@NullMarked
+package dev.keelson.cli.transfer;
+
+import org.jspecify.annotations.NullMarked;

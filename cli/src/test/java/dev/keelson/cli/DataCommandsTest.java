@@ -1,0 +1,58 @@
+package dev.keelson.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.testkit.TestDatabase;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Import, export, get and roots as a person uses them, on the file that the guide shows. */
+class DataCommandsTest {
+  @TempDir Path folder;
+  @AutoClose final TestDatabase database = TestDatabase.start();
+
+  private String run(int expectedExit, String... arguments) {
+    var output = new StringWriter();
+    List<String> all = new ArrayList<>(List.of(arguments));
+    all.add("--cluster=" + database.addresses().getFirst());
+    int exit =
+        Main.commandLine()
+            .setOut(new PrintWriter(output, true))
+            .setErr(new PrintWriter(output, true))
+            .execute(all.toArray(String[]::new));
+    assertThat(exit).as(output.toString()).isEqualTo(expectedExit);
+    return output.toString();
+  }
+
+  @Test
+  void importLookAroundAndExport() throws IOException {
+    String guide = Files.readString(Path.of("../docs/guide.md"));
+    String sample = guide.replaceFirst("(?s).*?```jsonl\n(.*?)```.*", "$1");
+    String file = Files.writeString(folder.resolve("deck.jsonl"), sample).toString();
+    assertThat(run(0, "roots")).contains("no roots");
+    assertThat(run(0, "import", file)).contains("Imported 3 objects and 1 root.");
+    assertThat(run(1, "import", file)).contains("\"deck-b\" exists", "--replace-roots");
+
+    assertThat(run(0, "roots")).containsPattern("deck-b +\\d+ +Deck");
+    String deck = run(0, "get", "--json", "deck-b");
+    String pipe = deck.replaceFirst("(?s).*?\"\\$ref\":(\\d+).*", "$1");
+    assertThat(run(0, "get", pipe)).contains("\"type\": \"Pipe\"", "\"name\": \"fuel-1\"");
+    assertThat(run(1, "get", "deck-c")).contains("neither a root nor an object id");
+
+    Path export = folder.resolve("export.jsonl");
+    assertThat(run(0, "export", export.toString())).contains("Exported 3 objects");
+    assertThat(Files.readString(export)).contains(deck, run(0, "roots", "--json"));
+    assertThat(run(1, "export", export.toString())).contains("--force");
+    run(0, "import", "--replace-roots", export.toString());
+    assertThat(run(0, "export", "--force", export.toString())).contains("Exported 6 objects");
+    assertThat(folder.toFile().list()).containsExactlyInAnyOrder("deck.jsonl", "export.jsonl");
+  }
+}

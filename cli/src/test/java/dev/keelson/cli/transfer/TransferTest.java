@@ -1,0 +1,287 @@
+package dev.keelson.cli.transfer;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.cli.CommandException;
+import dev.keelson.client.View;
+import dev.keelson.objects.Blob;
+import dev.keelson.objects.Index;
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.ObjectTransaction;
+import dev.keelson.objects.Ref;
+import dev.keelson.objects.Root;
+import dev.keelson.protocol.Ids;
+import dev.keelson.testkit.TestDatabase;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TransferTest {
+  record Link(String name, Ref<Link> next) {}
+
+  record Group(List<Ref<Link>> members) {}
+
+  record Ship(List<Ref<Group>> groups) {}
+
+  record Odd(
+      List<Double> doubles,
+      List<BigDecimal> decimals,
+      BigInteger big,
+      long least,
+      float single,
+      Blob mesh,
+      Map<String, String> text,
+      Ref<Link> gone,
+      Index<String, Link> links) {}
+
+  private static final Root<Ref<Link>> FIRST = Root.of("first", Link.class);
+  private static final Reporter QUIET = _ -> {};
+
+  @TempDir Path scratch;
+  @AutoClose final TestDatabase database = TestDatabase.start();
+  final Keelson db = Keelson.of(database.connect());
+
+  @AfterEach
+  void noWorkingFilesAreLeft() {
+    assertThat(scratch).isEmptyDirectory();
+  }
+
+  private Importer.Result load(Keelson into, byte[] file, Reporter reporter) throws IOException {
+    return new Importer(into.raw(), false, reporter).run(new ByteArrayInputStream(file), scratch);
+  }
+
+  private Importer.Result load(String file) throws IOException {
+    return load(db, file.getBytes(UTF_8), QUIET);
+  }
+
+  private String export(Keelson from, Reporter reporter) throws IOException {
+    var file = new ByteArrayOutputStream();
+    Exporter.run(from.raw(), file, scratch, reporter);
+    return file.toString(UTF_8);
+  }
+
+  private static String link(String id, String next) {
+    return "{\"id\":\"%1$s\",\"type\":\"Link\",\"value\":{\"name\":\"%1$s\",\"next\":{\"$ref\":\"%2$s\"}}}\n"
+        .formatted(id, next);
+  }
+
+  /** A cycle that spans several transactions. */
+  private static String ring(int size) {
+    return IntStream.range(0, size)
+        .mapToObj(i -> link("n" + i, "n" + (i + 1) % size))
+        .collect(Collectors.joining("", "{\"root\":\"first\",\"id\":\"n0\"}\n", ""));
+  }
+
+  @Test
+  void cyclesAndForwardReferencesAreLinked() throws IOException {
+    assertThat(load(ring(20_000))).isEqualTo(new Importer.Result(20_000, 1));
+    try (var view = db.snapshot()) {
+      Ref<Link> at = view.root(FIRST);
+      for (int i = 0; i < 20_000; i++) {
+        assertThat(view.get(at).name()).isEqualTo("n" + i);
+        at = view.get(at).next();
+      }
+      assertThat(at).isEqualTo(view.root(FIRST));
+    }
+  }
+
+  @Test
+  void aRoundTripLosesNothing() throws IOException {
+    var root = Root.of("odd ø", Odd.class);
+    byte[] lookalike = {(byte) 0xD9, 0x4B, 0x45, (byte) 0x83, 1, 0x60, (byte) 0xA0, 7};
+    Odd odd = db.update(tx -> tx.get(tx.root(root, () -> tx.create(odd(tx)))));
+    db.write(
+        tx -> {
+          tx.delete(odd.gone());
+          tx.setRoot(FIRST, odd.gone());
+          tx.raw().setRoot("plain", tx.raw().create(lookalike));
+          tx.raw().create(new byte[0]);
+        });
+    String file = export(db, QUIET);
+
+    try (var other = TestDatabase.start()) {
+      Keelson copy = Keelson.of(other.connect());
+      copy.write(tx -> tx.createApart(new Link("so that ids differ", null)));
+      load(copy, file.getBytes(UTF_8), QUIET);
+      try (var view = copy.snapshot()) {
+        Odd read = view.get(view.root(root));
+        assertThat(read)
+            .isEqualTo(
+                new Odd(
+                    odd.doubles(),
+                    odd.decimals(),
+                    odd.big(),
+                    odd.least(),
+                    odd.single(),
+                    odd.mesh(),
+                    odd.text(),
+                    view.root(FIRST),
+                    read.links()));
+        assertThat(view.find(read.gone())).isEmpty();
+        assertThat(read.links().entries(view))
+            .hasSize(4000)
+            .allMatch(entry -> view.get(entry.getValue()).name().equals(entry.getKey()));
+        assertThat(view.raw().get(view.raw().root("plain").orElseThrow())).isEqualTo(lookalike);
+      }
+      assertThat(withoutIds(export(copy, QUIET)).filter(line -> !line.contains("ids differ")))
+          .isEqualTo(withoutIds(file).toList());
+    }
+  }
+
+  private static Odd odd(ObjectTransaction tx) {
+    Index<String, Link> links = tx.createIndex(String.class, Link.class);
+    links.putAll(
+        tx,
+        IntStream.range(0, 4000)
+            .mapToObj(i -> "k" + i)
+            .collect(Collectors.toMap(key -> key, key -> tx.create(new Link(key, null)))));
+    return new Odd(
+        List.of(0.1, -0.0, 1e21, 2e-3, Double.MIN_VALUE, Double.NaN, Double.NEGATIVE_INFINITY),
+        Stream.of("1.50", "0.1", "15", "1E+3", "1E-400", "0.000", "0.12345678901234567890123")
+            .map(BigDecimal::new)
+            .toList(),
+        BigInteger.TEN.pow(1500).negate(),
+        Long.MIN_VALUE,
+        0.1f,
+        Blob.of(new byte[] {0, -1, 10}),
+        Map.of("$ref", "007", "$$", "\uD83D\uDEA2\n\0\"", "", "1e3"),
+        tx.create(new Link("gone", null)),
+        links);
+  }
+
+  private static Stream<String> withoutIds(String file) {
+    return file.replaceAll("(\"id\"|\"\\$ref\"|\"snapshot\"):\\d+", "$1:0").lines().sorted();
+  }
+
+  @Test
+  void anExportIsOneSnapshot() throws IOException {
+    load(ring(3));
+    String before = export(db, QUIET);
+    String during =
+        export(db, _ -> db.write(tx -> tx.setRoot(FIRST, tx.create(new Link("late", null)))));
+    assertThat(during.lines().skip(1)).isEqualTo(before.lines().skip(1).toList());
+  }
+
+  @Test
+  void membersOfAGroupShareAPageInAnyFileOrder() throws IOException {
+    List<String> lines = new ArrayList<>(List.of("{\"root\":\"ship\",\"id\":\"ship\"}\n"));
+    lines.add("{\"id\":\"ship\",\"type\":\"Ship\",\"value\":{\"groups\":" + refs("g", 30) + "}}\n");
+    for (int g = 0; g < 30; g++) {
+      lines.add(
+          "{\"id\":\"g%d\",\"type\":\"Group\",\"value\":{\"members\":%s}}\n"
+              .formatted(g, refs(g + "-", 40)));
+      for (int m = 0; m < 40; m++) {
+        lines.add(link(g + "-" + m, (g + 1) % 30 + "-" + m));
+      }
+    }
+    Collections.shuffle(lines, new Random(1));
+    load(String.join("", lines));
+
+    List<Group> groups =
+        db.read(tx -> tx.getAll(tx.get(tx.root(Root.of("ship", Ship.class))).groups()));
+    assertThat(groups)
+        .hasSize(30)
+        .allMatch(
+            group -> group.members().stream().map(m -> Ids.page(m.id())).distinct().count() == 1);
+  }
+
+  private static String refs(String prefix, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> "{\"$ref\":\"" + prefix + i + "\"}")
+        .toList()
+        .toString();
+  }
+
+  @Test
+  void errorsNameTheLineAndNothingIsWritten() throws IOException {
+    String typed = "{\"id\":1,\"type\":\"T\",\"value\":%s}\n";
+    Map<String, String> cases = new LinkedHashMap<>();
+    cases.put(link("a", "a"), "the id \"a\" is already used on line 1");
+    cases.put(link("b", "typo"), "no line of the file has the id \"typo\"");
+    cases.put("{\"id\":1,\"type\":\"T\",\"value\":{}\n" + link("c", "a"), "invalid JSON");
+    cases.put("{\"id\":1,", "");
+    cases.put("oops\n", "invalid JSON");
+    cases.put("[1]", "expected one JSON object a line");
+    cases.put("{\"id\":1,\"type\":\"T\",\"value\":{},\"extra\":1}", "expected the keys");
+    cases.put("{\"id\":1.5,\"bytes\":\"\"}", "an id must be");
+    cases.put("{\"id\":1,\"bytes\":\"*\"}", "\"bytes\" is not Base64");
+    cases.put("{\"keelson\":2}", "the file is in format version 2");
+    cases.put(typed.formatted("{\"a\":1,\"a\":2}"), "invalid JSON: Duplicate field 'a'");
+    cases.put(typed.formatted("{\"a\":{\"$rfe\":1}}"), "the key \"$rfe\" is reserved");
+    cases.put(typed.formatted("{\"a\":\"\\ud800\"}"), "");
+    cases.put(typed.formatted("{\"a\":1e99999999999}"), "the exponent");
+    cases.put(typed.formatted("{\"a\":" + "[".repeat(5000)), "invalid JSON");
+    cases.put(typed.formatted("{\"a\":\"" + "x".repeat(17 << 20) + "\"}"), "the object is larger");
+    cases.forEach(
+        (bad, problem) ->
+            assertThatThrownBy(() -> load(link("a", "a") + "\n" + bad))
+                .isInstanceOf(CommandException.class)
+                .hasMessageStartingWith("line 3: " + problem));
+    assertThatThrownBy(
+            () -> load(db, (link("a", "a") + link("rør", "a")).getBytes(ISO_8859_1), QUIET))
+        .hasMessageStartingWith("line 2: invalid JSON: Invalid UTF-8");
+    assertThat(export(db, QUIET)).hasLineCount(2);
+  }
+
+  @Test
+  void anExportThatWasCutShortIsRefused() throws IOException {
+    load(ring(3));
+    String cut = export(db, QUIET).lines().limit(4).collect(Collectors.joining("\n"));
+    assertThatThrownBy(() -> load(cut)).hasMessageStartingWith("line 4: the export is cut short");
+  }
+
+  @Test
+  void filesSavedOnWindowsAreRead() throws IOException {
+    String file = ring(2).replace("\n", "\r\n\r\n");
+    assertThat(load("\uFEFF" + file).objects()).isEqualTo(2);
+    assertThat(load(db, file.replace("first", "second").getBytes(UTF_16), QUIET).objects())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void aFailureHalfWayShowsNoRootAndLeavesNoObjects() throws IOException {
+    Reporter failing =
+        status -> {
+          if (status.get().startsWith("Stored 16")) {
+            assertThat(db.raw().read(View::roots)).isEmpty();
+            throw new CommandException("Interrupted.");
+          }
+        };
+    assertThatThrownBy(() -> load(db, ring(20_000).getBytes(UTF_8), failing))
+        .hasMessage("Interrupted. Nothing was imported.");
+    assertThat(export(db, QUIET)).hasLineCount(2);
+  }
+
+  @Test
+  void aRootThatAppearsMeanwhileIsNotReplaced() throws IOException {
+    Reporter rival =
+        status -> {
+          if (status.get().startsWith("Stored")) {
+            db.write(tx -> tx.setRoot(FIRST, tx.create(new Link("rival", null))));
+          }
+        };
+    assertThatThrownBy(() -> load(db, ring(5).getBytes(UTF_8), rival))
+        .hasMessageContaining("--replace-roots");
+    assertThat(export(db, QUIET)).hasLineCount(4).contains("rival");
+  }
+}
