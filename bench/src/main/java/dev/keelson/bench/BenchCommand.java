@@ -1,5 +1,6 @@
 package dev.keelson.bench;
 
+import dev.keelson.bench.features.FeaturesCommand;
 import dev.keelson.bench.keelson.KeelsonStore;
 import dev.keelson.bench.load.Audit;
 import dev.keelson.bench.load.Caches;
@@ -30,7 +31,7 @@ import picocli.CommandLine.Option;
         "Measures a workload and checks every answer. Starts its own servers unless it is given a cluster. The steps load, run and merge spread a run over many machines.",
     sortOptions = false,
     abbreviateSynopsis = true,
-    subcommands = {LoadCommand.class, RunCommand.class, MergeCommand.class})
+    subcommands = {FeaturesCommand.class, LoadCommand.class, RunCommand.class, MergeCommand.class})
 final class BenchCommand implements Callable<Integer> {
   private static final int TRIAL_SECONDS = 3;
   private static final long LEAD_IN_MILLIS = 1000;

@@ -1,0 +1,71 @@
+package dev.keelson.bench.features;
+
+import dev.keelson.cli.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Runs each feature at a small and a large size, each on a new cluster of three processes. */
+@Command(
+    name = "features",
+    description = "Time typed objects, indexes, watches, import and export.")
+public final class FeaturesCommand implements Callable<Integer> {
+  enum Feature {
+    TYPED(1_000, 1_000_000),
+    INDEX(1_000, 10_000_000),
+    WATCH(1, 250),
+    TRANSFER(1_000, 2_000_000);
+
+    private final int small;
+    private final int large;
+
+    Feature(int small, int large) {
+      this.small = small;
+      this.large = large;
+    }
+  }
+
+  @Parameters(paramLabel = "FEATURE", description = "Of ${COMPLETION-CANDIDATES}. Default: all.")
+  private List<Feature> features = List.of(Feature.values());
+
+  @Option(names = "--size", split = ",", description = "Sizes in place of each feature's own two.")
+  private List<Integer> sizes = List.of();
+
+  @Override
+  public Integer call() throws Exception {
+    for (Feature feature : features) {
+      for (int size : sizes.isEmpty() ? List.of(feature.small, feature.large) : sizes) {
+        if (size < 1) {
+          throw new IllegalArgumentException("--size must be at least 1");
+        }
+        run(feature, size);
+      }
+    }
+    return 0;
+  }
+
+  private static void run(Feature feature, int size) throws Exception {
+    System.out.printf("%s, size %,d%n", feature.name().toLowerCase(Locale.ROOT), size);
+    Path folder = Files.createTempDirectory("keelson-features");
+    LocalCluster cluster = LocalCluster.create(folder, LocalCluster.Spec.of(3));
+    try {
+      cluster.start();
+      cluster.awaitReady(Duration.ofMinutes(1));
+      var trial = new Trial(cluster.clientOptions(), folder, size);
+      switch (feature) {
+        case TYPED -> TypedTimings.run(trial);
+        case INDEX -> IndexTimings.run(trial);
+        case WATCH -> WatchTimings.run(trial);
+        case TRANSFER -> TransferTimings.run(trial);
+      }
+    } finally {
+      cluster.delete();
+    }
+  }
+}
