@@ -427,8 +427,12 @@ final class Cache {
   }
 
   private void keepOld(long id, Copy copy, long until) {
-    if (!readers.isEmpty()) {
-      oldCopies.add(id, copy, until);
+    for (Reader reader : readers) {
+      long snapshot = reader.snapshot();
+      if (copy.number() <= snapshot && snapshot <= until) {
+        oldCopies.add(id, copy, until);
+        return;
+      }
     }
   }
 

@@ -53,10 +53,11 @@ final class Locks implements Session.Tenant {
       }
       long id = Ids.of(objects.page(0), Long.numberOfTrailingZeros(objects.mask(0)));
       Reply.Holder holder = holder(id);
+      // A client's locks lapse together, so an earlier one on the same object vouches for this one.
       return holder != null
           && !incarnation.cache.isVoid()
           && holder.client() == incarnation.id
-          && holder.lock() == lock;
+          && holder.lock() <= lock;
     }
 
     @Override

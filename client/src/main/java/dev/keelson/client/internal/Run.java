@@ -67,9 +67,9 @@ class Run extends OnlineView {
     }
   }
 
-  /** A stale run must not show an old number, and what it reads next must match the one shown. */
+  /** A run that stands never shows a stale number. A read-only one then stays at that number. */
   @Override
-  public long commitNumber() {
+  public final long commitNumber() {
     if (!isConfirmed() && !isKnownStale()) {
       checkOpen();
       catchUp();
@@ -186,7 +186,7 @@ class Run extends OnlineView {
 
   /** Whether a later snapshot is of any use. */
   boolean gainsByAdvancing() {
-    return !isConfirmed() && !numberShown;
+    return !isConfirmed();
   }
 
   /** Whether to sync before reading a hot object for the first time. */

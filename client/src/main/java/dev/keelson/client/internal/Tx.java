@@ -135,15 +135,6 @@ final class Tx extends Run implements OpenTransaction {
   }
 
   @Override
-  public long commitNumber() {
-    if (!isConfirmed() && !isKnownStale()) {
-      checkOpen();
-      catchUp();
-    }
-    return snapshot();
-  }
-
-  @Override
   public long commit() {
     long number = tryCommit();
     if (number == CONFLICT) {

@@ -1,0 +1,110 @@
+package dev.keelson.client.internal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.Database;
+import dev.keelson.protocol.Ids;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CacheFileTest extends ScriptedTest {
+  @TempDir Path folder;
+
+  @Test
+  void theFormatIsPinned() {
+    assertThat(CacheFile.CODEC.layout())
+        .as("a change needs a new RecordFile.FORMAT")
+        .isEqualTo(
+            "{1=(long long long long long (long long [VALUE, DELETED, WITHHELD, DELTA] bytes)*),"
+                + " 2=(long long long longs longs longs)}");
+  }
+
+  @Test
+  void aRestartFetchesOnlyWhatChanged() throws IOException {
+    long[] ids = fill(10);
+    assertThat(fetchedBytes("cache", ids)).isEqualTo(400L * ids.length);
+    set(1, ids[5], ids[500]);
+    assertThat(fetchedBytes("cache", ids)).isEqualTo(2 * Long.BYTES);
+    assertThat(fetchedBytes("cache", ids)).isZero();
+    assertThat(
+            PosixFilePermissions.toString(Files.getPosixFilePermissions(folder.resolve("cache"))))
+        .isEqualTo("rw-------");
+  }
+
+  @Test
+  void theCacheSurvivesACrash() throws IOException {
+    long[] ids = fill(10);
+    connect("cache").read(view -> view.getMany(ids));
+    ScriptedCluster.awaitTrue(() -> folder.resolve("cache").toFile().length() > 400L * ids.length);
+    Files.copy(folder.resolve("cache"), folder.resolve("crashed"));
+    assertThat(fetchedBytes("crashed", ids)).isLessThanOrEqualTo(400 * Ids.SLOTS);
+  }
+
+  @Test
+  void damageAnywhereCostsARefetchAndNoWrongValue() throws IOException {
+    long[] ids = fill(3);
+    fetchedBytes("cache", ids);
+    set(1, ids[0]);
+    fetchedBytes("cache", ids);
+    byte[] intact = Files.readAllBytes(folder.resolve("cache"));
+    SplittableRandom random = new SplittableRandom(1);
+    for (int trial = 0; trial < 100; trial++) {
+      byte[] damaged =
+          trial % 4 == 3
+              ? Arrays.copyOf(intact, 1 + random.nextInt(intact.length))
+              : intact.clone();
+      damaged[trial < 30 ? Math.min(trial, damaged.length - 1) : random.nextInt(damaged.length)] ^=
+          0x10;
+      Files.write(folder.resolve("cache"), damaged);
+      assertThat(fetchedBytes("cache", ids)).isLessThanOrEqualTo(400L * ids.length);
+    }
+  }
+
+  @Test
+  void anotherDatabasesFileIsNotTrusted() {
+    fetchedBytes("cache", X, Y);
+    cluster.model = new ModelDatabase(8);
+    set(5, X, Y);
+    set(6, NEAR_X);
+    assertThat(fetchedBytes("cache", X)).isPositive();
+    assertThat(fetchedBytes("cache", X)).isZero();
+    assertThat(fetchedBytes("cache", Y)).isPositive();
+  }
+
+  @Test
+  void oneFileServesOneClientAtATime() {
+    connect("cache");
+    assertThatThrownBy(() -> connect("cache")).hasMessageContaining("Another client");
+  }
+
+  @Test
+  void someOtherFileIsLeftAlone() throws IOException {
+    Files.writeString(folder.resolve("notes"), "a year of notes");
+    assertThatThrownBy(() -> connect("notes")).hasMessageContaining("not a cache file");
+    assertThatThrownBy(() -> connect("notes")).hasMessageContaining("not a cache file");
+    assertThat(folder.resolve("notes")).hasContent("a year of notes");
+  }
+
+  private Database connect(String file) {
+    return cluster.connect(ScriptedCluster.options().withCacheFile(folder.resolve(file)));
+  }
+
+  /** Starts a client, checks that it reads the truth, and tells how much it fetched for that. */
+  private long fetchedBytes(String file, long... ids) {
+    try (Database db = connect(file)) {
+      List<byte[]> values = db.read(view -> view.getMany(ids));
+      for (int i = 0; i < ids.length; i++) {
+        assertThat(values.get(i)).isEqualTo(cluster.current(ids[i]).bytes());
+      }
+      return db.stats().bytesReceived();
+    }
+  }
+}

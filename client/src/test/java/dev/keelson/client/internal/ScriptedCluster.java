@@ -1,0 +1,316 @@
+package dev.keelson.client.internal;
+
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.Database;
+import dev.keelson.client.internal.ModelDatabase.ModelSession;
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Call;
+import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.PageImage;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.TxId;
+import dev.keelson.protocol.Version;
+import dev.keelson.protocol.Write;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Gateways in front of a {@link ModelDatabase}, whose handling of any call a test can take over.
+ */
+final class ScriptedCluster implements Platform, AutoCloseable {
+  static final String[] ADDRESSES = {"a:1", "b:1"};
+
+  /** Every request but heartbeats, as it arrives. */
+  final List<Request> requests = new CopyOnWriteArrayList<>();
+
+  final List<Request.Heartbeat> heartbeats = new CopyOnWriteArrayList<>();
+  final List<Connection> connections = new CopyOnWriteArrayList<>();
+  volatile ModelDatabase model = new ModelDatabase(7);
+
+  private record Rule(Class<? extends Request> kind, Predicate<Incoming> takes) {}
+
+  private final Platform real = new SocketPlatform(ClientOptions.of(ADDRESSES));
+  private final ExecutorService network = Executors.newSingleThreadExecutor();
+  private final List<Rule> rules = new CopyOnWriteArrayList<>();
+  private final List<Database> clients = new ArrayList<>();
+  private final Map<TxId, Reply> outcomes = new HashMap<>();
+  private long lastClient;
+  private long nextPage = 1_000_000;
+
+  static ClientOptions options() {
+    return ClientOptions.of(ADDRESSES).withCacheBytes(16 << 20);
+  }
+
+  Database connect() {
+    return connect(options());
+  }
+
+  Database connect(ClientOptions options) {
+    clients.add(Client.connect(options, this));
+    return clients.getLast();
+  }
+
+  /** Another client's commit. */
+  synchronized long commit(Map<Long, byte[]> values) {
+    return model.commit(values, null);
+  }
+
+  synchronized Version current(long id) {
+    return model.at(id, model.number);
+  }
+
+  /** Hands the next call of this kind to the script, which may serve it or not. */
+  void once(Class<? extends Request> kind, Consumer<Incoming> script) {
+    AtomicBoolean used = new AtomicBoolean();
+    always(
+        kind,
+        call -> {
+          boolean first = !used.getAndSet(true);
+          if (first) {
+            script.accept(call);
+          }
+          return first;
+        });
+  }
+
+  /** Offers every call of this kind to the script, which says whether it took it. */
+  void always(Class<? extends Request> kind, Predicate<Incoming> takes) {
+    rules.add(new Rule(kind, takes));
+  }
+
+  void clearRules() {
+    rules.clear();
+  }
+
+  void cutAll() {
+    connections.forEach(Connection::cut);
+  }
+
+  <R extends Request> List<R> seen(Class<R> kind) {
+    return requests.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  static void awaitTrue(BooleanSupplier condition) {
+    long deadline = System.nanoTime() + 30_000_000_000L;
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() > deadline) {
+        throw new AssertionError("The condition never held");
+      }
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+
+  @Override
+  public void close() {
+    clearRules();
+    clients.forEach(Database::close);
+    network.close();
+  }
+
+  @Override
+  public long nanoTime() {
+    return real.nanoTime();
+  }
+
+  @Override
+  public long randomLong() {
+    return real.randomLong();
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    real.schedule(delayNanos, task);
+  }
+
+  @Override
+  public void start(String name, Runnable task) {
+    real.start(name, task);
+  }
+
+  @Override
+  public Signal newSignal() {
+    return real.newSignal();
+  }
+
+  @Override
+  public Link connect(String address, Hello.Client hello, Listener listener) {
+    Connection connection = new Connection(address, listener);
+    connections.add(connection);
+    return connection;
+  }
+
+  final class Incoming {
+    final Connection connection;
+    final Call call;
+
+    Incoming(Connection connection, Call call) {
+      this.connection = connection;
+      this.call = call;
+    }
+
+    /** Carries the call out, and returns the reply without sending it. */
+    Reply carryOut() {
+      synchronized (ScriptedCluster.this) {
+        return handle(connection, call.request());
+      }
+    }
+
+    void serve() {
+      synchronized (ScriptedCluster.this) {
+        answer(carryOut());
+      }
+    }
+
+    void refuse(Reply.Reason reason) {
+      answer(new Reply.Refused(reason, "scripted"));
+    }
+
+    void answer(Reply reply) {
+      synchronized (ScriptedCluster.this) {
+        boolean bare = connection.session == null || call.request() instanceof Request.Heartbeat;
+        Answer answer =
+            new Answer(call.id(), bare ? null : connection.session.takeChanges(), reply);
+        connection.deliver(() -> connection.listener.onAnswer(answer));
+      }
+    }
+  }
+
+  final class Connection implements Link {
+    final String address;
+    private final Listener listener;
+    private ModelSession session;
+    volatile boolean frozen;
+    private volatile boolean closed;
+    private volatile long valueBytes;
+
+    Connection(String address, Listener listener) {
+      this.address = address;
+      this.listener = listener;
+    }
+
+    void cut() {
+      deliver(
+          () -> {
+            closed = true;
+            listener.onClosed("cut", false);
+          });
+    }
+
+    @Override
+    public void send(Call call) {
+      deliver(() -> receive(new Incoming(this, call)));
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public void close() {
+      closed = true;
+    }
+
+    @Override
+    public long bytesSent() {
+      return 0;
+    }
+
+    /** Counts fetched values only. */
+    @Override
+    public long bytesReceived() {
+      return valueBytes;
+    }
+
+    private void deliver(Runnable task) {
+      network.execute(
+          () -> {
+            if (!closed && !frozen) {
+              task.run();
+            }
+          });
+    }
+
+    private void receive(Incoming incoming) {
+      Request request = incoming.call.request();
+      if (request instanceof Request.Heartbeat heartbeat) {
+        heartbeats.add(heartbeat);
+      } else {
+        requests.add(request);
+      }
+      if (request instanceof Request.Forget || request instanceof Request.Release) {
+        incoming.carryOut();
+      } else if (rules.stream()
+          .noneMatch(rule -> rule.kind.isInstance(request) && rule.takes.test(incoming))) {
+        incoming.serve();
+      }
+    }
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // The cluster's lock is held.
+  private Reply handle(Connection from, Request request) {
+    return switch (request) {
+      case Request.Open open -> {
+        from.session = model.open();
+        boolean trusted = open.identity() == model.identity && open.number() <= model.number;
+        yield new Reply.Welcome(model.identity, trusted, List.of(ADDRESSES));
+      }
+      case Request.Sync sync ->
+          new Reply.Synced(
+              sync.wanted().stream()
+                  .map(held -> from.session.shortened(current(held.id()), held.number()))
+                  .toList());
+      case Request.Fetch fetch when fetch.snapshot() < model.floor -> tooOld();
+      case Request.Fetch fetch -> {
+        List<PageImage> images =
+            fetch.queries().stream().map(q -> from.session.fetch(fetch.snapshot(), q)).toList();
+        images.forEach(i -> i.versions().forEach(v -> from.valueBytes += v.bytes().length));
+        yield new Reply.Pages(images);
+      }
+      case Request.Forget forget -> {
+        Arrays.stream(forget.pages()).forEach(from.session.tracked::remove);
+        yield Reply.DONE;
+      }
+      case Request.Register _ -> new Reply.Registered(++lastClient);
+      case Request.Allocate allocate -> {
+        nextPage += allocate.pages();
+        yield new Reply.Allocated(nextPage - allocate.pages(), allocate.pages());
+      }
+      case Request.Commit commit -> decide(from, commit);
+      case Request.Resolve resolve ->
+          outcomes.computeIfAbsent(resolve.id(), _ -> new Reply.Fenced());
+      default -> Reply.DONE;
+    };
+  }
+
+  private Reply decide(Connection from, Request.Commit commit) {
+    List<Version> newer = model.newer(commit.reads(), commit.snapshot());
+    if (outcomes.containsKey(commit.id())) {
+      return new Reply.Refused(Reply.Reason.INVALID, "decided already");
+    } else if (commit.snapshot() < model.floor) {
+      return tooOld();
+    } else if (!newer.isEmpty()) {
+      return new Reply.Conflict(newer);
+    }
+    Map<Long, byte[]> values = new HashMap<>();
+    commit
+        .writes()
+        .forEach(w -> values.put(w.id(), w.kind() == Write.Kind.DELETE ? null : w.value()));
+    outcomes.put(commit.id(), new Reply.Committed(model.commit(values, from.session)));
+    return outcomes.get(commit.id());
+  }
+
+  private static Reply tooOld() {
+    return new Reply.Refused(Reply.Reason.TOO_OLD, "too old");
+  }
+}
