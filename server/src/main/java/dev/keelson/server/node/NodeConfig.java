@@ -180,9 +180,7 @@ public record NodeConfig(
   }
 
   private static void checkAddress(String key, String address) {
-    try {
-      Addresses.parse(address);
-    } catch (IllegalArgumentException e) {
+    if (!Addresses.isValid(address)) {
       throw mistake(key, "must be host:port, not \"" + address + '"');
     }
   }

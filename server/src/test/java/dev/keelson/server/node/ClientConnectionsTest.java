@@ -166,6 +166,23 @@ class ClientConnectionsTest {
   }
 
   @Test
+  void clientsThatAreEachWithinTheirLimitShareATotal() throws Exception {
+    Reply large = new Reply.Synced(List.of(Version.value(64, 1, new byte[Limits.OBJECT_BYTES])));
+    List<Caller> deaf = new ArrayList<>();
+    while (node.measure("connections_dropped") == 0) {
+      deaf.add(Caller.client(node));
+      ClientLink link = node.connected.take();
+      node.order(_ -> Collections.nCopies(5, new Answer(1, null, large)).forEach(link::send));
+      assertThat(node.measure("client_backlog_bytes"))
+          .isLessThanOrEqualTo(Runtime.getRuntime().maxMemory() / 4);
+    }
+    assertThat(deaf).hasSizeGreaterThan(1);
+    for (Caller caller : deaf) {
+      caller.close();
+    }
+  }
+
+  @Test
   void stalledLargeFramesGiveWayToOneThatMoves() throws Exception {
     List<Caller> stalled = new ArrayList<>();
     while (node.measure("client_frames_waiting") == 0) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.Host;
+import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.WalRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -112,6 +113,17 @@ class NodeTest {
     Files.writeString(
         config.data().resolve("keelson-node"), marker().replace("format 1", "format 2"));
     assertRefused(config, "has format 2");
+  }
+
+  @Test
+  void aDatabaseIsFoundedOnceInAnUnusedFolder() {
+    List<Topology.Node> nodes = List.of(new Topology.Node(1, config.listen(), "", false));
+    long identity = Node.found(config, nodes, 2, 1);
+    assertThatThrownBy(() -> Node.found(config, nodes, 2, 1))
+        .hasMessageContaining("needs an empty folder");
+    try (Puppet puppet = new Puppet(config.withDatabase(identity))) {
+      assertThat(puppet.recoveredLog).hasSize(1);
+    }
   }
 
   @Test

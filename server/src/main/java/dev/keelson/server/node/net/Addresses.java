@@ -29,6 +29,15 @@ public final class Addresses {
     return new InetSocketAddress(parsed.getHostString(), parsed.getPort());
   }
 
+  public static boolean isValid(String address) {
+    try {
+      parse(address);
+      return true;
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
+  }
+
   /** Whether it stands for every interface of the machine. */
   public static boolean isWildcard(String address) {
     InetAddress ip = NetUtil.createInetAddressFromIpAddressString(parse(address).getHostString());

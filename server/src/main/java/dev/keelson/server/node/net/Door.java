@@ -22,9 +22,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -91,22 +91,36 @@ final class Door implements AutoCloseable {
     }
   }
 
-  /** Makes one attempt to reach a node. One of the callbacks follows, on the logic's thread. */
+  /**
+   * Makes one attempt to reach a node. One of the callbacks follows, on the logic's thread, and
+   * that of a failure is told why.
+   */
   void dial(
       int node,
       String address,
       boolean bulk,
       Function<Channel, Connection> onConnected,
-      Runnable onFailed) {
+      Consumer<String> onFailed) {
     Dialing greeting = new Dialing(node, bulk, onConnected);
-    Runnable endOfAttempt =
-        () -> {
-          if (!greeting.connected) {
-            onFailed.run();
-          }
-        };
+    Consumer<String> onClosed =
+        why ->
+            loop.submit(
+                () -> {
+                  if (!greeting.connected) {
+                    onFailed.accept(why);
+                  }
+                });
     // Looking a name up may take seconds, so no event loop does it.
-    Thread.startVirtualThread(() -> connect(address, greeting, () -> loop.submit(endOfAttempt)));
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            connect(address, greeting)
+                .closeFuture()
+                .addListener(_ -> onClosed.accept("it did not answer the hello as that node"));
+          } catch (IOException | IllegalArgumentException e) {
+            onClosed.accept(String.valueOf(e.getMessage()));
+          }
+        });
   }
 
   @Override
@@ -114,11 +128,14 @@ final class Door implements AutoCloseable {
     threads.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private void connect(String address, Dialing greeting, Runnable onClosed) {
-    Optional<InetSocketAddress> target = dialable(address);
-    if (target.isEmpty() || threads.isShuttingDown()) {
-      onClosed.run();
-      return;
+  private Channel connect(String address, Dialing greeting) throws IOException {
+    InetSocketAddress target = Addresses.resolve(address);
+    if (target.isUnresolved()) {
+      throw new IOException("the host is unknown");
+    } else if (settings.tls() == null && !target.getAddress().isLoopbackAddress()) {
+      throw new IOException("without `credentials`, a node calls only loopback addresses");
+    } else if (threads.isShuttingDown()) {
+      throw new IOException("this node is stopping");
     }
     ChannelFuture connecting =
         new Bootstrap()
@@ -126,24 +143,12 @@ final class Door implements AutoCloseable {
             .channelFactory(Transport.sockets())
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
             .handler(initializer(true, () -> greeting))
-            .connect(target.get())
+            .connect(target)
             .awaitUninterruptibly();
-    if (connecting.isSuccess()) {
-      connecting.channel().closeFuture().addListener(_ -> onClosed.run());
-    } else {
-      onClosed.run();
+    if (!connecting.isSuccess()) {
+      throw new IOException(connecting.cause().getMessage(), connecting.cause());
     }
-  }
-
-  /** Without TLS, nothing leaves the machine. */
-  private Optional<InetSocketAddress> dialable(String address) {
-    try {
-      return Optional.of(Addresses.resolve(address))
-          .filter(target -> !target.isUnresolved())
-          .filter(target -> settings.tls() != null || target.getAddress().isLoopbackAddress());
-    } catch (IllegalArgumentException malformed) {
-      return Optional.empty();
-    }
+    return connecting.channel();
   }
 
   private ChannelInitializer<Channel> initializer(boolean dialing, Supplier<Greeting> greeting) {
@@ -223,6 +228,8 @@ final class Door implements AutoCloseable {
           checkCertified(channel, peer.node());
           if (peer.node() < 1 || peer.node() == settings.node()) {
             throw new MalformedException("the caller claims to be node " + peer.node());
+          } else if (!Addresses.isValid(peer.address())) {
+            throw new MalformedException("the caller's address is not host:port");
           }
           yield () -> {
             // Only now, so that of two connections the one that carries messages is the later.

@@ -8,12 +8,16 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The links to and from the other nodes. */
 final class Peers {
+  private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
   private static final int SILENCE_SECONDS = 2;
 
   private final Traffic traffic;
@@ -88,6 +92,9 @@ final class Peers {
     /** Whether the logic gave the address, which then overrides the node's own word. */
     boolean located;
 
+    /** Whether the last dial failed. Only a change is logged. */
+    boolean unreachable;
+
     Peer(int node) {
       this.node = node;
       control = new PeerLane(node, false, traffic, this::dial, this::reportDown);
@@ -106,9 +113,21 @@ final class Peers {
       Function<Channel, Connection> onConnected =
           channel -> {
             Transport.breakAfterSilence(channel, SILENCE_SECONDS);
+            if (unreachable) {
+              LOG.info("Node {} can be reached", node);
+            }
+            unreachable = false;
             return lane.onConnected(channel);
           };
-      door.dial(node, Objects.requireNonNull(address), lane.bulk, onConnected, lane::onFailed);
+      Consumer<String> onFailed =
+          why -> {
+            if (!unreachable) {
+              LOG.info("Node {} cannot be reached at {}: {}", node, address, why);
+            }
+            unreachable = true;
+            lane.onFailed();
+          };
+      door.dial(node, Objects.requireNonNull(address), lane.bulk, onConnected, onFailed);
     }
 
     void reportDown() {
