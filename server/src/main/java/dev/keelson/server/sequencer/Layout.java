@@ -112,7 +112,12 @@ public final class Layout {
     return null;
   }
 
-  private long zoneMates(int node, List<Integer> group) {
+  /** Whether a node, in place of one of the group, would spread it better over the zones. */
+  boolean spreads(int node, List<Integer> group) {
+    return group.stream().anyMatch(member -> zoneMates(member, group) - 1 > zoneMates(node, group));
+  }
+
+  long zoneMates(int node, List<Integer> group) {
     String zone = zoneOf(node);
     return zone.isEmpty() ? 0 : group.stream().filter(other -> zoneOf(other).equals(zone)).count();
   }

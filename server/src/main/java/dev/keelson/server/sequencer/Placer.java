@@ -240,13 +240,15 @@ final class Placer {
     List<Integer> voters = raft.voters();
     List<Integer> sound = voters.stream().filter(node -> !isLost(node)).toList();
     int wanted = Layout.votersFor(ledger.topology());
-    int recruit = new Layout(ledger.topology(), raft::isInStep).bestBeside(sound, voters);
+    Layout layout = new Layout(ledger.topology(), raft::isInStep);
+    int recruit = layout.bestBeside(sound, voters);
     if (voters.size() > wanted && sound.size() >= Math.min(wanted, voters.size() - 1)) {
       int surplus =
           voters.stream()
               .max(
                   Comparator.comparing(this::isLost)
                       .thenComparing(node -> !raft.isInStep(node))
+                      .thenComparingLong(node -> Math.max(1, layout.zoneMates(node, voters)))
                       .thenComparing(node -> node != context.node()))
               .orElseThrow();
       if (surplus == context.node()) {
@@ -254,7 +256,7 @@ final class Placer {
       } else {
         raft.changeVoters(voters.stream().filter(node -> node != surplus).toList());
       }
-    } else if (sound.size() < wanted && recruit != 0) {
+    } else if (recruit != 0 && (sound.size() < wanted || layout.spreads(recruit, sound))) {
       raft.changeVoters(Stream.concat(voters.stream(), Stream.of(recruit)).toList());
     }
   }

@@ -61,6 +61,15 @@ class LayoutTest {
         .isEqualTo(new Layout.Move(1, 5));
   }
 
+  @Test
+  void onlyANodeOfAnEmptierZoneSpreadsAGroup() {
+    Layout layout =
+        new Layout(found(List.of("a", "a", "b", "c", "b", "", "", "", ""), 1), _ -> true);
+    assertThat(layout.spreads(4, List.of(1, 2, 3))).isTrue();
+    assertThat(layout.spreads(5, List.of(1, 2, 3))).isFalse();
+    assertThat(layout.spreads(9, List.of(6, 7, 8))).isFalse();
+  }
+
   private static Topology found(List<String> zones, int shards) {
     Topology topology =
         new Topology(
