@@ -25,6 +25,7 @@ final class LocalCommand {
 
   @Command(name = "start", description = "Start the local cluster, making it if there is none.")
   static final class Start extends Subcommand {
+    private static final Duration USUAL = Duration.ofSeconds(15);
     private static final Duration LIMIT = Duration.ofMinutes(3);
 
     @Option(names = "--nodes", paramLabel = "N", description = "For a new cluster. Default: 3.")
@@ -42,7 +43,7 @@ final class LocalCommand {
     public Integer call() {
       LocalCluster cluster = LocalCluster.exists(folder()) ? reopen() : create();
       cluster.start();
-      StatusCommand.print(cluster.awaitReady(LIMIT, progress()), out());
+      StatusCommand.print(cluster.awaitReady(LIMIT, progress().after(USUAL)), out());
       out().printf("%nFiles and logs are in %s. `keelson local stop` stops it.%n", folder());
       return 0;
     }

@@ -26,6 +26,12 @@ final class Progress {
     return new Progress(new PrintWriter(Writer.nullWriter()));
   }
 
+  /** Keeps quiet for a while, during which trouble is to be expected. */
+  Progress after(Duration quiet) {
+    saidAtNanos = System.nanoTime() + quiet.toNanos();
+    return this;
+  }
+
   /** Reports a long copy, as in "Copied 5,000 objects (2.0 MB)". */
   Meter meter(String verb) {
     return (objects, bytes) ->

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.keelson.cli.health.Health;
+import dev.keelson.client.ClientOptions;
 import dev.keelson.protocol.NodeStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -37,11 +38,17 @@ final class StatusCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    Health health = progress().await(connection.clientOptions(), wait, Health::isHealthy);
+    ClientOptions cluster = connection.clientOptions();
+    Health health = progress().await(cluster, wait, Health::isHealthy);
     if (json) {
       out().println(toJson(health));
     } else {
       print(health, out());
+      if (health.nodes().isEmpty()
+          && cluster.credentials() == null
+          && connection.isClusterGiven()) {
+        out().println("A secured cluster answers only if you give --credentials.");
+      }
     }
     return exitCode(health);
   }

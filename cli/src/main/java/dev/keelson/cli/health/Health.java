@@ -5,6 +5,7 @@ import dev.keelson.protocol.NodeStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +31,8 @@ public record Health(
     List<NodeStatus.Shard> shards,
     List<String> problems,
     List<String> activity) {
+
+  private static final long FOUNDING_TERM = 1;
 
   public enum State {
     /** Every group counts every node, so any one may be stopped. */
@@ -66,9 +69,9 @@ public record Health(
     return state == State.HEALTHY;
   }
 
-  /** The problems, or else the activity, in one line. */
+  /** The problems and the activity, in one line. */
   public String summary() {
-    return String.join(" ", problems.isEmpty() ? activity : problems);
+    return Stream.concat(problems.stream(), activity.stream()).collect(Collectors.joining(" "));
   }
 
   public static Health of(List<Answer> answers) {
@@ -103,7 +106,7 @@ public record Health(
             case Answer.None none ->
                 sentence(none.address() + " does not answer: " + none.reason());
             case Answer.Given(_, NodeStatus status) ->
-                sentence(says(status.node(), String.join(", and ", status.waiting())));
+                String.join(" ", says(status.node(), status.waiting()));
           });
     }
     return new Health(State.UNAVAILABLE, "", 0, 0, List.of(), List.of(), problems, List.of());
@@ -130,7 +133,10 @@ public record Health(
               .formatted(some("shard", stranded)));
     }
     if (!led) {
-      problems.addFirst("The sequencer has no leader, so nothing commits.");
+      problems.addFirst(
+          view.term() <= FOUNDING_TERM
+              ? "A new cluster starts once all its voters are up."
+              : "The sequencer has no leader, so nothing commits.");
     }
     State state =
         !led || !stranded.isEmpty()
@@ -170,7 +176,7 @@ public record Health(
     List<String> waiting = List.of();
     if (own != null) {
       waiting = own.waiting();
-      waiting.forEach(reason -> problems.add(sentence(says(id, reason))));
+      problems.addAll(says(id, waiting));
       Stream.concat(own.counters().stream(), own.gauges().stream())
           .forEach(measure -> measures.put(measure.name(), measure.value()));
     }
@@ -216,10 +222,23 @@ public record Health(
             .collect(Collectors.joining(", ", noun + (numbers.size() == 1 ? " " : "s "), ""));
   }
 
-  /** A node words what it waits for to follow its own name, or else about one of its shards. */
-  private static String says(int node, String waiting) {
-    return (waiting.startsWith("shard ") ? "On node %d, %s" : "Node %d %s")
-        .formatted(node, waiting);
+  /**
+   * A node words what it waits for to follow its own name, or else about one of its shards. Of
+   * shards that wait for the same thing, only the first is named.
+   */
+  private static List<String> says(int node, List<String> waiting) {
+    Map<String, List<String>> alike =
+        waiting.stream()
+            .collect(
+                Collectors.groupingBy(
+                    one -> one.replaceAll("\\d+", ""), LinkedHashMap::new, Collectors.toList()));
+    List<String> sentences = new ArrayList<>();
+    for (List<String> same : alike.values()) {
+      String form = same.getFirst().startsWith("shard ") ? "On node %d, %s" : "Node %d %s";
+      String more = same.size() == 1 ? "" : " (and so for " + (same.size() - 1) + " more)";
+      sentences.add(sentence(form.formatted(node, same.getFirst() + more)));
+    }
+    return sentences;
   }
 
   private static String sentence(String text) {

@@ -63,7 +63,8 @@ public final class Survey implements AutoCloseable {
       if (e instanceof AccessDeniedException refusal) {
         refusals.add(refusal);
       }
-      return new Answer.None(address, String.valueOf(e.getMessage()));
+      String reason = String.valueOf(e.getMessage()).replace(address + ": ", "");
+      return new Answer.None(address, reason);
     }
   }
 

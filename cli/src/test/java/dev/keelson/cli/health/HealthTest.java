@@ -34,6 +34,14 @@ class HealthTest {
   }
 
   @Test
+  void shardsThatWaitAlikeShareALine() {
+    Answer last = given(4, DATABASE, "shard 1 waits", "shard 2 is copied", "shard 30 waits");
+    assertThat(Health.of(List.of(up(1), up(2), up(3), last)).problems())
+        .containsExactly(
+            "On node 4, shard 1 waits (and so for 1 more).", "On node 4, shard 2 is copied.");
+  }
+
+  @Test
   void aShardWithoutItsMajorityIsNamed() {
     Health health = Health.of(List.of(up(1), up(2), down(3), down(4)));
     assertThat(health.state()).isEqualTo(Health.State.UNAVAILABLE);

@@ -1,0 +1,178 @@
+package dev.keelson.server.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.TxId;
+import dev.keelson.protocol.Write;
+import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.host.Recovered;
+import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.shard.ShardsImage;
+import dev.keelson.server.shard.ShardsImage.ReplicaImage;
+import dev.keelson.server.wire.Batch;
+import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.LogEntry;
+import dev.keelson.server.wire.LogSnapshot;
+import dev.keelson.server.wire.Staged;
+import dev.keelson.server.wire.Topology;
+import dev.keelson.server.wire.WalRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Disks written by hand. Commit n sets one object on each of two shards to n. */
+class SalvageTest {
+  private static final long IDENTITY = 77;
+  private static final long EPOCH = 5;
+  private static final List<Integer> VOTERS = List.of(1, 2, 3);
+  private static final Topology TOPOLOGY =
+      new Topology(
+          List.of(),
+          List.of(
+              new Topology.Placement(1, List.of(1, 2, 3), 0, 0, 0),
+              new Topology.Placement(1, List.of(3, 4, 5), 0, 0, 0)),
+          3);
+
+  @Test
+  void rollsCheckpointsOfDifferentAgesForwardToOneCommit() throws Exception {
+    Salvage salvage = salvage(new Disk(0, 2).logs(3, 4, 5, 6), new Disk(1, 5).logs(6));
+    assertThat(salvage.commitNumber()).isEqualTo(6);
+    assertThat(contents(salvage)).isEqualTo(Map.of(id(0), 6, id(1), 6));
+  }
+
+  @Test
+  void stopsBeforeWritesThatNoDiskHas() throws Exception {
+    Salvage salvage =
+        salvage(new Disk(0, 2).logs(3, 4, 5, 6), new Disk(1, 3).logs(4).misses(5).logs(6));
+    assertThat(contents(salvage)).isEqualTo(Map.of(id(0), 4, id(1), 4));
+    assertThat(salvage.newestLogged()).isEqualTo(6);
+    assertThat(salvage.shortfall())
+        .isEqualTo("Shard 1 was on nodes [3, 4, 5], and can be rebuilt only at commits 3 to 4.");
+  }
+
+  @Test
+  void oneDiskSuppliesWhatAnotherMissed() throws Exception {
+    Salvage salvage =
+        salvage(
+            new Disk(0, 2).logs(3, 4), new Disk(1, 2).misses(3).logs(4), new Disk(1, 2).logs(3));
+    assertThat(contents(salvage)).isEqualTo(Map.of(id(0), 4, id(1), 4));
+  }
+
+  @Test
+  void leavesOutWhatADeposedLeaderLogged() throws Exception {
+    Salvage salvage =
+        salvage(new Disk(0, 2).logs(3).electsLeader().logs(4), new Disk(1, 2).logs(3, 40, 50));
+    assertThat(contents(salvage)).isEqualTo(Map.of(id(0), 3, id(1), 3));
+    assertThat(salvage.newestLogged()).isEqualTo(4);
+  }
+
+  @Test
+  void doesNotBridgeDecisionsThatNoDiskKeeps() {
+    assertThatThrownBy(() -> salvage(new Disk(0, 2).logs(3), new Disk(1, 8).logs(9)))
+        .isInstanceOf(Salvage.Impossible.class)
+        .hasMessageContaining(
+            "Shard 0 was on nodes [1, 2, 3], and can be rebuilt only at commits 2 to 3");
+  }
+
+  @Test
+  void namesAShardThatIsGone() {
+    assertThatThrownBy(() -> salvage(new Disk(0, 2).logs(3)))
+        .hasMessageContaining("Shard 1 was on nodes [3, 4, 5], and no whole copy of it is here");
+  }
+
+  private static Salvage salvage(Disk... disks) throws Salvage.Impossible {
+    return new Salvage(Stream.of(disks).map(Disk::recovered).toList());
+  }
+
+  private static Map<Long, Integer> contents(Salvage salvage) {
+    Map<Long, Integer> contents = new HashMap<>();
+    salvage.forEach((id, value) -> assertThat(contents.put(id, (int) value[0])).isNull());
+    return contents;
+  }
+
+  private static long id(int shard) {
+    return Ids.of(Ids.pageOf(shard, Ids.FIRST_FREE_PAGE), 0);
+  }
+
+  /** A node with one shard, whose checkpoint is at a number that every shard has settled. */
+  private static final class Disk implements StoredObjects {
+    private final int shard;
+    private final int checkpoint;
+    private final List<WalRecord> log = new ArrayList<>();
+    private long index = 10;
+    private long term = 2;
+
+    Disk(int shard, int checkpoint) {
+      this.shard = shard;
+      this.checkpoint = checkpoint;
+    }
+
+    Disk logs(int... values) {
+      for (int value : values) {
+        Write write = new Write(id(shard), Write.Kind.PUT, new byte[] {(byte) value});
+        log.add(new WalRecord.Stage(new Staged(value, shard, 0, List.of(write))));
+        misses(value);
+      }
+      return this;
+    }
+
+    /** Logs a decision without its writes. */
+    Disk misses(int value) {
+      return append(
+          new Command.Commit(new TxId(1, 0, value), value, new long[] {id(0), id(1)}, new long[0]));
+    }
+
+    Disk electsLeader() {
+      term++;
+      return append(new Command.Epoch(EPOCH + term));
+    }
+
+    private Disk append(Command command) {
+      byte[] batch = Batch.CODEC.encode(new Batch(0, List.of(command)));
+      log.add(
+          new WalRecord.Entries(++index, List.of(new LogEntry(term, new LogEntry.Data(batch)))));
+      return this;
+    }
+
+    Recovered recovered() {
+      Ledger ledger = new Ledger(Ledger.Image.founded(IDENTITY, TOPOLOGY));
+      ledger.apply(new Command.Epoch(EPOCH));
+      ledger.apply(new Command.Register(1, "client"));
+      for (int number = 1; number <= checkpoint; number++) {
+        ledger.apply(
+            new Command.Commit(new TxId(1, 0, number), number, new long[] {id(0)}, new long[0]));
+      }
+      ledger.apply(new Command.Settle(new long[] {checkpoint, checkpoint}, new long[2]));
+      byte[] feed = Feed.CODEC.encode(new Feed.Image(ledger.image(), List.of()));
+      NodeImage image =
+          new NodeImage(
+              new LogSnapshot(10, 2, VOTERS, feed),
+              new ShardsImage(
+                  List.of(new ReplicaImage(shard, checkpoint, checkpoint, 0)), List.of()));
+      return new Recovered(NodeImage.CODEC.encode(image), this, log);
+    }
+
+    @Override
+    public void scan(long fromId, long toId, ObjectVisitor visitor) {
+      if (fromId <= id(shard) && id(shard) < toId) {
+        visitor.visit(id(shard), checkpoint, new byte[] {(byte) checkpoint}, 0, 1);
+        visitor.visit(id(shard) + 1, checkpoint, new byte[0], 0, ObjectVisitor.DELETED);
+      }
+    }
+
+    @Override
+    public void get(long id, ObjectVisitor visitor) {
+      throw new AssertionError("Salvage only scans");
+    }
+
+    @Override
+    public void release() {}
+  }
+}
