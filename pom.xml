@@ -16,6 +16,7 @@
     <module>examples</module>
     <module>cli</module>
     <module>bench</module>
+    <module>microbench</module>
     <module>torture</module>
     <module>simulation</module>
   </modules>

@@ -2,11 +2,16 @@ package dev.keelson.client.internal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.keelson.client.Database;
+import dev.keelson.client.View;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Request;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +41,26 @@ class TrafficTest extends ScriptedTest {
       assertThat(read(db, X)).isEqualTo(i);
     }
     assertThat(db.stats().retries()).isLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void readingCachedObjectsIntoABufferAllocatesNothing() {
+    long[] ids = fill(50);
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    byte[] into = new byte[400];
+    LongSupplier allocated = threads::getCurrentThreadAllocatedBytes;
+    Function<View, Long> readAll =
+        view -> {
+          long before = allocated.getAsLong();
+          for (long id : ids) {
+            view.read(id, into);
+          }
+          return allocated.getAsLong() - before;
+        };
+    Database db = cluster.connect();
+    db.read(readAll);
+    // The read set takes one allocation for its first 64 pages.
+    assertThat(db.<Long>read(readAll)).isLessThan(ids.length);
   }
 
   @Test

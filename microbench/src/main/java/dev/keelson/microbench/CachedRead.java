@@ -1,0 +1,106 @@
+package dev.keelson.microbench;
+
+import dev.keelson.client.Database;
+import dev.keelson.client.OpenTransaction;
+import dev.keelson.client.Snapshot;
+import dev.keelson.protocol.Ids;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.BenchmarkMode;
+import org.openjdk.jmh.annotations.Fork;
+import org.openjdk.jmh.annotations.Level;
+import org.openjdk.jmh.annotations.Measurement;
+import org.openjdk.jmh.annotations.Mode;
+import org.openjdk.jmh.annotations.OperationsPerInvocation;
+import org.openjdk.jmh.annotations.OutputTimeUnit;
+import org.openjdk.jmh.annotations.Param;
+import org.openjdk.jmh.annotations.Scope;
+import org.openjdk.jmh.annotations.Setup;
+import org.openjdk.jmh.annotations.State;
+import org.openjdk.jmh.annotations.TearDown;
+import org.openjdk.jmh.annotations.Warmup;
+
+/** The time to copy one cached 400-byte object out, inside a transaction that keeps a read set. */
+@BenchmarkMode(Mode.AverageTime)
+@OutputTimeUnit(TimeUnit.NANOSECONDS)
+@Warmup(iterations = 3, time = 1)
+@Measurement(iterations = 5, time = 1)
+@Fork(
+    value = 1,
+    jvmArgsAppend = {"-Xms4g", "-Xmx4g"})
+@State(Scope.Thread)
+@SuppressWarnings("NullAway.Init") // JMH calls the set-up methods.
+public class CachedRead {
+  /** A large transaction of Keelworks'. */
+  private static final int READS = 2048;
+
+  private static final int READS_AN_ASSEMBLY = 32;
+
+  @Param({"5", "2000"})
+  public int megabytes;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final byte[] into = new byte[SyntheticGateway.OBJECT_BYTES];
+  private Database db;
+  private OpenTransaction tx;
+  private int pages;
+
+  @Setup(Level.Trial)
+  public void fillCache() {
+    pages = (int) (megabytes * 1_000_000L / SyntheticGateway.PAGE_BYTES);
+    db = new SyntheticGateway().connect(2L << 30);
+    try (Snapshot view = db.snapshot()) {
+      view.prefetch(SyntheticGateway.pages(0, pages));
+    }
+  }
+
+  @TearDown(Level.Trial)
+  public void checkAllWereHits() {
+    if (db.stats().misses() != 0) {
+      throw new IllegalStateException("Not all reads were cached: " + db.stats());
+    }
+    db.close();
+  }
+
+  /** Beginning and ending wait for the gateway, so they are not timed. */
+  @Setup(Level.Invocation)
+  public void begin() {
+    tx = db.begin();
+  }
+
+  @TearDown(Level.Invocation)
+  public void end() {
+    tx.abort();
+  }
+
+  /** Objects from all over the working set. */
+  @Benchmark
+  @OperationsPerInvocation(READS)
+  public int scattered() {
+    int sum = 0;
+    for (int i = 0; i < READS; i++) {
+      sum += read(random.nextInt(pages * Ids.SLOTS));
+    }
+    return sum;
+  }
+
+  /** Half the objects of each page visited, with pages from all over the working set. */
+  @Benchmark
+  @OperationsPerInvocation(READS)
+  public int assemblies() {
+    int sum = 0;
+    for (int visit = 0; visit < READS / READS_AN_ASSEMBLY; visit++) {
+      int first = random.nextInt(pages) * Ids.SLOTS;
+      long coins = random.nextLong();
+      for (int i = 0; i < READS_AN_ASSEMBLY; i++) {
+        sum += read(first + 2 * i + (int) ((coins >>> i) & 1));
+      }
+    }
+    return sum;
+  }
+
+  private int read(int object) {
+    return tx.read(SyntheticGateway.id(object), into) + into[into.length - 1];
+  }
+}
