@@ -5,22 +5,21 @@
     <format>tar.gz</format>
   </formats>
   <baseDirectory>keelson-${project.version}-client</baseDirectory>
-  <moduleSets>
-    <moduleSet>
-      <useAllReactorProjects>true</useAllReactorProjects>
+  <dependencySets>
+    <dependencySet>
+      <outputDirectory>lib</outputDirectory>
+      <useStrictFiltering>true</useStrictFiltering>
       <includes>
+        <include>dev.keelson:keelson-protocol</include>
+        <include>dev.keelson:keelson-client</include>
         <include>dev.keelson:keelson-objects</include>
+        <include>org.jspecify:jspecify</include>
+        <include>com.fasterxml.jackson.core:*</include>
+        <include>com.fasterxml.jackson.dataformat:jackson-dataformat-cbor</include>
       </includes>
-      <binaries>
-        <outputDirectory>lib</outputDirectory>
-        <unpack>false</unpack>
-        <dependencySets>
-          <dependencySet>
-            <outputDirectory>lib</outputDirectory>
-          </dependencySet>
-        </dependencySets>
-      </binaries>
-    </moduleSet>
+    </dependencySet>
+  </dependencySets>
+  <moduleSets>
     <moduleSet>
       <useAllReactorProjects>true</useAllReactorProjects>
       <includes>
