@@ -1,0 +1,173 @@
+package dev.keelson.simulation;
+
+import dev.keelson.client.Decoder;
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.Transaction;
+import dev.keelson.client.View;
+import dev.keelson.simulation.oracle.Run;
+import dev.keelson.simulation.world.Workstation;
+import dev.keelson.simulation.world.World;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a random transaction body, which tells the oracle all that it sees and does. */
+final class Body {
+  /** The body's own way to give up. */
+  static final class GaveUp extends RuntimeException {}
+
+  private static final int ROOTS = 3;
+  private static final Decoder<byte[]> DECODER = bytes -> bytes;
+
+  private final World world;
+  private final Catalogue catalogue;
+  private final Workstation workstation;
+  private final Run run;
+
+  Body(World world, Catalogue catalogue, Workstation workstation, Run run) {
+    this.world = world;
+    this.catalogue = catalogue;
+    this.workstation = workstation;
+    this.run = run;
+  }
+
+  /** Reads these objects, each in any of the ways that there are. */
+  void read(View view, long... ids) {
+    if (world.chance(0.2)) {
+      List<byte @Nullable []> values = view.getMany(ids);
+      for (int i = 0; i < ids.length; i++) {
+        run.read(ids[i], values.get(i));
+      }
+      return;
+    }
+    if (world.chance(0.1)) {
+      view.prefetch(ids);
+    }
+    for (long id : ids) {
+      switch (world.random().nextInt(12)) {
+        case 0 -> run.readVersion(id, view.version(id));
+        case 1, 2 -> run.read(id, view.get(id, DECODER));
+        case 3 -> readInto(view, id);
+        case 4 -> readRoot(view);
+        default -> run.read(id, view.get(id));
+      }
+      think();
+    }
+  }
+
+  /** Changes these objects, and may create others. */
+  void write(Transaction tx, long... ids) {
+    for (long id : ids) {
+      try {
+        change(tx, id);
+      } catch (NoSuchObjectException e) {
+        run.read(id, null);
+      }
+      think();
+    }
+    if (run.isAnonymous()) {
+      create(tx, catalogue.any());
+    }
+  }
+
+  long create(Transaction tx, long near) {
+    byte[] value = run.value(catalogue.newLength());
+    long id =
+        near != 0
+            ? tx.create(value, near)
+            : world.chance(0.5) ? tx.createApart(value) : tx.create(value);
+    run.create(id, value);
+    catalogue.add(id, value.length);
+    return id;
+  }
+
+  /** Ends the run, now and then by throwing. */
+  Run finish(View view) {
+    run.claim(view.commitNumber());
+    run.end();
+    if (world.chance(0.03)) {
+      throw new GaveUp();
+    }
+    return run;
+  }
+
+  /** Holds the run against every root, as the last check of a simulation does. */
+  void readRoots(View view) {
+    Map<String, Long> roots = view.roots();
+    for (int root = 1; root <= ROOTS; root++) {
+      run.read(-root, roots.get(name(root)) instanceof Long id ? encode(id) : null);
+    }
+  }
+
+  private void change(Transaction tx, long id) {
+    switch (world.random().nextInt(16)) {
+      case 0, 1, 2 -> {
+        byte[] value = run.value(catalogue.lengthOf(id));
+        tx.overwrite(id, value);
+        run.overwrite(id, value);
+      }
+      case 3 -> create(tx, id);
+      case 4 -> create(tx, 0);
+      case 5, 6 -> {
+        if (catalogue.mayDelete(id)) {
+          tx.delete(id);
+          run.put(id, null);
+        }
+      }
+      case 7 -> changeRoot(tx, id);
+      default -> {
+        byte[] value = run.value(catalogue.lengthOf(id));
+        tx.put(id, value);
+        run.put(id, value);
+      }
+    }
+    if (world.chance(0.1)) {
+      run.read(id, tx.get(id));
+    }
+  }
+
+  private void changeRoot(Transaction tx, long id) {
+    int root = world.random().nextInt(1, ROOTS + 1);
+    if (world.chance(0.8)) {
+      byte[] target = tx.get(id);
+      run.read(id, target);
+      if (target != null) {
+        tx.setRoot(name(root), id);
+        run.setRoot(-root, encode(id));
+      }
+    } else {
+      tx.removeRoot(name(root));
+      run.setRoot(-root, null);
+    }
+  }
+
+  private void readRoot(View view) {
+    int root = world.random().nextInt(1, ROOTS + 1);
+    OptionalLong id = view.root(name(root));
+    run.read(-root, id.isPresent() ? encode(id.getAsLong()) : null);
+  }
+
+  private void readInto(View view, long id) {
+    byte[] into = new byte[256];
+    int length = view.read(id, into);
+    run.read(
+        id, length < 0 ? null : length > into.length ? view.get(id) : Arrays.copyOf(into, length));
+  }
+
+  private void think() {
+    if (world.chance(0.25)) {
+      workstation.sleep(world.spread(10, 30 * World.MILLIS));
+    }
+  }
+
+  private static String name(int root) {
+    return "root " + root;
+  }
+
+  private static byte[] encode(long id) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(id).array();
+  }
+}

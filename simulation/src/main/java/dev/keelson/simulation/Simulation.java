@@ -1,0 +1,125 @@
+package dev.keelson.simulation;
+
+import static dev.keelson.simulation.world.World.SECONDS;
+
+import dev.keelson.simulation.oracle.Oracle;
+import dev.keelson.simulation.world.Cluster;
+import dev.keelson.simulation.world.Disk;
+import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Trace;
+import dev.keelson.simulation.world.World;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One seed's run: a random cluster, random applications and a storm of faults. Then all is mended,
+ * and the cluster must recover by itself and pass the {@link Audit}.
+ */
+public final class Simulation {
+  /**
+   * How a run went.
+   *
+   * @param digest of every message and log record, with its time
+   * @param counts of what happened, to show what a run has covered
+   * @param failure a failed check, or an exception from a node or a client; null if all was well
+   */
+  public record Result(
+      long seed, long digest, long micros, Map<String, Long> counts, @Nullable Throwable failure) {}
+
+  private final World world;
+  private final Setup setup;
+  private final Cluster cluster;
+  private final Oracle oracle;
+  private final Workload workload;
+  private final Audit audit;
+
+  private Simulation(World world) {
+    this.world = world;
+    setup = Setup.draw(world);
+    cluster = new Cluster(world, setup.conditions(), setup.tuning());
+    oracle = new Oracle(world);
+    workload = new Workload(cluster, oracle, setup);
+    audit = new Audit(cluster, oracle, workload);
+    cluster.addTap(oracle);
+  }
+
+  /** Runs a seed, and tells every event to the narrator if there is one. */
+  public static Result run(long seed, @Nullable Consumer<String> narrator) {
+    World world = new World(seed, narrator);
+    Throwable failure = null;
+    Simulation simulation = new Simulation(world);
+    try (simulation.workload) {
+      simulation.run();
+    } catch (RuntimeException | AssertionError e) {
+      failure = e;
+    }
+    Trace trace = world.trace();
+    return new Result(seed, trace.digest(), world.nowMicros(), trace.counts(), failure);
+  }
+
+  private void run() {
+    world.trace().note("setup", "runs", setup.toString());
+    cluster.found(setup.nodes(), setup.shards(), setup.replication());
+    cluster.network().setConditions(setup.conditions().calmed());
+    audit.awaitHealth();
+    Seat founder = workload.newVisitor();
+    audit.demand(founder, founder::populate);
+    founder.workstation().crash();
+    for (int i = 0; i < setup.workstations(); i++) {
+      workload.addSeat();
+    }
+    Nemesis nemesis = new Nemesis(cluster, workload, setup.replication());
+    if (setup.rollsAllBack()) {
+      loseHistory(nemesis);
+    }
+    storm(nemesis, false);
+    audit.checkReplicas();
+    if (world.chance(0.2)) {
+      audit.checkGarbage();
+    }
+    cluster.running().forEach(Machine::tally);
+  }
+
+  private void storm(Nemesis nemesis, boolean holdTransactionsOpen) {
+    workload.resume();
+    cluster.network().setConditions(setup.conditions());
+    nemesis.storm(setup.stormMicros());
+    workload.startResting(holdTransactionsOpen);
+    nemesis.heal();
+    cluster.network().setConditions(setup.conditions().calmed());
+    audit.awaitHealth();
+    workload.redirect(audit.members());
+    workload.awaitRest();
+    audit.checkClients();
+  }
+
+  /**
+   * Rolls every disk back to one moment, which is beyond the promise of durability. Some clients
+   * stay away until the commit numbers may have overtaken those in their caches.
+   */
+  private void loseHistory(Nemesis nemesis) {
+    storm(nemesis, false);
+    long number = oracle.history().last();
+    List<Disk> copies =
+        cluster.machines().stream().map(m -> m.disk().afterPowerCut(world)).toList();
+    storm(nemesis, true);
+    world.trace().note("nemesis", "rolls every disk back", number);
+    oracle.rewind(number);
+    nemesis.forgetCopies();
+    for (Machine machine : cluster.machines()) {
+      machine.replaceDisk(
+          machine.id() <= copies.size() ? copies.get(machine.id() - 1) : new Disk());
+    }
+    for (Seat seat : workload.seats()) {
+      seat.forgetWatches();
+      if (world.chance(0.5)) {
+        seat.workstation().program().freeze();
+        world.after(world.spread(SECONDS, 8 * SECONDS), seat.workstation().program()::thaw);
+      }
+    }
+    cluster.machines().forEach(Machine::start);
+    audit.awaitHealth();
+  }
+}

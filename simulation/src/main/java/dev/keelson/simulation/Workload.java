@@ -1,0 +1,175 @@
+package dev.keelson.simulation;
+
+import static dev.keelson.simulation.world.World.MILLIS;
+import static dev.keelson.simulation.world.World.SECONDS;
+
+import dev.keelson.client.ClientOptions;
+import dev.keelson.simulation.oracle.Operation;
+import dev.keelson.simulation.oracle.Oracle;
+import dev.keelson.simulation.world.Cluster;
+import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Workstation;
+import dev.keelson.simulation.world.World;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The applications of one run, and what they share. */
+final class Workload implements AutoCloseable {
+  /** A commit whose outcome its caller never learned. */
+  record Doubt(Operation operation, String transactionId) {}
+
+  private final World world;
+  private final Cluster cluster;
+  private final Oracle oracle;
+  private final Catalogue catalogue;
+  private final CacheFiles cacheFiles;
+  private final Menu<Seat.Task> tasks;
+  private final long longestPauseMicros;
+  private final List<Seat> seats = new ArrayList<>();
+  private final ArrayDeque<Doubt> doubts = new ArrayDeque<>();
+  private boolean resting;
+  private boolean holdsTransactionsOpen;
+
+  Workload(Cluster cluster, Oracle oracle, Setup setup) {
+    this.world = cluster.world();
+    this.cluster = cluster;
+    this.oracle = oracle;
+    this.catalogue = new Catalogue(world, setup.largeObjects());
+    this.cacheFiles = new CacheFiles(world);
+    this.tasks = new Menu<>(world, Seat.Task.values(), task -> task.weight);
+    this.longestPauseMicros = setup.stormMicros() / world.spread(2, 20);
+  }
+
+  World world() {
+    return world;
+  }
+
+  Oracle oracle() {
+    return oracle;
+  }
+
+  Catalogue catalogue() {
+    return catalogue;
+  }
+
+  List<Seat> seats() {
+    return List.copyOf(seats);
+  }
+
+  /** A client with the default patience, which does only what it is told. */
+  Seat newVisitor() {
+    Workstation workstation = cluster.addWorkstation();
+    return new Seat(this, workstation, options(workstation.toString()));
+  }
+
+  /** Starts an application with a cache of any size, down to none. */
+  void addSeat() {
+    ClientOptions options =
+        options("seat" + seats.size())
+            .withCacheBytes(world.chance(0.5) ? 1 << 22 : world.spread(64, 1 << 18))
+            .withCacheFile(world.chance(0.3) ? cacheFiles.create() : null)
+            .withTimeout(Duration.ofNanos(1000 * world.spread(300 * MILLIS, 20 * SECONDS)));
+    seats.add(start(options));
+  }
+
+  /** Ends an application, abruptly or not, and starts it again. */
+  void restart(Seat seat, boolean crash) {
+    Runnable replace =
+        () -> {
+          if (seats.contains(seat)) {
+            Path file = seat.options().cacheFile();
+            Path left = file == null ? null : cacheFiles.afterCrash(file);
+            seat.crash();
+            seats.set(seats.indexOf(seat), start(seat.options().withCacheFile(left)));
+          }
+        };
+    if (crash) {
+      replace.run();
+    } else {
+      seat.leave(replace);
+    }
+  }
+
+  /** Restarts the applications that were given only the addresses of nodes that have left. */
+  void redirect(List<Machine> members) {
+    for (Seat seat : seats()) {
+      if (members.stream().map(Machine::address).noneMatch(seat.options().addresses()::contains)) {
+        restart(seat, true);
+      }
+    }
+  }
+
+  /** Lets no more calls begin. Explicit transactions may be left open. */
+  void startResting(boolean holdOpen) {
+    resting = true;
+    holdsTransactionsOpen = holdOpen;
+  }
+
+  /** Waits until no client is committing. */
+  void awaitRest() {
+    world.await(
+        Cluster.PATIENCE_MICROS,
+        () -> seats.stream().allMatch(Seat::isIdle),
+        () -> "a client's call never ends. " + cluster.describe());
+  }
+
+  void resume() {
+    resting = false;
+    doubts.clear();
+  }
+
+  boolean isResting() {
+    return resting;
+  }
+
+  boolean holdsTransactionsOpen() {
+    return holdsTransactionsOpen;
+  }
+
+  Seat.Task nextTask() {
+    return tasks.next();
+  }
+
+  long pauseMicros() {
+    return world.spread(MILLIS, longestPauseMicros);
+  }
+
+  void addDoubt(Doubt doubt) {
+    doubts.add(doubt);
+  }
+
+  @Nullable Doubt takeDoubt() {
+    return doubts.poll();
+  }
+
+  /** Crashes every application. */
+  @Override
+  public void close() {
+    seats.forEach(Seat::crash);
+    seats.clear();
+    cacheFiles.close();
+  }
+
+  private Seat start(ClientOptions like) {
+    ClientOptions options =
+        new ClientOptions(
+            addresses(), like.name(), like.cacheBytes(), like.cacheFile(), like.timeout(), null);
+    Seat seat = new Seat(this, cluster.addWorkstation(), options);
+    seat.startThreads(world.random().nextInt(1, 4));
+    return seat;
+  }
+
+  private List<String> addresses() {
+    return cluster.machines().stream().map(Machine::address).toList();
+  }
+
+  private ClientOptions options(String name) {
+    return ClientOptions.of(addresses().toArray(String[]::new))
+        .withName(name)
+        .withCacheBytes(1 << 22);
+  }
+}

@@ -1,0 +1,257 @@
+package dev.keelson.simulation.oracle;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.TxId;
+import dev.keelson.protocol.Write;
+import dev.keelson.simulation.oracle.Fates.Fate;
+import dev.keelson.simulation.oracle.Operation.Ending;
+import dev.keelson.simulation.world.Connection;
+import dev.keelson.simulation.world.Tap;
+import dev.keelson.simulation.world.Violation;
+import dev.keelson.simulation.world.Workstation;
+import dev.keelson.simulation.world.World;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/** Records what clients do, and holds it against the promises. */
+public final class Oracle implements Tap {
+  /** A lock that was granted by one tick, and was found to be standing by a call at another. */
+  private record Holding(Workstation holder, long[] ids, long from, long to) {}
+
+  private final World world;
+  private final History history = new History();
+  private final Fates fates = new Fates();
+  private final List<Run> runs = new ArrayList<>();
+  private final List<Operation> operations = new ArrayList<>();
+  private final List<Holding> holdings = new ArrayList<>();
+  private final List<Watching> watches = new ArrayList<>();
+  private final List<Fate> commits = new ArrayList<>();
+
+  /** From each tick on, the commit number that real time forbids a transaction to precede. */
+  private final NavigableMap<Long, Long> floors = new TreeMap<>();
+
+  private long ticks;
+  private long rewoundAt;
+
+  public Oracle(World world) {
+    this.world = world;
+    floors.put(0L, 0L);
+  }
+
+  /** Puts events in order, even those of one instant. */
+  public long tick() {
+    return ++ticks;
+  }
+
+  public Operation begin(Operation.Kind kind, Workstation workstation) {
+    operations.add(new Operation(this, kind, workstation, world.nowMicros()));
+    return operations.getLast();
+  }
+
+  public void held(Workstation holder, long[] ids, long fromTick, long toTick) {
+    holdings.add(new Holding(holder, ids, fromTick, toTick));
+  }
+
+  public Watching watch(long[] ids) {
+    watches.add(new Watching(this, ids));
+    return watches.getLast();
+  }
+
+  @Override
+  public void onRequest(Connection connection, Request request) {
+    if (request instanceof Request.Commit commit) {
+      Write tagged =
+          commit.writes().stream()
+              .filter(w -> w.kind() != Write.Kind.DELETE && Ids.page(w.id()) != Ids.ROOT_PAGE)
+              .findFirst()
+              .orElseThrow();
+      fates.sent(commit.id(), runs.get(Run.writerOf(tagged.value())), tick());
+    }
+  }
+
+  @Override
+  public void onReply(Connection connection, Request request, Reply reply) {
+    fates.answered(request, reply);
+  }
+
+  /** The commit requests that must be resolved before {@link #check}. */
+  public List<TxId> undecided() {
+    return fates.undecided().stream().map(fate -> fate.id).toList();
+  }
+
+  /** The commit requests that were known to have committed at the last check. */
+  public List<TxId> committed() {
+    return commits.stream().map(fate -> fate.id).toList();
+  }
+
+  /** The history as of the last check. */
+  public History history() {
+    return history;
+  }
+
+  /** Checks everything so far. No commit may be under way. */
+  public void check() {
+    replayCommits();
+    Map<Operation, List<Fate>> committed =
+        commits.stream().collect(Collectors.groupingBy(fate -> fate.run.operation));
+    operations.sort(Comparator.comparingLong(operation -> operation.endedAt));
+    for (Operation operation : operations) {
+      List<Fate> own = committed.getOrDefault(operation, List.of());
+      checkOutcome(operation, own);
+      if (rewoundAt == 0) {
+        operation.runs.forEach(this::checkSnapshot);
+      }
+      checkRealTime(operation, own);
+    }
+    operations.removeIf(operation -> operation.ending != Ending.NONE);
+    if (rewoundAt == 0) {
+      holdings.forEach(this::checkLock);
+      watches.forEach(watch -> watch.check(history));
+    }
+  }
+
+  /**
+   * Every disk has gone back to this commit, just after a check. From now on a run that is thrown
+   * away may see the lost history, but no call may return having seen it.
+   */
+  public void rewind(long number) {
+    history.truncate(number);
+    commits.subList((int) number, commits.size()).clear();
+    fates.onHistoryLost();
+    floors.clear();
+    floors.put(0L, 0L);
+    floors.put(tick(), number);
+    operations.removeIf(operation -> operation.workstation.program().isGone());
+    rewoundAt = tick();
+  }
+
+  Run newRun(Operation operation) {
+    runs.add(new Run(operation, runs.size()));
+    return runs.getLast();
+  }
+
+  void count(String what) {
+    world.trace().count(what.toLowerCase(Locale.ROOT), 1);
+  }
+
+  /** When the request with this commit number was sent. */
+  long sentAt(long number) {
+    return number == 0 ? 0 : commits.get((int) number - 1).sentAt;
+  }
+
+  private void replayCommits() {
+    int known = commits.size();
+    for (Fate fate : fates.committed()) {
+      if (fate.number <= known && commits.get((int) fate.number - 1).equals(fate)) {
+        continue;
+      }
+      if (fate.number != history.last() + 1) {
+        throw new Violation(
+            fate.number <= history.last() ? "durability" : "outcome",
+            "%s has the number %d, but the one before it has %d"
+                .formatted(fate.id, fate.number, history.last()));
+      }
+      checkSerial(fate.run);
+      history.append(fate.run.writes);
+      commits.add(fate);
+    }
+  }
+
+  /** The run could have taken place alone, on the history so far. */
+  private void checkSerial(Run run) {
+    long before = history.last();
+    if (!run.snapshots(history).get((int) before)) {
+      throw new Violation(
+          "serializability", "commit " + (before + 1) + " is stale: " + run.explain(history));
+    }
+    for (long id : run.created) {
+      if (history.at(id, before).number() != 0) {
+        throw new Violation("serializability", run + " creates " + id + " again");
+      }
+    }
+    for (long id : run.overwritten()) {
+      if (history.at(id, before).value() == null) {
+        throw new Violation("serializability", run + " overwrites the absent " + id);
+      }
+    }
+  }
+
+  private void checkOutcome(Operation operation, List<Fate> own) {
+    boolean lastRunCommitted =
+        own.size() == 1 && own.getFirst().run.equals(operation.runs.getLast());
+    boolean right =
+        switch (operation.ending) {
+          case NONE, IN_DOUBT -> own.isEmpty() || lastRunCommitted;
+          case FAILED, THREW -> own.isEmpty();
+          case RETURNED ->
+              operation.runs.getLast().writes.isEmpty()
+                  ? own.isEmpty()
+                  : lastRunCommitted
+                      && (operation.toldNumber == 0
+                          || operation.toldNumber == own.getFirst().number);
+        };
+    if (!right) {
+      List<String> numbers = own.stream().map(fate -> fate.run + " as " + fate.number).toList();
+      throw new Violation(
+          "outcome", operation + " was told " + operation.toldNumber + " and committed " + numbers);
+    }
+  }
+
+  private void checkSnapshot(Run run) {
+    BitSet snapshots = run.snapshots(history);
+    if (snapshots.isEmpty()) {
+      throw new Violation("snapshot", "no one picture fits " + run.explain(history));
+    }
+    if (run.claimedNumber() >= 0 && !snapshots.get((int) run.claimedNumber())) {
+      throw new Violation(
+          "snapshot", "commit " + run.claimedNumber() + " does not fit " + run.explain(history));
+    }
+  }
+
+  /** Gives the operation the earliest place that real time allows. Called in order of ending. */
+  private void checkRealTime(Operation operation, List<Fate> own) {
+    boolean answered =
+        operation.ending == Ending.RETURNED
+            || (operation.ending == Ending.THREW && operation.beganAt > rewoundAt);
+    if (!answered || operation.kind == Operation.Kind.OFFLINE) {
+      return;
+    }
+    Run run = operation.runs.getLast();
+    boolean validated =
+        operation.kind == Operation.Kind.UPDATE && operation.ending == Ending.RETURNED;
+    long floor = floorAt(validated ? run.activeAt : operation.beganAt);
+    long place =
+        own.isEmpty() ? run.snapshots(history).nextSetBit((int) floor) : own.getFirst().number;
+    if (place < floor + own.size()) {
+      throw new Violation(
+          rewoundAt != 0 ? "wrong cache" : "freshness",
+          "commit " + floor + " was known before " + run.explain(history));
+    }
+    floors.put(operation.endedAt, Math.max(place, floorAt(operation.endedAt)));
+  }
+
+  private void checkLock(Holding holding) {
+    for (Fate fate : commits.subList(0, (int) floorAt(holding.to))) {
+      if (fate.sentAt > holding.from
+          && !fate.run.operation.workstation.equals(holding.holder)
+          && LongStream.of(holding.ids).anyMatch(fate.run.writes::containsKey)) {
+        throw new Violation("lock", fate.run + " wrote what " + holding.holder + " had locked");
+      }
+    }
+  }
+
+  private long floorAt(long tick) {
+    return Objects.requireNonNull(floors.floorEntry(tick)).getValue();
+  }
+}

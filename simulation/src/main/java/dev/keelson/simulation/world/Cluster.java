@@ -1,0 +1,162 @@
+package dev.keelson.simulation.world;
+
+import dev.keelson.client.internal.Platform;
+import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.core.Genesis;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.Topology;
+import dev.keelson.server.wire.WalRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** The machines and workstations of one simulation, and the network between them. */
+public final class Cluster {
+  /** How long anything may take once nothing is broken. */
+  public static final long PATIENCE_MICROS = 90 * World.SECONDS;
+
+  private static final int FIRST_WORKSTATION = 100;
+
+  private final World world;
+  private final Network network;
+  private final Tuning tuning;
+  private final List<Machine> machines = new ArrayList<>();
+  private final List<Connection> connections = new ArrayList<>();
+  private final List<Tap> taps = new ArrayList<>();
+  private final Tap tap = new AllTaps();
+  private int workstations;
+
+  public Cluster(World world, Conditions conditions, Tuning tuning) {
+    this.world = world;
+    this.network = new Network(world, conditions);
+    this.tuning = tuning;
+  }
+
+  /** Founds a database on new machines, and starts them. */
+  public void found(int nodes, int shards, int replication) {
+    List<Topology.Node> members = new ArrayList<>();
+    for (int i = 0; i < nodes; i++) {
+      Machine machine = addMachine();
+      members.add(new Topology.Node(machine.id(), machine.address(), "", false));
+    }
+    long identity = world.random().nextLong(1, Long.MAX_VALUE);
+    Disk first = machines.getFirst().disk();
+    first.append(WalRecord.CODEC.encode(Genesis.create(identity, members, shards, replication)));
+    first.sync(1);
+    machines.forEach(Machine::start);
+  }
+
+  /** A machine with an empty disk, which is not started. */
+  public Machine addMachine() {
+    machines.add(new Machine(this, machines.size() + 1));
+    return machines.getLast();
+  }
+
+  public Workstation addWorkstation() {
+    return new Workstation(this, FIRST_WORKSTATION + workstations++);
+  }
+
+  public void addTap(Tap added) {
+    taps.add(added);
+  }
+
+  public void removeTap(Tap removed) {
+    taps.remove(removed);
+  }
+
+  public World world() {
+    return world;
+  }
+
+  public Network network() {
+    return network;
+  }
+
+  public Tuning tuning() {
+    return tuning;
+  }
+
+  public List<Machine> machines() {
+    return List.copyOf(machines);
+  }
+
+  public Machine machine(int id) {
+    return machines.get(id - 1);
+  }
+
+  public List<Machine> running() {
+    return machines.stream().filter(Machine::isUp).toList();
+  }
+
+  /** The node that believes it leads, in the highest term. */
+  public Optional<Machine> leader() {
+    return running().stream()
+        .filter(machine -> machine.status().leader() == machine.id())
+        .max(Comparator.comparingLong(machine -> machine.status().term()));
+  }
+
+  /** The open connections of a node or a workstation. */
+  public List<Connection> connections(int site) {
+    connections.removeIf(connection -> !connection.isOpen());
+    return connections.stream()
+        .filter(c -> c.gateway().id() == site || c.workstation().site() == site)
+        .toList();
+  }
+
+  /** What each node has to say, for the report of a failure. */
+  public String describe() {
+    StringBuilder text = new StringBuilder();
+    for (Machine machine : running()) {
+      NodeStatus status = machine.status();
+      text.append(
+          "%n  %s: leader %d, term %d, commit %d, waiting %s"
+              .formatted(
+                  machine,
+                  status.leader(),
+                  status.term(),
+                  status.commitNumber(),
+                  status.waiting()));
+    }
+    leader()
+        .ifPresent(l -> text.append("\n  " + l.status().members() + "\n  " + l.status().shards()));
+    return text.toString();
+  }
+
+  Tap tap() {
+    return tap;
+  }
+
+  Connection connect(
+      Workstation from, String address, Hello.Client hello, Platform.Listener listener) {
+    Machine gateway =
+        machines.stream().filter(m -> m.address().equals(address)).findFirst().orElseThrow();
+    connections.add(new Connection(this, from, gateway, hello, listener));
+    return connections.getLast();
+  }
+
+  private final class AllTaps implements Tap {
+    @Override
+    public boolean passes(int from, int to, PeerMessage message) {
+      boolean passes = true;
+      for (Tap each : taps) {
+        passes &= each.passes(from, to, message);
+      }
+      return passes;
+    }
+
+    @Override
+    public void onRequest(Connection connection, Request request) {
+      taps.forEach(each -> each.onRequest(connection, request));
+    }
+
+    @Override
+    public void onReply(Connection connection, Request request, Reply reply) {
+      taps.forEach(each -> each.onReply(connection, request, reply));
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package dev.keelson.simulation.world;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Version;
+import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.host.Recovered;
+import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.wire.WalRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What a node has stored: its last checkpoint, and the log since then. */
+public final class Disk {
+  private byte @Nullable [] state;
+  private NavigableMap<Long, Version> objects = new TreeMap<>();
+  private final List<byte[]> log = new ArrayList<>();
+  private int syncedRecords;
+
+  /** A disk with nothing on it. */
+  public Disk() {}
+
+  /** What a power cut would leave now: all that is synced, and some of what follows. */
+  public Disk afterPowerCut(World world) {
+    Disk left = new Disk();
+    left.state = state;
+    left.objects = objects;
+    left.syncedRecords =
+        world.chance(0.5) ? syncedRecords : world.random().nextInt(syncedRecords, log.size() + 1);
+    left.log.addAll(log.subList(0, left.syncedRecords));
+    return left;
+  }
+
+  /** The checkpointed objects of a shard, deleted ones too. */
+  public Collection<Version> objects(int shard) {
+    return shard(objects, shard).values();
+  }
+
+  public List<WalRecord> log() {
+    return log.stream().map(WalRecord.CODEC::decode).toList();
+  }
+
+  /** The records that no power cut can take. */
+  public List<WalRecord> syncedLog() {
+    return log().subList(0, syncedRecords);
+  }
+
+  Recovered recover() {
+    return new Recovered(state == null ? null : state.clone(), picture(), log());
+  }
+
+  StoredObjects picture() {
+    return new Picture(objects);
+  }
+
+  int records() {
+    return log.size();
+  }
+
+  void append(byte[] record) {
+    log.add(record);
+  }
+
+  void sync(int records) {
+    syncedRecords += records;
+  }
+
+  long unsyncedBytes() {
+    return log.subList(syncedRecords, log.size()).stream().mapToLong(record -> record.length).sum();
+  }
+
+  void drop(List<Integer> shards) {
+    objects = new TreeMap<>(objects);
+    shards.forEach(shard -> shard(objects, shard).clear());
+  }
+
+  /** Stores a checkpoint, and discards so many records from the start of the log. */
+  void store(Checkpoint checkpoint, int cut) {
+    drop(checkpoint.droppedShards());
+    long[] previous = {0};
+    checkpoint
+        .contents()
+        .forEach(
+            (id, number, bytes, offset, length) -> {
+              if (id <= previous[0]) {
+                throw new Violation("host", "a checkpoint's ids do not ascend at " + id);
+              }
+              previous[0] = id;
+              objects.put(
+                  id,
+                  length == ObjectVisitor.DELETED
+                      ? Version.deleted(id, number)
+                      : Version.value(
+                          id, number, Arrays.copyOfRange(bytes, offset, offset + length)));
+              return true;
+            });
+    state = checkpoint.state().get();
+    log.subList(0, cut).clear();
+    syncedRecords -= cut;
+  }
+
+  private static Map<Long, Version> shard(NavigableMap<Long, Version> objects, int shard) {
+    return objects.subMap(Ids.firstOf(shard), Ids.firstOf(shard + 1));
+  }
+
+  private static final class Picture implements StoredObjects {
+    private final NavigableMap<Long, Version> objects;
+    private boolean released;
+
+    Picture(NavigableMap<Long, Version> objects) {
+      this.objects = objects;
+    }
+
+    @Override
+    public void scan(long fromId, long toId, ObjectVisitor visitor) {
+      checkHeld();
+      for (Version version : objects.subMap(fromId, toId).values()) {
+        // The bytes are lent at an offset and then spoilt, which shows up a visitor that keeps
+        // them.
+        byte[] lent = new byte[version.bytes().length + 3];
+        System.arraycopy(version.bytes(), 0, lent, 2, version.bytes().length);
+        int length =
+            version.kind() == Version.Kind.DELETED ? ObjectVisitor.DELETED : version.bytes().length;
+        boolean more = visitor.visit(version.id(), version.number(), lent, 2, length);
+        Arrays.fill(lent, (byte) -1);
+        if (!more) {
+          return;
+        }
+      }
+    }
+
+    @Override
+    public void get(long id, ObjectVisitor visitor) {
+      scan(id, id + 1, visitor);
+    }
+
+    @Override
+    public void release() {
+      checkHeld();
+      released = true;
+    }
+
+    private void checkHeld() {
+      if (released) {
+        throw new Violation("host", "a picture of the store is used after its release");
+      }
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package dev.keelson.simulation.world;
+
+import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.wire.PeerMessage;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A server, with a disk that outlives the runs of its node. */
+public final class Machine {
+  private final Cluster cluster;
+  private final World world;
+  private final int id;
+  private final Int2ObjectOpenHashMap<Network.Pipe> lanes = new Int2ObjectOpenHashMap<>();
+  private Disk disk = new Disk();
+  private @Nullable SimulatedHost host;
+  private int diskSlowness = 1;
+  private boolean diskIsStuck;
+  private boolean diskIsFull;
+
+  Machine(Cluster cluster, int id) {
+    this.cluster = cluster;
+    this.world = cluster.world();
+    this.id = id;
+  }
+
+  public int id() {
+    return id;
+  }
+
+  public String address() {
+    return this + ":7400";
+  }
+
+  public boolean isUp() {
+    return host != null;
+  }
+
+  /** The present run. The node must be up. */
+  public Program program() {
+    return Objects.requireNonNull(host).program;
+  }
+
+  /** What the node would say of itself. It must be up. */
+  public NodeStatus status() {
+    return Objects.requireNonNull(host).logic.status();
+  }
+
+  /** One of the node's counters or gauges. */
+  public long measure(String name) {
+    NodeStatus status = status();
+    return Stream.concat(status.counters().stream(), status.gauges().stream())
+        .filter(measure -> measure.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("A node has no measure " + name))
+        .value();
+  }
+
+  /** Starts the node, unless it is up. */
+  public void start() {
+    if (host == null) {
+      world.trace().note(this, "starts");
+      host = new SimulatedHost(cluster, this);
+    }
+  }
+
+  /** Cuts the power, if the node is up. Others may or may not notice that their links broke. */
+  public void crash() {
+    if (host == null) {
+      return;
+    }
+    world.trace().note(this, "crashes");
+    tally();
+    host.program.kill();
+    host = null;
+    disk = disk.afterPowerCut(world);
+    if (world.chance(0.7)) {
+      cluster.connections(id).forEach(Connection::reset);
+      for (Machine other : cluster.machines()) {
+        lane(other.id, false).send(() -> other.linkDown(id));
+      }
+    }
+  }
+
+  /** Gives the operator's word to the present run of the node, and to no later one. */
+  public void vouch() {
+    Objects.requireNonNull(host).callLocally(new Request.Admin.Vouch());
+  }
+
+  /** Adds the node's counters to the trace's, to show which of its paths have been reached. */
+  public void tally() {
+    status().counters().forEach(c -> world.trace().count("node " + c.name(), c.value()));
+  }
+
+  public Disk disk() {
+    return disk;
+  }
+
+  /** Crashes the node, and puts another disk in. */
+  public void replaceDisk(Disk other) {
+    crash();
+    disk = other;
+  }
+
+  /** Makes each disk operation take so many times as long. */
+  public void setDiskSlowness(int factor) {
+    diskSlowness = factor;
+  }
+
+  /** While it is stuck, no fsync ends. */
+  public void setDiskStuck(boolean stuck) {
+    diskIsStuck = stuck;
+  }
+
+  public void setDiskFull(boolean full) {
+    diskIsFull = full;
+  }
+
+  @Override
+  public String toString() {
+    return "node" + id;
+  }
+
+  int diskSlowness() {
+    return diskSlowness;
+  }
+
+  boolean diskIsStuck() {
+    return diskIsStuck;
+  }
+
+  boolean diskIsFull() {
+    return diskIsFull;
+  }
+
+  @Nullable SimulatedHost host() {
+    return host;
+  }
+
+  /** A message reaches whichever run of the other node is up when it arrives. */
+  void send(int node, PeerMessage message, byte[] encoded) {
+    if (cluster.tap().passes(id, node, message)) {
+      Machine other = cluster.machine(node);
+      lane(node, message.bulk()).send(() -> other.receive(id, encoded));
+    }
+  }
+
+  private void receive(int from, byte[] encoded) {
+    if (host != null) {
+      host.receive(from, encoded);
+    }
+  }
+
+  private void linkDown(int node) {
+    SimulatedHost run = host;
+    if (run != null && node != id) {
+      run.post(() -> run.logic.onLinkDown(node));
+    }
+  }
+
+  private Network.Pipe lane(int node, boolean bulk) {
+    return lanes.computeIfAbsent(
+        2 * node + (bulk ? 1 : 0), _ -> cluster.network().new Pipe(id, node, true));
+  }
+}

@@ -1,0 +1,110 @@
+package dev.keelson.simulation.world;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** Carries bytes between sites, each of which is a node's id or a workstation's. */
+public final class Network {
+  /** What becomes of the messages that meet a partition. */
+  public enum Cut {
+    /** They arrive once it heals, as when TCP rides it out. */
+    STALLS,
+    /** Those between nodes are lost. A client's connection never loses part of its stream. */
+    DROPS
+  }
+
+  /** One direction of a connection, which keeps its messages in order. */
+  final class Pipe {
+    private final int route;
+    private final boolean lossy;
+    private final ArrayDeque<Runnable> held = new ArrayDeque<>();
+    private long lastArrivalMicros;
+
+    Pipe(int from, int to, boolean lossy) {
+      this.route = route(from, to);
+      this.lossy = lossy;
+    }
+
+    void send(Runnable delivery) {
+      if (lossy && world.chance(conditions.loss())) {
+        return;
+      }
+      long now = world.nowMicros();
+      lastArrivalMicros = Math.max(lastArrivalMicros, now + vary(conditions.latencyMicros()));
+      world.after(lastArrivalMicros - now, () -> arrive(delivery));
+    }
+
+    private void arrive(Runnable delivery) {
+      Cut cut = cuts.get(route);
+      if (cut == null && held.isEmpty()) {
+        delivery.run();
+      } else if (cut != Cut.DROPS || !lossy) {
+        held.add(delivery);
+        stalled.add(this);
+      }
+    }
+
+    private void release() {
+      while (!held.isEmpty() && !cuts.containsKey(route)) {
+        held.remove().run();
+      }
+      if (!held.isEmpty()) {
+        stalled.add(this);
+      }
+    }
+  }
+
+  private final World world;
+  private final Int2ObjectOpenHashMap<Cut> cuts = new Int2ObjectOpenHashMap<>();
+  private final Set<Pipe> stalled = new LinkedHashSet<>();
+  private Conditions conditions;
+
+  Network(World world, Conditions conditions) {
+    this.world = world;
+    this.conditions = conditions;
+  }
+
+  public Conditions conditions() {
+    return conditions;
+  }
+
+  public void setConditions(Conditions conditions) {
+    this.conditions = conditions;
+  }
+
+  /** Blocks one direction. */
+  public void cut(int from, int to, Cut cut) {
+    cuts.put(route(from, to), cut);
+  }
+
+  /** Opens one direction. What was stalled arrives a little later, pipe by pipe. */
+  public void mend(int from, int to) {
+    cuts.remove(route(from, to));
+    releaseStalled();
+  }
+
+  public void mendAll() {
+    cuts.clear();
+    releaseStalled();
+  }
+
+  /** How long something takes this time, that usually takes about so long. */
+  long vary(long micros) {
+    return world.chance(conditions.hiccups())
+        ? world.spread(micros, 1000 * micros)
+        : world.random().nextLong(micros / 2, 2 * micros);
+  }
+
+  private void releaseStalled() {
+    for (Pipe pipe : stalled) {
+      world.after(vary(20 * conditions.latencyMicros()), pipe::release);
+    }
+    stalled.clear();
+  }
+
+  private static int route(int from, int to) {
+    return from << 16 | to;
+  }
+}

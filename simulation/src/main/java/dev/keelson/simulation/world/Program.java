@@ -1,0 +1,66 @@
+package dev.keelson.simulation.world;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** One run of a program: its clock, and whether it is running, frozen or gone. */
+public final class Program {
+  private final World world;
+  private final double clockRate;
+  private final List<Runnable> backlog = new ArrayList<>();
+  private long clockOffsetMicros;
+  private boolean frozen;
+  private boolean gone;
+
+  /** Its clock starts anywhere, and gains or loses up to the given share. */
+  Program(World world, double drift) {
+    this.world = world;
+    clockRate = 1 + drift * world.random().nextDouble(-1, 1);
+    clockOffsetMicros = world.spread(1, 1L << 42);
+  }
+
+  long nowMicros() {
+    return clockOffsetMicros + (long) (world.nowMicros() * clockRate);
+  }
+
+  /** The true time that it takes this clock to advance so far, at least. */
+  long trueMicros(long localMicros) {
+    return (long) (Math.clamp(localMicros, 0, 1L << 40) / clockRate) + 2;
+  }
+
+  public void jumpClock(long micros) {
+    clockOffsetMicros += micros;
+  }
+
+  public void freeze() {
+    frozen = true;
+  }
+
+  public void thaw() {
+    frozen = false;
+    List<Runnable> due = List.copyOf(backlog);
+    backlog.clear();
+    due.forEach(this::run);
+  }
+
+  public boolean isGone() {
+    return gone;
+  }
+
+  void kill() {
+    gone = true;
+  }
+
+  /** Does something as soon as the program can, if ever. */
+  void run(Runnable action) {
+    if (frozen) {
+      backlog.add(action);
+    } else if (!gone) {
+      action.run();
+    }
+  }
+
+  void after(long trueMicros, Runnable action) {
+    world.after(trueMicros, () -> run(action));
+  }
+}

@@ -1,0 +1,244 @@
+package dev.keelson.simulation.world;
+
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Call;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.core.NodeCore;
+import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.host.ClientLink;
+import dev.keelson.server.host.Host;
+import dev.keelson.server.host.NodeLogic;
+import dev.keelson.server.host.Principal;
+import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.WalRecord;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** One run of a node: the real logic, and the event loop, log writer and store around it. */
+final class SimulatedHost implements Host {
+  private static final long LOOP_MICROS = 20;
+
+  final Program program;
+  final NodeLogic logic;
+
+  private final World world;
+  private final Cluster cluster;
+  private final Machine machine;
+  private final Disk disk;
+  private final RandomGenerator random;
+  private final Set<Integer> knownNodes = new HashSet<>();
+  private final List<Runnable> inbox = new ArrayList<>();
+  private final List<Runnable> outbox = new ArrayList<>();
+  private boolean turnIsDue;
+  private long alarmMicros = Long.MAX_VALUE;
+  private long appendedTicket;
+  private long durableTicket;
+  private boolean syncing;
+  private boolean checkpointing;
+
+  SimulatedHost(Cluster cluster, Machine machine) {
+    this.world = cluster.world();
+    this.cluster = cluster;
+    this.machine = machine;
+    this.disk = machine.disk();
+    this.random = world.random().split();
+    this.program = new Program(world, cluster.network().conditions().drift());
+    this.logic = new NodeCore(machine.id(), cluster.tuning(), this, disk.recover());
+    post(() -> {});
+  }
+
+  /** Hands an event to the logic's thread. */
+  void post(Runnable event) {
+    inbox.add(event);
+    if (!turnIsDue) {
+      turnIsDue = true;
+      program.after(cluster.network().vary(LOOP_MICROS), this::turn);
+    }
+  }
+
+  /** Makes a request as an operator at the machine would, and ignores the answer. */
+  void callLocally(Request request) {
+    ClientLink console =
+        new ClientLink() {
+          @Override
+          public Principal principal() {
+            return new Principal("operator", Principal.Role.ADMIN);
+          }
+
+          @Override
+          public void send(Answer answer) {}
+
+          @Override
+          public void close() {}
+        };
+    post(
+        () -> {
+          ClientLink.Listener listener = logic.onConnect(console);
+          listener.onCall(new Call(1, request));
+          listener.onClosed();
+        });
+  }
+
+  void afterStep(Runnable action) {
+    outbox.add(action);
+  }
+
+  void receive(int from, byte[] encoded) {
+    post(
+        () -> {
+          PeerMessage message = PeerMessage.CODEC.decode(encoded);
+          world.trace().data(machine, "hears", from, message, encoded);
+          knownNodes.add(from);
+          logic.onMessage(from, message);
+        });
+  }
+
+  private void turn() {
+    turnIsDue = false;
+    List<Runnable> events = List.copyOf(inbox);
+    inbox.clear();
+    events.forEach(Runnable::run);
+    long dueMicros = logic.step();
+    outbox.forEach(Runnable::run);
+    outbox.clear();
+    startSync();
+    long trueDueMicros = world.nowMicros() + program.trueMicros(dueMicros - nowMicros());
+    if (trueDueMicros < alarmMicros) {
+      alarmMicros = trueDueMicros;
+      program.after(trueDueMicros - world.nowMicros(), () -> ring(trueDueMicros));
+    }
+  }
+
+  private void ring(long setForMicros) {
+    if (setForMicros == alarmMicros) {
+      alarmMicros = Long.MAX_VALUE;
+      post(() -> {});
+    }
+  }
+
+  private void startSync() {
+    if (syncing || durableTicket == appendedTicket) {
+      return;
+    }
+    syncing = true;
+    long ticket = appendedTicket;
+    onDisk(
+        1,
+        () -> true,
+        () -> {
+          disk.sync(Math.toIntExact(ticket - durableTicket));
+          durableTicket = ticket;
+          syncing = false;
+          post(() -> logic.onDurable(ticket));
+        });
+  }
+
+  /** Does something that takes about so many fsyncs, once the disk works and it may be done. */
+  private void onDisk(int fsyncs, BooleanSupplier possible, Runnable action) {
+    Network network = cluster.network();
+    program.after(
+        network.vary(fsyncs * network.conditions().fsyncMicros() * machine.diskSlowness()),
+        () -> {
+          if (machine.diskIsStuck() || !possible.getAsBoolean()) {
+            program.after(20 * World.MILLIS, () -> onDisk(fsyncs, possible, action));
+          } else {
+            action.run();
+          }
+        });
+  }
+
+  @Override
+  public long nowMicros() {
+    return program.nowMicros();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void send(int node, PeerMessage message) {
+    if (knownNodes.contains(node)) {
+      byte[] encoded = PeerMessage.CODEC.encode(message);
+      afterStep(() -> machine.send(node, message, encoded));
+    }
+  }
+
+  @Override
+  public void locate(int node, String address) {
+    knownNodes.add(node);
+  }
+
+  @Override
+  public long append(WalRecord record) {
+    byte[] encoded = WalRecord.CODEC.encode(record);
+    world.trace().data(machine, "logs", disk.records(), record, encoded);
+    disk.append(encoded);
+    return ++appendedTicket;
+  }
+
+  @Override
+  public long logBacklogBytes() {
+    return disk.unsyncedBytes();
+  }
+
+  @Override
+  public void checkpoint(Checkpoint checkpoint, Consumer<StoredObjects> done) {
+    if (checkpointing) {
+      throw new Violation("host", machine + " starts a second checkpoint");
+    }
+    checkpointing = true;
+    int cut = disk.records();
+    Runnable store =
+        () -> {
+          disk.store(checkpoint, cut);
+          world.trace().note(machine, "checkpoints");
+          StoredObjects picture = disk.picture();
+          post(
+              () -> {
+                checkpointing = false;
+                done.accept(picture);
+              });
+        };
+    afterStep(
+        () -> {
+          long ticket = appendedTicket;
+          onDisk(
+              1,
+              () -> durableTicket >= ticket,
+              () -> {
+                disk.drop(checkpoint.droppedShards());
+                onDisk(10, () -> !diskIsFull(), store);
+              });
+        });
+  }
+
+  @Override
+  public <T> void read(Supplier<T> work, Consumer<T> then) {
+    Network network = cluster.network();
+    program.after(
+        network.vary(network.conditions().fsyncMicros() * machine.diskSlowness()),
+        () -> {
+          T result = work.get();
+          program.after(network.vary(LOOP_MICROS), () -> post(() -> then.accept(result)));
+        });
+  }
+
+  @Override
+  public boolean diskIsFull() {
+    return machine.diskIsFull();
+  }
+
+  @Override
+  public long storedBytes(int shard) {
+    return disk.objects(shard).stream().mapToLong(version -> 16 + version.bytes().length).sum();
+  }
+}

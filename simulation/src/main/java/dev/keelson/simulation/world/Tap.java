@@ -1,0 +1,19 @@
+package dev.keelson.simulation.world;
+
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.wire.PeerMessage;
+
+/** Sees each message as it is sent, and may destroy it. */
+public interface Tap {
+  /** Whether a message between nodes goes on its way. */
+  default boolean passes(int from, int to, PeerMessage message) {
+    return true;
+  }
+
+  /** A client sends a request. */
+  default void onRequest(Connection connection, Request request) {}
+
+  /** A gateway sends its reply to a request. The tap may still reset the connection. */
+  default void onReply(Connection connection, Request request, Reply reply) {}
+}

@@ -1,0 +1,219 @@
+package dev.keelson.simulation;
+
+import static dev.keelson.simulation.world.World.MILLIS;
+import static dev.keelson.simulation.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.keelson.client.InDoubtException;
+import dev.keelson.client.Outcome;
+import dev.keelson.client.Watch;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.TxId;
+import dev.keelson.protocol.Write;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Connection;
+import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Network.Cut;
+import dev.keelson.simulation.world.Tap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Ways in which other systems have failed. All times are simulated. */
+class ScenarioTest {
+  @ParameterizedTest
+  @ValueSource(classes = {PeerMessage.Decide.class, PeerMessage.Verdict.class})
+  void changesFlowOnWhenACommitDiesJustBeforeOrAfterItIsOrdered(Class<? extends PeerMessage> lost) {
+    Scene scene = new Scene();
+    Machine doomed = scene.followers().getFirst();
+    User victim = scene.connect(doomed);
+    User writer = scene.connect(scene.leader());
+    User watcher = scene.connect(scene.followers().getLast());
+    long[] ids = writer.create(2);
+    victim.increment(ids[0]);
+    List<Watch.Change> told = new ArrayList<>();
+    watcher.call(db -> db.watch(ids, told::addAll));
+
+    scene.loseNext(
+        lost,
+        () -> {
+          doomed.crash();
+          victim.workstation.crash();
+        });
+    victim.startIncrement(ids[0]);
+    scene.await("crash", () -> !doomed.isUp());
+    long last = LongStream.range(0, 20).map(_ -> writer.increment(ids[1])).max().orElseThrow();
+    scene.world.run(300 * MILLIS);
+
+    assertThat(told.getLast().version()).isEqualTo(last);
+    assertThat(watcher.read(ids[0])).isEqualTo(lost == PeerMessage.Decide.class ? 1 : 2);
+    scene.await("expiry of staged writes", () -> scene.total("staged_bytes") == 0);
+  }
+
+  @Test
+  void everyHolderLearnsOfWritesWhenTheTableOfHoldersIsFull() {
+    Scene scene = new Scene(16);
+    User writer = scene.connect(scene.leader());
+    long[] ids = writer.create(600);
+    List<User> holders = Stream.generate(() -> scene.connect(scene.leader())).limit(8).toList();
+    holders.forEach(holder -> holder.call(db -> db.read(view -> view.getMany(ids))));
+    assertThat(scene.total("pages_not_tracked")).isPositive();
+
+    for (int i = 0; i < ids.length; i += 25) {
+      writer.increment(ids[i]);
+      for (User holder : holders) {
+        assertThat(holder.read(ids[i])).isEqualTo(1);
+      }
+    }
+  }
+
+  @Test
+  void commitsGoOnWhileTheLeaderIsStuckInFsync() {
+    Scene scene = new Scene();
+    User user = scene.connect(scene.leader(), Duration.ofSeconds(1));
+    long id = user.create(1)[0];
+    scene.leader().setDiskStuck(true);
+    for (int i = 0; i < 20; i++) {
+      user.increment(id);
+      scene.world.run(200 * MILLIS);
+    }
+    assertThat(user.read(id)).isEqualTo(20);
+  }
+
+  @Test
+  void aLeaderReplacedWhileStuckInFsyncGrantsAndAnswersNothing() {
+    Scene scene = new Scene();
+    Machine old = scene.leader();
+    List<Machine> others = scene.followers();
+    User writer = scene.connect(others.getFirst());
+    long id = writer.create(1)[0];
+    Probe probe = new Probe(scene.cluster.addWorkstation(), old, "probe");
+    List<Reply> replies = new ArrayList<>();
+    probe.send(new Request.Open(0, 0, 0), _ -> probe.send(new Request.Register(), replies::add));
+    scene.await("registration", () -> !replies.isEmpty());
+    long client = ((Reply.Registered) replies.removeFirst()).client();
+
+    old.setDiskStuck(true);
+    for (Machine other : others) {
+      scene.cluster.network().cut(old.id(), other.id(), Cut.DROPS);
+      scene.cluster.network().cut(other.id(), old.id(), Cut.DROPS);
+    }
+    // Frozen, it does not notice the time pass, and so wakes up sure that it leads.
+    old.program().freeze();
+    long replaced = writer.increment(id);
+    assertThat(old.status().leader()).isEqualTo(old.id());
+    ObjectSet object = ObjectSet.of(id);
+    List<Write> write = List.of(new Write(id, Write.Kind.PUT, new byte[] {9}));
+    probe.send(new Request.Sync(List.of()), replies::add);
+    probe.send(new Request.Inspect(id), replies::add);
+    probe.send(new Request.Lock(client, 1, object), replies::add);
+    probe.send(
+        new Request.Commit(new TxId(client, 0, 1), replaced - 1, object, write, 0, new long[0]),
+        replies::add);
+    scene.world.run(10 * MILLIS);
+    old.program().thaw();
+    scene.world.run(3 * SECONDS);
+    old.setDiskStuck(false);
+    scene.cluster.network().mendAll();
+    scene.await("rejoining", () -> old.status().commitNumber() == replaced);
+
+    assertThat(replies).allMatch(Reply.Refused.class::isInstance);
+    assertThat(writer.<Optional<String>>call(db -> db.lockHolder(id))).isEmpty();
+    assertThat(scene.connect(old).read(id)).isEqualTo(1);
+  }
+
+  @Test
+  void aCommitStillInFlightNeverAppliesOnceReportedAborted() {
+    Scene scene = new Scene();
+    Machine leader = scene.leader();
+    Machine gateway = scene.followers().getFirst();
+    User user = scene.connect(gateway, Duration.ofMillis(100));
+    User other = scene.connect(leader);
+    long id = user.create(1)[0];
+    List<Reply> verdicts = new ArrayList<>();
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            if (message instanceof PeerMessage.Decide) {
+              scene.cluster.network().cut(from, to, Cut.STALLS);
+            } else if (message instanceof PeerMessage.Verdict verdict && to == gateway.id()) {
+              verdicts.add(verdict.reply());
+            }
+            return true;
+          }
+        });
+
+    InDoubtException doubt = catchThrowableOfType(InDoubtException.class, () -> user.increment(id));
+    assertThat(other.<Outcome>call(db -> db.resolve(doubt.transactionId())))
+        .isEqualTo(new Outcome.Aborted());
+    assertThat(verdicts).isEmpty();
+    scene.cluster.network().mendAll();
+    scene.await("verdict on the late request", () -> !verdicts.isEmpty());
+
+    assertThat(verdicts).containsOnly(new Reply.Fenced());
+    assertThat(other.read(id)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLostAcknowledgementMeansOneApplicationAndTheRealNumber(boolean clientNotices) {
+    Scene scene = new Scene();
+    User user = scene.connect(scene.followers().getFirst());
+    long id = user.create(1)[0];
+    List<Reply> commits = scene.repliesTo(Request.Commit.class);
+    List<Reply> resolutions = scene.repliesTo(Request.Resolve.class);
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public void onReply(Connection connection, Request request, Reply reply) {
+            if (request instanceof Request.Commit && clientNotices) {
+              connection.reset();
+            } else if (request instanceof Request.Commit) {
+              connection.loseAnswers();
+            }
+          }
+        });
+
+    long number = user.increment(id);
+
+    assertThat(commits).containsExactly(new Reply.Committed(number));
+    assertThat(resolutions).containsExactly(new Reply.Committed(number));
+    assertThat(user.read(id)).isEqualTo(1);
+    assertThat(user.<Long>call(db -> db.read(view -> view.version(id)))).isEqualTo(number);
+  }
+
+  @Test
+  void clientsThatReadAndVanishLeaveNothingBehind() {
+    Scene scene = new Scene();
+    User writer = scene.connect(scene.leader());
+    long[] ids = writer.create(40);
+    List<User> readers = new ArrayList<>();
+    for (long id : ids) {
+      readers.add(scene.connect(scene.world.pick(scene.cluster.machines())));
+      readers.getLast().call(db -> db.snapshot().getMany(ids));
+      writer.increment(id);
+    }
+    scene.world.run(5 * SECONDS);
+    List<String> gauges =
+        List.of("sessions", "interest_bytes", "pinned_snapshots", "history_bytes");
+    assertThat(gauges).allMatch(gauge -> scene.total(gauge) > 0);
+
+    readers.add(writer);
+    readers.forEach(reader -> reader.workstation.program().freeze());
+    scene.world.run(11 * SECONDS + 100 * MILLIS);
+    assertThat(scene.total("sessions")).isZero();
+    scene.world.run(11 * SECONDS);
+    assertThat(gauges).allMatch(gauge -> scene.total(gauge) == 0);
+  }
+}

@@ -1,0 +1,151 @@
+package dev.keelson.simulation;
+
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.Database;
+import dev.keelson.client.internal.Client;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.simulation.world.Cluster;
+import dev.keelson.simulation.world.Conditions;
+import dev.keelson.simulation.world.Connection;
+import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Tap;
+import dev.keelson.simulation.world.Workstation;
+import dev.keelson.simulation.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+
+/** A calm cluster of three nodes, for scripts in which one thing goes wrong at one moment. */
+final class Scene {
+  final World world = new World(1, null);
+  final Cluster cluster;
+
+  /** A real client, whose objects are counters. */
+  final class User {
+    final Workstation workstation = cluster.addWorkstation();
+    private final Database database;
+
+    private User(Machine gateway, Duration timeout) {
+      ClientOptions options =
+          ClientOptions.of(gateway.address()).withCacheBytes(1 << 22).withTimeout(timeout);
+      database = workstation.call(() -> Client.connect(options, workstation));
+    }
+
+    <T> T call(Function<Database, T> task) {
+      return workstation.call(() -> task.apply(database));
+    }
+
+    /** Creates counters, each on a page of its own. */
+    long[] create(int count) {
+      return call(
+          db ->
+              db.update(
+                  tx ->
+                      LongStream.range(0, count).map(_ -> tx.createApart(new byte[1])).toArray()));
+    }
+
+    /** Starts to add one. The result waits for the commit number. */
+    Supplier<Long> startIncrement(long id) {
+      return workstation.submit(
+          () -> database.write(tx -> tx.put(id, new byte[] {(byte) (tx.get(id)[0] + 1)})));
+    }
+
+    long increment(long id) {
+      return startIncrement(id).get();
+    }
+
+    int read(long id) {
+      return call(db -> db.read(view -> view.get(id)[0]));
+    }
+  }
+
+  Scene() {
+    this(1 << 12);
+  }
+
+  Scene(int rememberedChanges) {
+    long second = World.SECONDS;
+    Tuning tuning =
+        new Tuning(
+            1 << 20,
+            second,
+            1 << 24,
+            2 * second,
+            rememberedChanges,
+            1 << 20,
+            1 << 24,
+            1 << 20,
+            1 << 30,
+            300 * second);
+    cluster = new Cluster(world, Conditions.CALM, tuning);
+    cluster.found(3, 2, 3);
+    await(
+        "readiness",
+        () -> cluster.machines().stream().allMatch(m -> m.status().waiting().isEmpty()));
+  }
+
+  User connect(Machine gateway) {
+    return connect(gateway, Duration.ofSeconds(30));
+  }
+
+  User connect(Machine gateway, Duration timeout) {
+    return new User(gateway, timeout);
+  }
+
+  Machine leader() {
+    return cluster.leader().orElseThrow();
+  }
+
+  List<Machine> followers() {
+    return cluster.machines().stream().filter(machine -> !machine.equals(leader())).toList();
+  }
+
+  /** A counter or gauge, summed over the nodes. */
+  long total(String measure) {
+    return cluster.running().stream().mapToLong(machine -> machine.measure(measure)).sum();
+  }
+
+  void await(String what, BooleanSupplier condition) {
+    world.await(Cluster.PATIENCE_MICROS, condition, () -> "no " + what + cluster.describe());
+  }
+
+  /** Destroys the next message of a kind, and then does something. */
+  void loseNext(Class<? extends PeerMessage> kind, Runnable then) {
+    cluster.addTap(
+        new Tap() {
+          private boolean sprung;
+
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            if (sprung || !kind.isInstance(message)) {
+              return true;
+            }
+            sprung = true;
+            world.after(0, then);
+            return false;
+          }
+        });
+  }
+
+  /** Collects the replies to one kind of request from now on. */
+  List<Reply> repliesTo(Class<? extends Request> kind) {
+    List<Reply> replies = new ArrayList<>();
+    cluster.addTap(
+        new Tap() {
+          @Override
+          public void onReply(Connection connection, Request request, Reply reply) {
+            if (kind.isInstance(request)) {
+              replies.add(reply);
+            }
+          }
+        });
+    return replies;
+  }
+}
