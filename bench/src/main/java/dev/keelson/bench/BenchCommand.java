@@ -73,9 +73,11 @@ final class BenchCommand implements Callable<Integer> {
     Load load = trafficOptions.load(traffic, store);
     Load saturation = trafficOptions.saturation(traffic, store);
     int warmUpSeconds = trafficOptions.warmUpSeconds(store);
-    long freezeMillis = trafficOptions.freezeMillis(size.workload);
+    
     Conductor.Crash crash = serverOptions.crash();
-    Ship wanted = shipOptions.ship(size, size.coldPages());
+    Ship wanted = shipOptions.ship(size);
+// A dry run, so that a mistake in the options is named before anything starts.
+roster(wanted, traffic).assign(workers.processes(1), workers.caches(roster(wanted, traffic), size.coldPages()));
 
     Site site =
         cluster.isGiven()
@@ -84,10 +86,7 @@ final class BenchCommand implements Callable<Integer> {
     Optional<Ship> found =
         cluster.isGiven() ? KeelsonStore.findShip(site.endpoint(), size.seed) : Optional.empty();
     Ship ship = found.orElse(wanted);
-    var roster =
-        new Roster(
-            RunCommand.runAt(System.currentTimeMillis()), ship, traffic, Slice.WHOLE, freezeMillis);
-    Caches caches = workers.caches(roster, size.coldPages());
+    Roster roster = roster(ship, traffic); Caches caches = workers.caches(roster, size.coldPages());
     Driver driver = cleanup.add(store.open(site.endpoint(), ship));
     found.ifPresent(
         _ -> console.progressf("Using the ship of seed %d that the cluster holds", size.seed));
@@ -115,7 +114,9 @@ final class BenchCommand implements Callable<Integer> {
     return report;
   }
 
-  private Measurement measure(
+  private Roster roster(Ship ship, Traffic traffic) { return new Roster(RunCommand.runAt(System.currentTimeMillis()), ship, traffic, Slice.WHOLE, trafficOptions.freezeMillis(size.workload)); }
+
+private Measurement measure(
       Conductor conductor, Traffic traffic, Load load, Load saturation, int warmUpSeconds)
       throws IOException, InterruptedException {
     int seconds = trafficOptions.seconds();

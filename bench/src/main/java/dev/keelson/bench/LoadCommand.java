@@ -41,7 +41,7 @@ final class LoadCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Ship ship = shipOptions.ship(size, size.coldPages());
+    Ship ship = shipOptions.ship(size);
     try (Driver driver = new KeelsonStore().open(cluster.endpoint(false), ship)) {
       console.showFigure("load_objects_per_s", load(driver, ship, slice, console));
     }

@@ -32,7 +32,7 @@ final class ShipOptions {
       description = "Hot objects. Of several, a transaction uses two neighbours. Default: 1.")
   int plans = 1;
 
-  Ship ship(FleetSize size, int coldPages) {
+  Ship ship(FleetSize size) {
     long wanted =
         objects != null
             ? objects
@@ -45,6 +45,6 @@ final class ShipOptions {
         Require.within("--plans", plans, 1, 10_000),
         Require.within("--plan-bytes", planBytes, Part.MIN_BYTES, Limits.OBJECT_BYTES),
         // Four times what each holds, so that workstations do not all hold the same ones.
-        4 * coldPages);
+        4 * size.coldPages());
   }
 }

@@ -43,15 +43,13 @@ public final class KeelsonStore implements Store {
     LocalCluster.Spec spec =
         LocalCluster.Spec.of(wanted.nodes())
             .withReplication(Math.min(3, wanted.nodes()))
-            .withTls(wanted.tls())
+            .withHeapMegabytes(wanted.heapMegabytes()).withTls(wanted.tls())
             .withCpus(wanted.cpus())
             .withJvmOptions(wanted.jvmArguments());
     if (wanted.shards() > 0) {
       spec = spec.withShards(wanted.shards());
     }
-    if (wanted.heapMegabytes() > 0) {
-      spec = spec.withHeapMegabytes(wanted.heapMegabytes());
-    }
+    
     LocalCluster cluster = LocalCluster.create(folder, spec);
     try {
       cluster.start();

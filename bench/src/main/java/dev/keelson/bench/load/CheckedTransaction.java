@@ -26,7 +26,7 @@ final class CheckedTransaction {
     void run(long nanos, boolean isRerun);
   }
 
-  private static final int PLAN_CHANGE_BYTES = 100;
+  private static final int PLAN_CHANGE_BYTES = 100; private static final int BATCH_BYTES = 16 << 10;
 
   final Script script = new Script();
 
@@ -36,7 +36,7 @@ final class CheckedTransaction {
   private final Findings findings;
   private final Compute compute;
   private final RandomGenerator random;
-  private final byte[] buffer;
+  private final byte[][] objectBuffers; private final byte[][] planBuffers; private final int[] lengths = new int[Ship.SLOTS];
 
   // Versions, by position in the order of reading.
   private int[] acknowledged = new int[0];
@@ -61,7 +61,8 @@ final class CheckedTransaction {
     this.findings = findings;
     this.compute = compute;
     this.random = random;
-    buffer = new byte[Math.max(ship.objectBytes(), ship.planBytes())];
+    int batch = Math.clamp(BATCH_BYTES / ship.objectBytes(), 1, Ship.SLOTS);
+objectBuffers = new byte[batch][ship.objectBytes()]; planBuffers = new byte[1][ship.planBytes()];
   }
 
   RandomGenerator random() {
@@ -143,23 +144,33 @@ final class CheckedTransaction {
     }
   }
 
+  /** Copies a batch of objects before it looks at any, so that their cache misses overlap. */
   private int readAssembly(Client.Reader reader, int assembly, long mask, int firstPosition) {
+    byte[][] buffers = assembly < ship.plans() ? planBuffers : objectBuffers;
+    long first = Ship.object(assembly, 0);
     int position = firstPosition;
-    int bytes = ship.objectBytesIn(assembly);
-    for (long left = mask; left != 0; left &= left - 1) {
-      long object = Ship.object(assembly, Long.numberOfTrailingZeros(left));
-      int length = reader.read(object, buffer);
-      if (length != bytes || !Part.isIntact(buffer, bytes, object)) {
-        flaw = "Wrong bytes: object " + object + (length < 0 ? " is missing" : " is damaged");
+    for (long unread = mask, unchecked = mask; unread != 0; ) {
+      int batch = 0;
+      for (; unread != 0 && batch < buffers.length; unread &= unread - 1, batch++) {
+        lengths[batch] = reader.read(first + Long.numberOfTrailingZeros(unread), buffers[batch]);
       }
-      seen[position++] = Part.version(buffer);
-      int witnessVersion = Part.witnessVersion(buffer);
-      int witness = witnessVersion == 0 ? -1 : script.position(Part.witness(buffer));
-      if (witness >= 0) {
-        witnessed[witness] = Math.max(witnessed[witness], witnessVersion);
+      for (int i = 0; i < batch; i++, unchecked &= unchecked - 1) {
+        check(first + Long.numberOfTrailingZeros(unchecked), buffers[i], lengths[i], position++);
       }
     }
     return position;
+  }
+
+  private void check(long object, byte[] value, int length, int position) {
+    if (length != value.length || !Part.isIntact(value, length, object)) {
+      flaw = "Wrong bytes: object " + object + (length < 0 ? " is missing" : " is damaged");
+    }
+    seen[position] = Part.version(value);
+    int witnessVersion = Part.witnessVersion(value);
+    int witness = witnessVersion == 0 ? -1 : script.position(Part.witness(value));
+    if (witness >= 0) {
+      witnessed[witness] = Math.max(witnessed[witness], witnessVersion);
+    }
   }
 
   private void readAndWrite(Client.Writer writer) {

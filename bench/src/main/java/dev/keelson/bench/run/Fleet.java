@@ -16,8 +16,7 @@ import java.util.List;
 public final class Fleet implements AutoCloseable {
   private static final int WARMING_THREADS = 16;
 
-  /** A process with no more workstations than this gets a small JVM. */
-  private static final int SMALL_CREW = 4;
+  
 
   private final List<WorkerProcess> workers = new ArrayList<>();
   private final Path ledger;
@@ -35,12 +34,10 @@ public final class Fleet implements AutoCloseable {
   public void start(
       Endpoint endpoint, List<Assignment> assignments, int cores, List<String> jvmArguments)
       throws IOException {
-    try {
-      for (Assignment assignment : assignments) {
-        List<String> options = jvmOptions(assignment, Math.ceilDiv(cores, assignments.size()));
-        options.addAll(Store.named(endpoint.store()).jvmArguments());
-        options.addAll(jvmArguments);
-        var worker = new WorkerProcess(options);
+    List<String> extra = new ArrayList<>(Store.named(endpoint.store()).jvmArguments());
+extra.addAll(jvmArguments);
+try { for (Assignment assignment : assignments) {
+        var worker = new WorkerProcess(WorkerJvm.options(assignment, Math.ceilDiv(cores, assignments.size()), extra));
         synchronized (workers) {
           workers.add(worker);
         }
@@ -95,22 +92,5 @@ public final class Fleet implements AutoCloseable {
       answers.add(worker.receive(type));
     }
     return answers;
-  }
-
-  private static List<String> jvmOptions(Assignment assignment, int cores) {
-    Caches caches = assignment.caches();
-    long cached =
-        assignment.workstations().stream().mapToLong(caches::bytesOf).sum()
-            + assignment.reports() * caches.bytes();
-    boolean small = assignment.workstations().size() <= SMALL_CREW && cached < 1 << 30;
-    long heapMegabytes = ((cached * 3 / 2) >> 20) + (small ? 96 : 1024);
-    List<String> options = new ArrayList<>();
-    options.add("-Xmx" + heapMegabytes + "m");
-    options.add("-XX:ActiveProcessorCount=" + (small ? cores : Math.max(2, cores)));
-    options.addAll(
-        small
-            ? List.of("-XX:+UseSerialGC", "-Xms16m", "-Xmn8m", "-XX:TieredStopAtLevel=1")
-            : List.of("-XX:+UseZGC"));
-    return options;
   }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shards 0 for the store's default
  * @param cpus the cores to pin them to, as taskset lists them, or null for no pinning
- * @param heapMegabytes the most heap of each JVM, or 0 for the default
+ * @param heapMegabytes the most heap of each JVM
  * @param connections how many the workstations open in all, if they share them
  * @param programs the folder with the store's programs, if it has any and they are not on the path
  */

@@ -16,7 +16,7 @@ import java.util.List;
 
 /** Persistent nodes that each hold a copy of everything. */
 public final class IgniteStore implements Store {
-  private static final int DEFAULT_HEAP_MEGABYTES = 4096;
+  
 
   @Override
   public String name() {
@@ -45,10 +45,7 @@ public final class IgniteStore implements Store {
   public Servers start(Path folder, ServerSpec spec) throws IOException, InterruptedException {
     var servers = new ServerProcesses(folder, spec);
     long shareMegabytes = (Machine.memoryBytes() >> 20) / 4 / spec.nodes();
-    long heap =
-        spec.heapMegabytes() > 0
-            ? spec.heapMegabytes()
-            : Math.min(DEFAULT_HEAP_MEGABYTES, shareMegabytes);
+    int heap = spec.heapMegabytes();
     List<String> options = new ArrayList<>(jvmArguments());
     options.addAll(List.of("-XX:+UseParallelGC", "-Xms" + heap + "m", "-Xmx" + heap + "m"));
     options.addAll(spec.jvmArguments());

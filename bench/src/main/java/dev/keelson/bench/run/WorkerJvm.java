@@ -1,0 +1,63 @@
+package dev.keelson.bench.run;
+
+import java.util.ArrayList;
+import dev.keelson.bench.load.Assignment;
+import dev.keelson.bench.load.Caches;
+import java.util.List;
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
+
+/** Sizes and tunes a worker's JVM, whose pauses and cache misses would count against the store. */
+final class WorkerJvm {
+  /** A process with no more workstations than this gets a small JVM. */
+  private static final int SMALL_CREW = 4;
+
+  private WorkerJvm() {}
+
+  /** The extra options come last and so override the others; they may name another collector. */
+  static List<String> options(Assignment assignment, int cores, List<String> extra) {
+    Caches caches = assignment.caches();
+    long cached =
+        assignment.reports() * caches.bytes()
+            + assignment.workstations().stream()
+                .filter(number -> number < assignment.traffic().working() || caches.coldPages() > 0)
+                .mapToLong(caches::bytesOf)
+                .sum();
+    int workstations = assignment.workstations().size();
+    boolean small = workstations <= SMALL_CREW && cached < 1 << 30;
+    long heapBytes =
+        cached * 4 / 3
+            + (workstations + assignment.hotWriters()) * ((256 << 10) + Caches.planBytes(assignment.ship()))
+            + (small ? 96 << 20 : 768 << 20);
+    List<String> options = new ArrayList<>();
+    options.add("-Xmx" + (heapBytes >> 20) + "m");
+    options.add("-XX:ActiveProcessorCount=" + (small ? cores : Math.max(2, cores)));
+    // Hundreds of small processes cannot each afford the optimizing compiler.
+    options.addAll(small ? List.of("-Xms16m", "-XX:TieredStopAtLevel=1") : hugePages());
+    if (extra.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      options.addAll(small ? List.of("-XX:+UseSerialGC", "-Xmn4m") : concurrentCollector());
+    }
+    options.addAll(extra);
+    return options;
+  }
+
+  private static List<String> hugePages() {
+    return hasOption("UseTransparentHugePages") ? List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off") : List.of();
+  }
+
+  /** ZGC's heap is shared memory, for which Linux gives no huge pages by default. */
+  private static List<String> concurrentCollector() {
+    return hasOption("ShenandoahGCMode")
+        ? List.of("-XX:+UseShenandoahGC", "-XX:ShenandoahGCMode=generational")
+        : List.of("-XX:+UseZGC");
+  }
+
+  private static boolean hasOption(String name) {
+    try {
+      ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption(name);
+      return true;
+    } catch (IllegalArgumentException unknown) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package dev.keelson.bench;
+
+import java.util.concurrent.CompletableFuture;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.keelson.testkit.TestDatabase;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The commands, with real worker processes and real servers. */
+class BenchTest {
+  private static final String SMALL = " --workstations 10 --processes 1 --rate 50 --warm-up-seconds 0 --max-reads 300";
+
+  @TempDir Path folder;
+
+  private record Outcome(int status, String out, String err) {
+    JsonNode json() throws IOException {
+      assertThat(status).as(out + err).isZero();
+      return new ObjectMapper().readTree(out.lines().toList().getLast());
+    }
+  }
+
+  @Test
+  void runsOnItsOwnClusterAndLeavesNothingBehind() throws IOException {
+    JsonNode result =
+        keelson("bench --workload silent --seconds 4 --objects 20000 --server-cores 0 --server-heap-mb 256 --watchers 2 --cold-pages 10 --json" + SMALL + " --folder", folder.toString())
+            .json();
+    assertThat(result.get("correct").asBoolean()).isTrue();
+    assertThat(result.get("frozen_workstations").asInt()).isEqualTo(1);
+    assertThat(result.get("audited_writes").asLong()).isPositive();
+    assertThat(result.fieldNames())
+        .toIterable()
+        .contains("within_limits", "committed_per_s", "tx_per_server_core_s", "read_p99_ms", "update_p99_ms", "hot_writes_per_s", "hot_write_p99_ms", "hot_write_max_ms", "attempts_mean", "attempts_max", "starved", "hot_shard_reads_per_s", "server_bytes_per_tx", "client_cpu_us_per_tx");
+    assertThat(folder).isEmptyDirectory();
+    assertThat(ProcessHandle.current().children()).isEmpty();
+  }
+
+  @Test
+  void slicesLoadRunAndMerge() throws IOException {
+    try (TestDatabase database = TestDatabase.start()) {
+      String cluster = " --json --cluster " + String.join(",", database.addresses());
+      // Such objects fill several pages for each assembly.
+      String load = "bench load --objects 4000 --object-bytes 2000" + cluster + " --slice";
+      assertThat(keelson(load, "1/2").status).isZero();
+      assertThat(keelson("bench" + cluster).err).contains("breaks off at assembly 0");
+      assertThat(keelson(load, "0/2").status).isZero();
+
+      // The slices warm up for as long as they can, and measure from a common time.
+      long start = System.currentTimeMillis() / 1000;
+      String run = "bench run --workload peak-b --seconds 1 --start-at " + start + cluster + SMALL.replace("-seconds 0", "-seconds 12") + " --slice";
+      String first = folder.resolve("0").toString();
+      String second = folder.resolve("1").toString();
+      var other = CompletableFuture.supplyAsync(() -> keelson(run, "1/2", "--out", second));
+      assertThat(keelson(run, "0/2", "--out", first).json().has("cold_fill_mb_per_s")).isTrue();
+      assertThat(other.join().status).isZero();
+
+      String merge = "bench merge" + cluster;
+      assertThat(keelson(merge, first).err).contains("missing: {1}");
+      assertThat(keelson(merge, first, first).err).contains("twice");
+      JsonNode merged = keelson(merge, first, second).json();
+      assertThat(merged.get("correct").asBoolean()).isTrue();
+      assertThat(merged.get("audited_writes").asLong()).isPositive();
+      assertThat(merged.get("processes").asInt()).isEqualTo(2);
+
+      Path file = Path.of(second);
+      Files.writeString(file, Files.readString(file).replaceFirst("\"writes\":", "\"writes\":1"));
+      Outcome wrong = keelson(merge, first, second);
+      assertThat(wrong.status).isEqualTo(BenchMain.WRONG_ANSWER);
+      assertThat(wrong.out).contains("Lost update").doesNotContain("committed_per_s");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "bench --workload nosuch, --workload",
+    "bench --store nosuch, No store is called",
+    "bench --rate fast, --rate must be",
+    "bench --workstations 0, --workstations must be",
+    "bench --update-share 2, --update-share must be",
+    "bench --seconds 0, --seconds must be",
+    "bench --processes 0, --processes must be",
+    "bench --kill-node 4, --kill-node must be",
+    "bench load, --cluster",
+    "bench load --slice 2/2, --slice"
+  })
+  void aMistakeIsNamedBeforeAnythingStarts(String command, String words) {
+    Outcome outcome = keelson(command);
+    assertThat(outcome.status).isNotZero();
+    assertThat(outcome.err.lines()).singleElement().asString().contains(words);
+  }
+
+  private static Outcome keelson(String words, String... more) {
+    var out = new StringWriter();
+    var err = new StringWriter();
+    String[] arguments = Stream.concat(Stream.of(words.split(" ", -1)), Stream.of(more)).toArray(String[]::new);
+    int status = BenchMain.commandLine().setOut(new PrintWriter(out, true)).setErr(new PrintWriter(err, true)).execute(arguments);
+    return new Outcome(status, out.toString(), err.toString());
+  }
+}
