@@ -73,11 +73,12 @@ final class BenchCommand implements Callable<Integer> {
     Load load = trafficOptions.load(traffic, store);
     Load saturation = trafficOptions.saturation(traffic, store);
     int warmUpSeconds = trafficOptions.warmUpSeconds(store);
-    
+
     Conductor.Crash crash = serverOptions.crash();
     Ship wanted = shipOptions.ship(size);
-// A dry run, so that a mistake in the options is named before anything starts.
-roster(wanted, traffic).assign(workers.processes(1), workers.caches(roster(wanted, traffic), size.coldPages()));
+    // A dry run, so that a mistake in the options is named before anything starts.
+    roster(wanted, traffic)
+        .assign(workers.processes(1), workers.caches(roster(wanted, traffic), size.coldPages()));
 
     Site site =
         cluster.isGiven()
@@ -86,7 +87,8 @@ roster(wanted, traffic).assign(workers.processes(1), workers.caches(roster(wante
     Optional<Ship> found =
         cluster.isGiven() ? KeelsonStore.findShip(site.endpoint(), size.seed) : Optional.empty();
     Ship ship = found.orElse(wanted);
-    Roster roster = roster(ship, traffic); Caches caches = workers.caches(roster, size.coldPages());
+    Roster roster = roster(ship, traffic);
+    Caches caches = workers.caches(roster, size.coldPages());
     Driver driver = cleanup.add(store.open(site.endpoint(), ship));
     found.ifPresent(
         _ -> console.progressf("Using the ship of seed %d that the cluster holds", size.seed));
@@ -114,9 +116,16 @@ roster(wanted, traffic).assign(workers.processes(1), workers.caches(roster(wante
     return report;
   }
 
-  private Roster roster(Ship ship, Traffic traffic) { return new Roster(RunCommand.runAt(System.currentTimeMillis()), ship, traffic, Slice.WHOLE, trafficOptions.freezeMillis(size.workload)); }
+  private Roster roster(Ship ship, Traffic traffic) {
+    return new Roster(
+        RunCommand.runAt(System.currentTimeMillis()),
+        ship,
+        traffic,
+        Slice.WHOLE,
+        trafficOptions.freezeMillis(size.workload));
+  }
 
-private Measurement measure(
+  private Measurement measure(
       Conductor conductor, Traffic traffic, Load load, Load saturation, int warmUpSeconds)
       throws IOException, InterruptedException {
     int seconds = trafficOptions.seconds();

@@ -41,7 +41,8 @@ final class ServerOptions {
   @Option(
       names = "--server-heap-mb",
       paramLabel = "N",
-      description = "The most heap of each server's JVM. Default: a quarter of the memory between them, up to 8192.")
+      description =
+          "The most heap of each server's JVM. Default: a quarter of the memory between them, up to 8192.")
   @Nullable Integer heapMegabytes;
 
   @Option(
@@ -100,7 +101,9 @@ final class ServerOptions {
         Require.within("--shards", shards, 0, Ids.MAX_SHARDS),
         tls,
         cores.isEmpty() ? null : Machine.formatCores(cores),
-        heapMegabytes == null ? Math.clamp((Machine.memoryBytes() >> 20) / 4 / nodes, 512, 8192) : Require.within("--server-heap-mb", heapMegabytes, 64, 1 << 20),
+        heapMegabytes == null
+            ? Math.clamp((Machine.memoryBytes() >> 20) / 4 / nodes, 512, 8192)
+            : Require.within("--server-heap-mb", heapMegabytes, 64, 1 << 20),
         jvmArguments,
         Require.within("--connections", connections, 1, 2000),
         programs);

@@ -1,25 +1,26 @@
 package dev.keelson.bench;
 
-import java.util.concurrent.CompletableFuture;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.keelson.testkit.TestDatabase;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The commands, with real worker processes and real servers. */
 class BenchTest {
-  private static final String SMALL = " --workstations 10 --processes 1 --rate 50 --warm-up-seconds 0 --max-reads 300";
+  private static final String SMALL =
+      " --workstations 10 --processes 1 --rate 50 --warm-up-seconds 0 --max-reads 300";
 
   @TempDir Path folder;
 
@@ -33,14 +34,32 @@ class BenchTest {
   @Test
   void runsOnItsOwnClusterAndLeavesNothingBehind() throws IOException {
     JsonNode result =
-        keelson("bench --workload silent --seconds 4 --objects 20000 --server-cores 0 --server-heap-mb 256 --watchers 2 --cold-pages 10 --json" + SMALL + " --folder", folder.toString())
+        keelson(
+                "bench --workload silent --seconds 4 --objects 20000 --server-cores 0 --server-heap-mb 256 --watchers 2 --cold-pages 10 --json"
+                    + SMALL
+                    + " --folder",
+                folder.toString())
             .json();
     assertThat(result.get("correct").asBoolean()).isTrue();
     assertThat(result.get("frozen_workstations").asInt()).isEqualTo(1);
     assertThat(result.get("audited_writes").asLong()).isPositive();
     assertThat(result.fieldNames())
         .toIterable()
-        .contains("within_limits", "committed_per_s", "tx_per_server_core_s", "read_p99_ms", "update_p99_ms", "hot_writes_per_s", "hot_write_p99_ms", "hot_write_max_ms", "attempts_mean", "attempts_max", "starved", "hot_shard_reads_per_s", "server_bytes_per_tx", "client_cpu_us_per_tx");
+        .contains(
+            "within_limits",
+            "committed_per_s",
+            "tx_per_server_core_s",
+            "read_p99_ms",
+            "update_p99_ms",
+            "hot_writes_per_s",
+            "hot_write_p99_ms",
+            "hot_write_max_ms",
+            "attempts_mean",
+            "attempts_max",
+            "starved",
+            "hot_shard_reads_per_s",
+            "server_bytes_per_tx",
+            "client_cpu_us_per_tx");
     assertThat(folder).isEmptyDirectory();
     assertThat(ProcessHandle.current().children()).isEmpty();
   }
@@ -57,7 +76,12 @@ class BenchTest {
 
       // The slices warm up for as long as they can, and measure from a common time.
       long start = System.currentTimeMillis() / 1000;
-      String run = "bench run --workload peak-b --seconds 1 --start-at " + start + cluster + SMALL.replace("-seconds 0", "-seconds 12") + " --slice";
+      String run =
+          "bench run --workload peak-b --seconds 1 --start-at "
+              + start
+              + cluster
+              + SMALL.replace("-seconds 0", "-seconds 12")
+              + " --slice";
       String first = folder.resolve("0").toString();
       String second = folder.resolve("1").toString();
       var other = CompletableFuture.supplyAsync(() -> keelson(run, "1/2", "--out", second));
@@ -102,8 +126,13 @@ class BenchTest {
   private static Outcome keelson(String words, String... more) {
     var out = new StringWriter();
     var err = new StringWriter();
-    String[] arguments = Stream.concat(Stream.of(words.split(" ", -1)), Stream.of(more)).toArray(String[]::new);
-    int status = BenchMain.commandLine().setOut(new PrintWriter(out, true)).setErr(new PrintWriter(err, true)).execute(arguments);
+    String[] arguments =
+        Stream.concat(Stream.of(words.split(" ", -1)), Stream.of(more)).toArray(String[]::new);
+    int status =
+        BenchMain.commandLine()
+            .setOut(new PrintWriter(out, true))
+            .setErr(new PrintWriter(err, true))
+            .execute(arguments);
     return new Outcome(status, out.toString(), err.toString());
   }
 }

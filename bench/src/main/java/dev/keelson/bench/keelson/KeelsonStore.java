@@ -43,13 +43,14 @@ public final class KeelsonStore implements Store {
     LocalCluster.Spec spec =
         LocalCluster.Spec.of(wanted.nodes())
             .withReplication(Math.min(3, wanted.nodes()))
-            .withHeapMegabytes(wanted.heapMegabytes()).withTls(wanted.tls())
+            .withHeapMegabytes(wanted.heapMegabytes())
+            .withTls(wanted.tls())
             .withCpus(wanted.cpus())
             .withJvmOptions(wanted.jvmArguments());
     if (wanted.shards() > 0) {
       spec = spec.withShards(wanted.shards());
     }
-    
+
     LocalCluster cluster = LocalCluster.create(folder, spec);
     try {
       cluster.start();

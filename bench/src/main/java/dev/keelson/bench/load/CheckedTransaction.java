@@ -26,7 +26,8 @@ final class CheckedTransaction {
     void run(long nanos, boolean isRerun);
   }
 
-  private static final int PLAN_CHANGE_BYTES = 100; private static final int BATCH_BYTES = 16 << 10;
+  private static final int PLAN_CHANGE_BYTES = 100;
+  private static final int BATCH_BYTES = 16 << 10;
 
   final Script script = new Script();
 
@@ -36,7 +37,9 @@ final class CheckedTransaction {
   private final Findings findings;
   private final Compute compute;
   private final RandomGenerator random;
-  private final byte[][] objectBuffers; private final byte[][] planBuffers; private final int[] lengths = new int[Ship.SLOTS];
+  private final byte[][] objectBuffers;
+  private final byte[][] planBuffers;
+  private final int[] lengths = new int[Ship.SLOTS];
 
   // Versions, by position in the order of reading.
   private int[] acknowledged = new int[0];
@@ -62,7 +65,8 @@ final class CheckedTransaction {
     this.compute = compute;
     this.random = random;
     int batch = Math.clamp(BATCH_BYTES / ship.objectBytes(), 1, Ship.SLOTS);
-objectBuffers = new byte[batch][ship.objectBytes()]; planBuffers = new byte[1][ship.planBytes()];
+    objectBuffers = new byte[batch][ship.objectBytes()];
+    planBuffers = new byte[1][ship.planBytes()];
   }
 
   RandomGenerator random() {

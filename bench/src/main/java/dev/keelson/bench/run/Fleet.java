@@ -1,7 +1,6 @@
 package dev.keelson.bench.run;
 
 import dev.keelson.bench.load.Assignment;
-import dev.keelson.bench.load.Caches;
 import dev.keelson.bench.load.Result;
 import dev.keelson.bench.load.Step;
 import dev.keelson.bench.store.Endpoint;
@@ -15,8 +14,6 @@ import java.util.List;
 /** This machine's worker processes. */
 public final class Fleet implements AutoCloseable {
   private static final int WARMING_THREADS = 16;
-
-  
 
   private final List<WorkerProcess> workers = new ArrayList<>();
   private final Path ledger;
@@ -35,9 +32,12 @@ public final class Fleet implements AutoCloseable {
       Endpoint endpoint, List<Assignment> assignments, int cores, List<String> jvmArguments)
       throws IOException {
     List<String> extra = new ArrayList<>(Store.named(endpoint.store()).jvmArguments());
-extra.addAll(jvmArguments);
-try { for (Assignment assignment : assignments) {
-        var worker = new WorkerProcess(WorkerJvm.options(assignment, Math.ceilDiv(cores, assignments.size()), extra));
+    extra.addAll(jvmArguments);
+    try {
+      for (Assignment assignment : assignments) {
+        var worker =
+            new WorkerProcess(
+                WorkerJvm.options(assignment, Math.ceilDiv(cores, assignments.size()), extra));
         synchronized (workers) {
           workers.add(worker);
         }

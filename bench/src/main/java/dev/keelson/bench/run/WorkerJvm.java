@@ -1,11 +1,11 @@
 package dev.keelson.bench.run;
 
-import java.util.ArrayList;
+import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.keelson.bench.load.Assignment;
 import dev.keelson.bench.load.Caches;
-import java.util.List;
-import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Sizes and tunes a worker's JVM, whose pauses and cache misses would count against the store. */
 final class WorkerJvm {
@@ -27,7 +27,8 @@ final class WorkerJvm {
     boolean small = workstations <= SMALL_CREW && cached < 1 << 30;
     long heapBytes =
         cached * 4 / 3
-            + (workstations + assignment.hotWriters()) * ((256 << 10) + Caches.planBytes(assignment.ship()))
+            + (workstations + assignment.hotWriters())
+                * ((256 << 10) + Caches.planBytes(assignment.ship()))
             + (small ? 96 << 20 : 768 << 20);
     List<String> options = new ArrayList<>();
     options.add("-Xmx" + (heapBytes >> 20) + "m");
@@ -42,7 +43,9 @@ final class WorkerJvm {
   }
 
   private static List<String> hugePages() {
-    return hasOption("UseTransparentHugePages") ? List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off") : List.of();
+    return hasOption("UseTransparentHugePages")
+        ? List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off")
+        : List.of();
   }
 
   /** ZGC's heap is shared memory, for which Linux gives no huge pages by default. */

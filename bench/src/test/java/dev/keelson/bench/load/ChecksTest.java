@@ -1,29 +1,18 @@
 package dev.keelson.bench.load;
 
-import dev.keelson.bench.store.Client;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import dev.keelson.bench.ship.Part;
-import java.nio.file.Path;
-import dev.keelson.bench.ship.Ship;
-import java.util.SplittableRandom;
-import dev.keelson.bench.store.StoreException;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.bench.load.FakeStore.Flaw;
-import dev.keelson.bench.ship.Ship;
-import dev.keelson.bench.ship.Footprint;
 import dev.keelson.bench.ship.Part;
-import dev.keelson.bench.store.Store;
-import dev.keelson.bench.store.Driver;
-import dev.keelson.bench.store.StoreException;
+import dev.keelson.bench.ship.Ship;
 import dev.keelson.bench.store.Client;
-import dev.keelson.bench.store.ServerSpec;
-import dev.keelson.bench.store.Servers;
-import dev.keelson.bench.store.Endpoint;
-import dev.keelson.bench.store.Parallel;
+import dev.keelson.bench.store.StoreException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,7 +61,10 @@ class ChecksTest {
     Evidence told = runAndAudit(store, RUN);
     long moved = told.weight() - Part.weight(0) + Part.weight(Ship.SLOTS);
     var other = new Evidence(told.writes(), moved, 0, 0, List.of());
-    assertThat(Audit.check(store, SHIP, TRAFFIC, RUN, other).examples()).singleElement().asString().startsWith("Lost update");
+    assertThat(Audit.check(store, SHIP, TRAFFIC, RUN, other).examples())
+        .singleElement()
+        .asString()
+        .startsWith("Lost update");
   }
 
   /** Writers and readers have a mapping of the ledger each, as different processes do. */
@@ -80,8 +72,10 @@ class ChecksTest {
     Path file = Files.createTempFile(folder, "ledger", "");
     var findings = new Findings();
     var random = new SplittableRandom(run);
-    var writer = new CheckedTransaction(SHIP, run, new Ledger(file, SHIP), findings, (_, _) -> {}, random);
-    var reader = new CheckedTransaction(SHIP, run, new Ledger(file, SHIP), findings, (_, _) -> {}, random);
+    var writer =
+        new CheckedTransaction(SHIP, run, new Ledger(file, SHIP), findings, (_, _) -> {}, random);
+    var reader =
+        new CheckedTransaction(SHIP, run, new Ledger(file, SHIP), findings, (_, _) -> {}, random);
     var updates = new Scripts(SHIP, Fixtures.traffic(Workload.PEAK_A, 2, 1));
     var reads = new Scripts(SHIP, Fixtures.traffic(Workload.PEAK_A, 2, 0));
     Client client = store.connect("workstation", 0);

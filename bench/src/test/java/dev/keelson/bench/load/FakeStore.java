@@ -1,26 +1,15 @@
 package dev.keelson.bench.load;
 
-import dev.keelson.bench.store.Client;
-import java.util.function.Consumer;
-import dev.keelson.bench.store.Driver;
 import dev.keelson.bench.ship.Footprint;
-import java.util.function.Function;
-import java.util.HashMap;
+import dev.keelson.bench.ship.Ship;
+import dev.keelson.bench.store.Client;
+import dev.keelson.bench.store.Driver;
+import dev.keelson.bench.store.StoreException;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
-import dev.keelson.bench.ship.Ship;
-import dev.keelson.bench.store.StoreException;
-import dev.keelson.bench.ship.Ship;
-import dev.keelson.bench.ship.Footprint;
-import dev.keelson.bench.ship.Part;
-import dev.keelson.bench.store.Store;
-import dev.keelson.bench.store.Driver;
-import dev.keelson.bench.store.StoreException;
-import dev.keelson.bench.store.Client;
-import dev.keelson.bench.store.ServerSpec;
-import dev.keelson.bench.store.Servers;
-import dev.keelson.bench.store.Endpoint;
-import dev.keelson.bench.store.Parallel;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** A store in memory that runs one transaction at a time, and has one chosen flaw. */
 final class FakeStore implements Driver {
@@ -104,19 +93,24 @@ final class FakeStore implements Driver {
       default -> {}
     }
     Map<Long, byte[]> writes =
-        run(body, object -> switch (readOnly ? flaw : Flaw.NONE) {
-              case STALE_READS -> loaded.get(object);
-              case DAMAGED_BYTES -> damaged(current.get(object));
-              case WRONG_OBJECT -> current.get(object < Ship.SLOTS ? object : object ^ 1);
-              default -> current.get(object);
-            });
+        run(
+            body,
+            object ->
+                switch (readOnly ? flaw : Flaw.NONE) {
+                  case STALE_READS -> loaded.get(object);
+                  case DAMAGED_BYTES -> damaged(current.get(object));
+                  case WRONG_OBJECT ->
+                      current.get(Ship.assemblyOf(object) < ship.plans() ? object : object ^ 1);
+                  default -> current.get(object);
+                });
     if (readOnly) {
       return;
     }
     boolean fifth = ++updates % 5 == 0;
     if (!(flaw == Flaw.DOUBTS && updates % 10 == 0)) {
       replacedByLastCommit.clear();
-      writes.forEach((object, value) -> replacedByLastCommit.put(object, current.put(object, value)));
+      writes.forEach(
+          (object, value) -> replacedByLastCommit.put(object, current.put(object, value)));
     }
     if (fifth && flaw == Flaw.DOUBTS) {
       throw StoreException.inDoubt(new IOException("The reply was lost"));
@@ -126,7 +120,8 @@ final class FakeStore implements Driver {
     }
   }
 
-  private static Map<Long, byte[]> run(Consumer<Client.Writer> body, Function<Long, byte[]> picture) {
+  private static Map<Long, byte[]> run(
+      Consumer<Client.Writer> body, Function<Long, byte[]> picture) {
     Map<Long, byte[]> writes = new HashMap<>();
     body.accept(
         new Client.Writer() {

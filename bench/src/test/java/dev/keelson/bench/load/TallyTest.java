@@ -1,18 +1,10 @@
 package dev.keelson.bench.load;
 
-import java.io.IOException;
-import dev.keelson.bench.store.StoreException;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.bench.store.Store;
-import dev.keelson.bench.store.Driver;
 import dev.keelson.bench.store.StoreException;
-import dev.keelson.bench.store.Client;
-import dev.keelson.bench.store.ServerSpec;
-import dev.keelson.bench.store.Servers;
-import dev.keelson.bench.store.Endpoint;
-import dev.keelson.bench.store.Parallel;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
 
 class TallyTest {
   private static final long SECOND = 1_000_000_000;
@@ -40,6 +32,7 @@ class TallyTest {
     tally.failed(Kind.READ, start - 1, StoreException.refused("Too busy"));
     tally.failed(Kind.UPDATE, start - 1, StoreException.inDoubt(new IOException()));
     tally.unserved(Kind.READ, start - 1);
-    assertThat(tally.result(Evidence.NONE).missedLimits()).containsExactly("1 refused", "1 in doubt", "1 unserved");
+    assertThat(tally.result(Evidence.NONE).missedLimits())
+        .containsExactly("1 refused", "1 in doubt", "1 unserved");
   }
 }

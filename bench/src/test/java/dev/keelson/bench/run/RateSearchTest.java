@@ -1,27 +1,15 @@
 package dev.keelson.bench.run;
 
-import dev.keelson.bench.load.Count;
-import dev.keelson.bench.load.Evidence;
-import dev.keelson.bench.load.Kind;
-import java.util.List;
-import java.util.Map;
-import dev.keelson.bench.load.Result;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.bench.load.Crew;
-import dev.keelson.bench.load.Evidence;
-import dev.keelson.bench.load.Caches;
 import dev.keelson.bench.load.Count;
-import dev.keelson.bench.load.Traffic;
+import dev.keelson.bench.load.Evidence;
 import dev.keelson.bench.load.Kind;
-import dev.keelson.bench.load.Audit;
-import dev.keelson.bench.load.Ledger;
 import dev.keelson.bench.load.Result;
-import dev.keelson.bench.load.Assignment;
-import dev.keelson.bench.load.Workload;
-import dev.keelson.bench.load.Step;
+import java.util.List;
+import java.util.Map;
 import org.HdrHistogram.Histogram;
+import org.junit.jupiter.api.Test;
 
 class RateSearchTest {
   private static final double CEILING = 10_000;
@@ -51,7 +39,8 @@ class RateSearchTest {
     assertThat(found.committedPerSecond()).isEqualTo(CEILING);
   }
 
-  private static Measurement search(double trialKnee, double runKnee, double highest) throws Exception {
+  private static Measurement search(double trialKnee, double runKnee, double highest)
+      throws Exception {
     return RateSearch.find(
         (load, trial) -> {
           var latency = new Histogram(2);
@@ -59,7 +48,13 @@ class RateSearchTest {
           long committed = (long) (load.rate() == 0 ? CEILING : Math.min(CEILING, load.rate()));
           return new Measurement(
               load.at(0, 0, 1, trial),
-              new Result(Map.of(Count.COMMITTED, committed), Map.of(Kind.READ, latency), Map.of(), List.of(), List.of(), Evidence.NONE),
+              new Result(
+                  Map.of(Count.COMMITTED, committed),
+                  Map.of(Kind.READ, latency),
+                  Map.of(),
+                  List.of(),
+                  List.of(),
+                  Evidence.NONE),
               new ServerUse(List.of(), List.of(), List.of(), Map.of(), Map.of()));
         },
         Load.closed(10, 10),

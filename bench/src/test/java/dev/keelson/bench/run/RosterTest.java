@@ -1,35 +1,24 @@
 package dev.keelson.bench.run;
 
-import dev.keelson.bench.load.Assignment;
-import dev.keelson.bench.load.Caches;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.keelson.bench.ship.Ship;
-import dev.keelson.bench.load.Traffic;
-import dev.keelson.bench.load.Workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.keelson.bench.load.Fixtures;
-import dev.keelson.bench.load.Crew;
-import dev.keelson.bench.load.Evidence;
-import dev.keelson.bench.load.Caches;
-import dev.keelson.bench.load.Count;
-import dev.keelson.bench.load.Traffic;
-import dev.keelson.bench.load.Kind;
-import dev.keelson.bench.load.Audit;
-import dev.keelson.bench.load.Ledger;
-import dev.keelson.bench.load.Result;
 import dev.keelson.bench.load.Assignment;
+import dev.keelson.bench.load.Caches;
+import dev.keelson.bench.load.Fixtures;
+import dev.keelson.bench.load.Traffic;
 import dev.keelson.bench.load.Workload;
-import dev.keelson.bench.load.Step;
+import dev.keelson.bench.ship.Ship;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RosterTest {
   @ParameterizedTest
   @CsvSource({"PEAK_A, 1, 4, 0", "PEAK_A, 1000, 3, 0", "STORM, 7, 5000, 0", "SILENT, 3, 1, 300"})
-  void everyWorkstationRunsOnceAndThePlanKeepsItsRate(Workload workload, int slices, int processes, int frozen) {
+  void everyWorkstationRunsOnceAndThePlanKeepsItsRate(
+      Workload workload, int slices, int processes, int frozen) {
     Ship ship = Ship.of(1, Ship.objectsFor(3000), 400, 1, 4096, 0);
     Traffic traffic = Fixtures.traffic(workload, 3000, 1);
     List<Assignment> all =
@@ -40,6 +29,11 @@ class RosterTest {
     assertThat(all.stream().flatMap(one -> one.workstations().stream()).sorted())
         .isEqualTo(IntStream.range(0, 3000).boxed().toList());
     assertThat(all.stream().mapToDouble(Assignment::hotRate).sum()).isCloseTo(50, within(1e-6));
-    assertThat(all.stream().filter(one -> one.freezeMillis() > 0).mapToInt(one -> one.workstations().size()).sum()).isEqualTo(frozen);
+    assertThat(
+            all.stream()
+                .filter(one -> one.freezeMillis() > 0)
+                .mapToInt(one -> one.workstations().size())
+                .sum())
+        .isEqualTo(frozen);
   }
 }

@@ -1,6 +1,7 @@
 package dev.keelson.peers.ignite;
 
 import static org.apache.ignite.transactions.TransactionConcurrency.OPTIMISTIC;
+import static org.apache.ignite.transactions.TransactionConcurrency.PESSIMISTIC;
 import static org.apache.ignite.transactions.TransactionIsolation.SERIALIZABLE;
 
 import dev.keelson.bench.ship.Ship;
@@ -87,13 +88,20 @@ final class IgniteDriver implements Driver, CachingClient.Backend {
 
   @Override
   public boolean refresh(Picture picture) {
-    return update(picture, () -> {}, null);
+    return attempt(picture, () -> {}, false);
   }
 
   @Override
   public boolean update(Picture picture, Runnable body, @Nullable Picture failed) {
+    // The deck plan's writers lock it. Optimistic ones starve each other, and all its readers too.
+    int[] read = picture.numbers();
+    return attempt(picture, body, read[read.length - 1] < ship.plans());
+  }
+
+  private boolean attempt(Picture picture, Runnable body, boolean locks) {
     Map<Integer, Header> raised = new HashMap<>();
-    try (Transaction transaction = ignite.transactions().txStart(OPTIMISTIC, SERIALIZABLE)) {
+    try (Transaction transaction =
+        ignite.transactions().txStart(locks ? PESSIMISTIC : OPTIMISTIC, SERIALIZABLE)) {
       Map<Integer, Header> headers = fetch(picture);
       body.run();
       Map<Long, byte[]> writes = new TreeMap<>(picture.writes());

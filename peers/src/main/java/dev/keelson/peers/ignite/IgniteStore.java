@@ -16,7 +16,6 @@ import java.util.List;
 
 /** Persistent nodes that each hold a copy of everything. */
 public final class IgniteStore implements Store {
-  
 
   @Override
   public String name() {
