@@ -136,7 +136,7 @@ final class BenchCommand implements Callable<Integer> {
             : traffic.workload().isSpiral() ? 0 : warmUpSeconds / 2;
     console.progressf("Warming up for %d s, then measuring", warmUpSeconds);
     if (flatOut > 0) {
-      conductor.run(saturation, 0, flatOut, true);
+      conductor.warmUp(saturation, flatOut);
     }
     if (!trafficOptions.searches()) {
       return conductor.run(load, (warmUpSeconds - flatOut) * 1000L, seconds, false);

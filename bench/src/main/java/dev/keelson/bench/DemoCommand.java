@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "demo",
     description =
-        "Starts a three-node cluster, loads a small ship, has 24 workstations in 4 processes work on it, checks every answer and cleans up.")
+        "Starts a three-node cluster, loads a small ship, has 20 workstations in 4 processes work on it, checks every answer and cleans up.")
 final class DemoCommand implements Callable<Integer> {
   @Option(names = "--seconds", paramLabel = "N", description = "How long they work. Default: 8.")
   int seconds = 8;
@@ -22,13 +22,13 @@ final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     var bench = new BenchCommand();
     bench.console = console;
-    bench.size.workstations = 24;
-    bench.shipOptions.objects = Ship.objectsFor(24);
+    bench.size.workstations = 20;
+    bench.shipOptions.objects = Ship.objectsFor(20);
     bench.workers.processes = 4;
-    bench.workers.cacheMegabytes = 16.0;
+
     bench.serverOptions.heapMegabytes = 768;
     bench.serverOptions.serverCores = 0;
-    bench.trafficOptions.warmUpSeconds = 6;
+    bench.trafficOptions.warmUpSeconds = 8;
     bench.trafficOptions.seconds = seconds;
     return bench.call();
   }

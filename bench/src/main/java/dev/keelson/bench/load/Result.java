@@ -89,7 +89,8 @@ public record Result(
         });
   }
 
-  private static String words(Enum<?> constant) {
+  /** A kind's or a count's name, for people. */
+  public static String words(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
   }
 }

@@ -39,8 +39,19 @@ public final class Conductor {
     this.progress = progress;
   }
 
-  /** Runs a step as soon as every worker can have heard of it. */
+  public void warmUp(Load load, int seconds) throws IOException, InterruptedException {
+    measure(load, 0, seconds, true);
+  }
+
   public Measurement run(Load load, long leadInMillis, int seconds, boolean trial)
+      throws IOException, InterruptedException {
+    Measurement measurement = measure(load, leadInMillis, seconds, trial);
+    progress.accept((trial ? "  trial, " : "  run, ") + measurement.summary());
+    return measurement;
+  }
+
+  /** Runs a step as soon as every worker can have heard of it. */
+  private Measurement measure(Load load, long leadInMillis, int seconds, boolean trial)
       throws IOException, InterruptedException {
     long start = System.currentTimeMillis() + 100 + fleet.size() + leadInMillis;
     Step step = load.at(start, leadInMillis, seconds, trial);
@@ -51,7 +62,6 @@ public final class Conductor {
     var measurement = new Measurement(step, fleet.finish(), use);
     fault.join();
     evidence = measurement.result().evidence();
-    progress.accept((trial ? "  trial, " : "  run, ") + measurement.summary());
     return measurement;
   }
 

@@ -6,6 +6,7 @@ import dev.keelson.bench.load.Result;
 import dev.keelson.bench.load.Step;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 
 /** One step, and what the workstations and the servers made of it. */
 public record Measurement(Step step, Result result, ServerUse servers) {
@@ -25,19 +26,23 @@ public record Measurement(Step step, Result result, ServerUse servers) {
         && result.missedLimits().isEmpty();
   }
 
+  private String p99(Kind kind) {
+    return String.format(
+        Locale.ROOT, "%s %.1f ms", Result.words(kind), Result.millis(result.latencies(), kind, 99));
+  }
+
   /** One line for somebody who watches the run. */
   public String summary() {
     List<String> missed = result.missedLimits();
     return String.format(
         Locale.ROOT,
-        "%s: %,.0f tx/s on %.2f server cores, p99 %.1f ms read-only and %.1f ms updating%s",
+        "%s: %,.0f tx/s on %.2f server cores; p99 %s%s",
         step.saturates()
             ? step.concurrency() + " in flight"
             : String.format(Locale.ROOT, "%,.0f offered", step.rate()),
         committedPerSecond(),
         serverCores(),
-        Result.millis(result.latencies(), Kind.READ, 99),
-        Result.millis(result.latencies(), Kind.UPDATE, 99),
+        result.latencies().keySet().stream().map(this::p99).collect(Collectors.joining(", ")),
         missed.isEmpty() || step.saturates() ? "" : " (over: " + String.join(", ", missed) + ")");
   }
 }

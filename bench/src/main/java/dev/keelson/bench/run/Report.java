@@ -93,7 +93,9 @@ public final class Report {
       from = isSlow(second) ? second + 1 : from;
     }
     fields.put("killed_at_s", killed);
-    fields.put("limits_hold_again_s", from - killed);
+    if (from < result.timeline().size()) {
+      fields.put("limits_hold_again_s", from - killed);
+    }
   }
 
   public String json() {
@@ -127,7 +129,7 @@ public final class Report {
       if (result.latencies().containsKey(kind)) {
         row(
             out,
-            name(kind).replace('_', ' '),
+            Result.words(kind),
             "p50 {%1$s_p50_ms} ms, p99 {%1$s_p99_ms} ms, worst {%1$s_max_ms} ms"
                 .formatted(name(kind)));
       }
@@ -151,7 +153,10 @@ public final class Report {
       row(
           out,
           "killed node",
-          "worst wait {worst_wait_ms} ms; the limits held again after {limits_hold_again_s} s");
+          "worst wait {worst_wait_ms} ms; the limits "
+              + (fields.containsKey("limits_hold_again_s")
+                  ? "held again after {limits_hold_again_s} s"
+                  : "did not hold again"));
     }
     row(out, "limits", limits());
     result.failures().forEach(failure -> out.println("    " + failure));

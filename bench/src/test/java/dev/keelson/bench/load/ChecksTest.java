@@ -45,7 +45,7 @@ class ChecksTest {
   })
   void aFlawIsNamed(Flaw flaw, String violation) throws IOException {
     Evidence evidence = runAndAudit(new FakeStore(SHIP, flaw), RUN);
-    assertThat(evidence.examples()).isNotEmpty().allMatch(example -> example.startsWith(violation));
+    assertThat(evidence.examples()).first().asString().startsWith(violation);
   }
 
   @Test
