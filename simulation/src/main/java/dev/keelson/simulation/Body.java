@@ -26,6 +26,7 @@ final class Body {
   private final Catalogue catalogue;
   private final Workstation workstation;
   private final Run run;
+  private boolean hurried;
 
   Body(World world, Catalogue catalogue, Workstation workstation, Run run) {
     this.world = world;
@@ -36,6 +37,7 @@ final class Body {
 
   /** Reads these objects, each in any of the ways that there are. */
   void read(View view, long... ids) {
+    hurried = ids.length > 30;
     if (world.chance(0.2)) {
       List<byte @Nullable []> values = view.getMany(ids);
       for (int i = 0; i < ids.length; i++) {
@@ -71,6 +73,16 @@ final class Body {
     if (run.isAnonymous()) {
       create(tx, catalogue.any());
     }
+  }
+
+  /** Changes many objects and creates as many, without a pause. */
+  void load(Transaction tx, long... ids) {
+    hurried = true;
+    for (long id : ids) {
+      create(tx, world.chance(0.2) ? 0 : id);
+    }
+    write(tx, ids);
+    run.end();
   }
 
   long create(Transaction tx, long near) {
@@ -158,7 +170,7 @@ final class Body {
   }
 
   private void think() {
-    if (world.chance(0.25)) {
+    if (!hurried && world.chance(0.25)) {
       workstation.sleep(world.spread(10, 30 * World.MILLIS));
     }
   }

@@ -15,6 +15,7 @@ final class Catalogue {
   private final int hot;
   private final double largeShare;
   private final boolean bulky;
+  private int bulkLoadsLeft;
   private final LongArrayList ids = new LongArrayList();
   private final Long2IntOpenHashMap lengths = new Long2IntOpenHashMap();
 
@@ -23,6 +24,7 @@ final class Catalogue {
     this.hot = (int) world.spread(2, 24);
     this.largeShare = largeObjects ? 0.15 : 0;
     this.bulky = world.chance(0.03);
+    this.bulkLoadsLeft = largeObjects && world.chance(0.2) ? 4 : 0;
   }
 
   /** How many objects there are at first. They get most of the traffic. */
@@ -56,12 +58,10 @@ final class Catalogue {
     return LongStream.generate(this::any).limit(world.random().nextInt(1, most + 1)).toArray();
   }
 
-  long[] hotIds() {
-    return ids.longStream().limit(hot).toArray();
-  }
-
-  long[] allIds() {
-    return ids.toLongArray();
+  /** Many objects, a few times in the few runs that can afford them, and otherwise none. */
+  long[] takeBulk() {
+    int count = bulkLoadsLeft-- > 0 ? (int) world.spread(30, bulky ? 200 : 3000) : 0;
+    return world.random().ints(count, 0, ids.size()).mapToLong(ids::getLong).toArray();
   }
 
   boolean mayDelete(long id) {

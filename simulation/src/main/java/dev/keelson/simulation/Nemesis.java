@@ -3,6 +3,7 @@ package dev.keelson.simulation;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 
+import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage;
@@ -38,14 +39,18 @@ final class Nemesis implements Tap {
     CRASH(4),
     CRASH_ON_COMMIT(2),
     CRASH_ON_ELECTION(1),
+    CRASH_ON_DECIDE(2),
     POWER_CUT(1),
+    POWER_CUT_WITH_LOSS(1),
     WIPE(2),
     ROLL_BACK(2),
     FREEZE(2),
     ISOLATE(3),
     SPLIT(2),
     CUT_LINKS(2),
-    LOSE_ONE_KIND(2),
+    SLOW_LINKS(2),
+    DEAF_TO_ONE_KIND(2),
+    MUTE_IN_ONE_KIND(2),
     SLOW_DISK(1),
     STUCK_DISK(1),
     FULL_DISK(1),
@@ -80,7 +85,9 @@ final class Nemesis implements Tap {
   private final Map<Machine, Disk> oldCopies = new HashMap<>();
   private final List<Runnable> remedies = new ArrayList<>();
   private final Map<Machine, Class<?>> deafTo = new HashMap<>();
+  private final Map<Machine, Class<?>> muteIn = new HashMap<>();
   private @Nullable Fault ambush;
+  private @Nullable Runnable pendingStrike;
 
   /** A kind of message that has been seen lately, heartbeats aside. */
   private Class<?> recentKind = PeerMessage.Append.class;
@@ -99,7 +106,7 @@ final class Nemesis implements Tap {
   /** Runs the world for so long, with faults. */
   void storm(long micros) {
     long end = world.nowMicros() + micros;
-    long longestGapMicros = micros / world.spread(1, 10);
+    long longestGapMicros = micros / world.spread(1, 20);
     while (world.nowMicros() < end) {
       world.run(world.spread(10 * MILLIS, longestGapMicros));
       damaged.removeIf(machine -> machine.isUp() && machine.status().waiting().isEmpty());
@@ -115,6 +122,7 @@ final class Nemesis implements Tap {
   void heal() {
     world.trace().note("nemesis", "heals");
     ambush = null;
+    pendingStrike = null;
     List.copyOf(remedies).forEach(this::apply);
     network.mendAll();
   }
@@ -133,16 +141,23 @@ final class Nemesis implements Tap {
     if (ambush == Fault.CRASH_ON_ELECTION
         && message instanceof PeerMessage.AskVote ask
         && !ask.trial()) {
-      spring(cluster.machine(world.chance(0.5) ? from : to));
+      spring(cluster.machine(world.chance(0.5) ? from : to), 0);
     }
-    return !message.getClass().equals(deafTo.get(cluster.machine(to)));
+    if (ambush == Fault.CRASH_ON_DECIDE && message instanceof PeerMessage.Decide) {
+      Machine leader = cluster.machine(to);
+      lose(muteIn, leader, PeerMessage.Append.class);
+      spring(leader, world.spread(1, 10 * network.conditions().latencyMicros()));
+    }
+    return !message.getClass().equals(deafTo.get(cluster.machine(to)))
+        && !message.getClass().equals(muteIn.get(cluster.machine(from)));
   }
 
   @Override
-  public void onReply(Connection connection, Request request, Reply reply) {
-    if (reply instanceof Reply.Committed && ambush == Fault.CRASH_ON_COMMIT) {
-      spring(world.chance(0.5) ? connection.gateway() : target());
-    } else if (reply instanceof Reply.Committed && ambush == Fault.DROP_REPLY) {
+  public void onAnswer(Connection connection, Request request, Answer answer) {
+    boolean committed = answer.reply() instanceof Reply.Committed;
+    if (committed && ambush == Fault.CRASH_ON_COMMIT) {
+      spring(world.chance(0.5) ? connection.gateway() : target(), 0);
+    } else if (committed && ambush == Fault.DROP_REPLY) {
       ambush = null;
       if (world.chance(0.5)) {
         connection.reset();
@@ -156,8 +171,12 @@ final class Nemesis implements Tap {
     Workstation workstation = seat.workstation();
     switch (fault) {
       case CRASH -> crash(machine);
-      case CRASH_ON_COMMIT, CRASH_ON_ELECTION, DROP_REPLY -> ambush = fault;
+      case CRASH_ON_COMMIT, CRASH_ON_ELECTION, CRASH_ON_DECIDE, DROP_REPLY -> ambush = fault;
       case POWER_CUT -> cluster.machines().forEach(this::crash);
+      case POWER_CUT_WITH_LOSS -> {
+        inflict(world.chance(0.5) ? Fault.WIPE : Fault.ROLL_BACK, machine, seat);
+        inflict(Fault.POWER_CUT, machine, seat);
+      }
       case WIPE -> damage(machine, new Disk());
       case ROLL_BACK ->
           damage(machine, oldCopies.getOrDefault(machine, new Disk()).afterPowerCut(world));
@@ -165,10 +184,9 @@ final class Nemesis implements Tap {
       case ISOLATE -> partition(List.of(machine));
       case SPLIT -> partition(cluster.machines().stream().filter(_ -> world.chance(0.5)).toList());
       case CUT_LINKS -> cutLinks();
-      case LOSE_ONE_KIND -> {
-        deafTo.put(machine, recentKind);
-        later(() -> deafTo.remove(machine));
-      }
+      case SLOW_LINKS -> slowLinks(machine);
+      case DEAF_TO_ONE_KIND -> lose(deafTo, machine, recentKind);
+      case MUTE_IN_ONE_KIND -> lose(muteIn, machine, recentKind);
       case SLOW_DISK -> {
         machine.setDiskSlowness((int) world.spread(5, 200));
         later(() -> machine.setDiskSlowness(1));
@@ -206,12 +224,20 @@ final class Nemesis implements Tap {
     return world.chance(0.4) ? cluster.leader().orElse(any) : any;
   }
 
-  /** Strikes just after the message that was waited for has left. */
-  private void spring(Machine machine) {
+  /** Strikes soon after the message that was waited for has left. */
+  private void spring(Machine machine, long delayMicros) {
     ambush = null;
     Fault fault =
-        world.pick(List.of(Fault.CRASH, Fault.CRASH, Fault.POWER_CUT, Fault.WIPE, Fault.ISOLATE));
-    world.after(0, () -> inflict(fault, machine, workload.seats().getFirst()));
+        world.pick(List.of(Fault.CRASH, Fault.POWER_CUT, Fault.WIPE, Fault.ISOLATE, Fault.FREEZE));
+    Runnable strike = () -> inflict(fault, machine, workload.seats().getFirst());
+    pendingStrike = strike;
+    world.after(
+        delayMicros,
+        () -> {
+          if (strike.equals(pendingStrike)) {
+            strike.run();
+          }
+        });
   }
 
   private void crash(Machine machine) {
@@ -255,6 +281,22 @@ final class Nemesis implements Tap {
     for (int i = world.random().nextInt(cluster.machines().size()); i >= 0; i--) {
       cut(List.<int[]>of(new int[] {target().id(), target().id()}), anyCut());
     }
+  }
+
+  private void slowLinks(Machine machine) {
+    long micros = world.spread(5 * MILLIS, 400 * MILLIS);
+    boolean inbound = world.chance(0.5);
+    for (Machine other : cluster.machines()) {
+      int from = (inbound ? other : machine).id();
+      int to = (inbound ? machine : other).id();
+      network.delay(from, to, micros);
+      later(() -> network.delay(from, to, 0));
+    }
+  }
+
+  private void lose(Map<Machine, Class<?>> losses, Machine machine, Class<?> kind) {
+    losses.put(machine, kind);
+    later(() -> losses.remove(machine));
   }
 
   private void cutOff(Workstation workstation) {

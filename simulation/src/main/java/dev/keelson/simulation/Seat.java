@@ -33,6 +33,7 @@ final class Seat {
   enum Task {
     READ(8),
     UPDATE(12),
+    BULK(1),
     EXPLICIT(4),
     SNAPSHOT(1),
     OFFLINE(1),
@@ -219,6 +220,11 @@ final class Seat {
     switch (task) {
       case READ -> read(catalogue.some(6));
       case UPDATE -> update(catalogue.some(4), catalogue.some(3));
+      case BULK -> {
+        long[] ids = catalogue.takeBulk();
+        transact(Kind.UPDATE, operation -> database().write(tx -> body(operation).load(tx, ids)));
+        read(ids);
+      }
       case EXPLICIT -> transact(Kind.UPDATE, this::explicit);
       case SNAPSHOT -> {
         if (world.chance(0.3)) {

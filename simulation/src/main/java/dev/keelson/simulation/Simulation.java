@@ -3,6 +3,7 @@ package dev.keelson.simulation;
 import static dev.keelson.simulation.world.World.SECONDS;
 
 import dev.keelson.simulation.oracle.Oracle;
+import dev.keelson.simulation.oracle.SyncCheck;
 import dev.keelson.simulation.world.Cluster;
 import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
@@ -34,6 +35,7 @@ public final class Simulation {
   private final Oracle oracle;
   private final Workload workload;
   private final Audit audit;
+  private final SyncCheck syncCheck = new SyncCheck();
 
   private Simulation(World world) {
     this.world = world;
@@ -43,6 +45,7 @@ public final class Simulation {
     workload = new Workload(cluster, oracle, setup);
     audit = new Audit(cluster, oracle, workload);
     cluster.addTap(oracle);
+    cluster.addTap(syncCheck);
   }
 
   /** Runs a seed, and tells every event to the narrator if there is one. */
@@ -107,6 +110,7 @@ public final class Simulation {
     storm(nemesis, true);
     world.trace().note("nemesis", "rolls every disk back", number);
     oracle.rewind(number);
+    syncCheck.onHistoryLost();
     nemesis.forgetCopies();
     for (Machine machine : cluster.machines()) {
       machine.replaceDisk(

@@ -3,11 +3,16 @@ package dev.keelson.simulation;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.Outcome;
+import dev.keelson.client.OverloadedException;
 import dev.keelson.client.Watch;
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
@@ -16,6 +21,7 @@ import dev.keelson.protocol.Write;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Connection;
+import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Network.Cut;
 import dev.keelson.simulation.world.Tap;
@@ -23,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -176,7 +183,7 @@ class ScenarioTest {
     scene.cluster.addTap(
         new Tap() {
           @Override
-          public void onReply(Connection connection, Request request, Reply reply) {
+          public void onAnswer(Connection connection, Request request, Answer answer) {
             if (request instanceof Request.Commit && clientNotices) {
               connection.reset();
             } else if (request instanceof Request.Commit) {
@@ -191,6 +198,101 @@ class ScenarioTest {
     assertThat(resolutions).containsExactly(new Reply.Committed(number));
     assertThat(user.read(id)).isEqualTo(1);
     assertThat(user.<Long>call(db -> db.read(view -> view.version(id)))).isEqualTo(number);
+  }
+
+  @Test
+  void aRequestThatOutlivesItsStagedWritesIsRefused() {
+    Scene scene = new Scene();
+    Machine leader = scene.leader();
+    Machine gateway = scene.followers().getFirst();
+    User user = scene.connect(gateway);
+    User other = scene.connect(leader);
+    long id = user.create(1)[0];
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            if (message instanceof PeerMessage.Decide) {
+              scene.cluster.network().cut(from, to, Cut.STALLS);
+              scene.world.after(0, gateway::crash);
+              scene.world.after(0, user.workstation::crash);
+            }
+            return true;
+          }
+        });
+
+    user.startIncrement(id);
+    scene.await("crash", () -> !gateway.isUp());
+    assertThat(scene.total("staged_bytes")).isPositive();
+    scene.await("expiry of staged writes", () -> scene.total("staged_bytes") == 0);
+    scene.cluster.network().mendAll();
+    scene.world.run(SECONDS);
+
+    assertThat(other.read(id)).isZero();
+  }
+
+  @Test
+  void decisionsAreKeptUntilAMajorityHasCheckpointedThem() {
+    Scene scene = new Scene();
+    Machine only = scene.leader();
+    User user = scene.connect(only);
+    long id = user.create(1)[0];
+    user.increment(id);
+    scene.followers().forEach(machine -> machine.setDiskFull(true));
+    scene.world.run(5 * SECONDS);
+    assertThat(scene.cluster.machines())
+        .filteredOn(machine -> !machine.disk().objects(Ids.shard(id)).isEmpty())
+        .containsExactly(only);
+
+    only.replaceDisk(new Disk());
+    for (Machine machine : scene.cluster.machines()) {
+      machine.crash();
+      machine.setDiskFull(false);
+      machine.start();
+    }
+
+    assertThat(scene.connect(only).read(id)).isEqualTo(1);
+  }
+
+  @Test
+  void aFloodOfCallsIsRefusedPastTheBound() {
+    Scene scene = new Scene();
+    Probe probe = new Probe(scene.cluster.addWorkstation(), scene.leader(), "flood");
+    List<Reply> replies = new ArrayList<>();
+    int calls = 2 * Limits.CALLS_IN_FLIGHT;
+    probe.send(
+        new Request.Open(0, 0, 0),
+        _ ->
+            IntStream.range(0, calls)
+                .forEach(_ -> probe.send(new Request.Sync(List.of()), replies::add)));
+    scene.await("answers", () -> replies.size() == calls);
+
+    assertThat(replies.stream().filter(Reply.Synced.class::isInstance).count())
+        .isBetween((long) Limits.CALLS_IN_FLIGHT, calls - 1L);
+  }
+
+  @Test
+  void undecidedWritesAreRefusedPastTheBound() {
+    Scene scene = new Scene();
+    Machine leader = scene.leader();
+    Machine gateway = scene.followers().getFirst();
+    long id = scene.connect(leader).create(1)[0];
+    long bound = scene.cluster.tuning().stagedBytes();
+    byte[] value = new byte[(int) bound / 3];
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            return !(message instanceof PeerMessage.Decide
+                || message instanceof PeerMessage.Unstage);
+          }
+        });
+
+    User user = scene.connect(gateway, Duration.ofSeconds(10));
+    scene.cluster.network().cut(user.workstation.site(), leader.id(), Cut.STALLS);
+    assertThatThrownBy(() -> user.call(db -> db.write(tx -> tx.put(id, value))))
+        .isInstanceOf(OverloadedException.class);
+    assertThat(leader.measure("staged_bytes")).isBetween(bound, bound + value.length);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.keelson.simulation;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.internal.Client;
+import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.host.Tuning;
@@ -140,9 +141,9 @@ final class Scene {
     cluster.addTap(
         new Tap() {
           @Override
-          public void onReply(Connection connection, Request request, Reply reply) {
+          public void onAnswer(Connection connection, Request request, Answer answer) {
             if (kind.isInstance(request)) {
-              replies.add(reply);
+              replies.add(answer.reply());
             }
           }
         });

@@ -1,7 +1,7 @@
 package dev.keelson.simulation.oracle;
 
+import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Ids;
-import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Write;
@@ -81,8 +81,8 @@ public final class Oracle implements Tap {
   }
 
   @Override
-  public void onReply(Connection connection, Request request, Reply reply) {
-    fates.answered(request, reply);
+  public void onAnswer(Connection connection, Request request, Answer answer) {
+    fates.answered(request, answer.reply());
   }
 
   /** The commit requests that must be resolved before {@link #check}. */

@@ -1,9 +1,9 @@
 package dev.keelson.simulation.world;
 
 import dev.keelson.client.internal.Platform;
+import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.NodeStatus;
-import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.core.Genesis;
 import dev.keelson.server.host.Tuning;
@@ -155,8 +155,13 @@ public final class Cluster {
     }
 
     @Override
-    public void onReply(Connection connection, Request request, Reply reply) {
-      taps.forEach(each -> each.onReply(connection, request, reply));
+    public void onArrival(Request request) {
+      taps.forEach(each -> each.onArrival(request));
+    }
+
+    @Override
+    public void onAnswer(Connection connection, Request request, Answer answer) {
+      taps.forEach(each -> each.onAnswer(connection, request, answer));
     }
   }
 }

@@ -194,7 +194,7 @@ public final class Connection {
       host.afterStep(
           () -> {
             if (request != null) {
-              cluster.tap().onReply(Connection.this, request, answer.reply());
+              cluster.tap().onAnswer(Connection.this, request, answer);
             }
             down.send(() -> client.onAnswer(encoded));
           });
@@ -216,6 +216,7 @@ public final class Connection {
             if (listener != null && !closed) {
               Call call = Wire.CALL.decode(encoded);
               unanswered.put(call.id(), call.request());
+              cluster.tap().onArrival(call.request());
               listener.onCall(call);
             }
           });

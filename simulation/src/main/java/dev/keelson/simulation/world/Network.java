@@ -1,5 +1,6 @@
 package dev.keelson.simulation.world;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -7,6 +8,8 @@ import java.util.Set;
 
 /** Carries bytes between sites, each of which is a node's id or a workstation's. */
 public final class Network {
+  private static final long LONGEST_MICROS = 5 * World.SECONDS;
+
   /** What becomes of the messages that meet a partition. */
   public enum Cut {
     /** They arrive once it heals, as when TCP rides it out. */
@@ -32,7 +35,8 @@ public final class Network {
         return;
       }
       long now = world.nowMicros();
-      lastArrivalMicros = Math.max(lastArrivalMicros, now + vary(conditions.latencyMicros()));
+      lastArrivalMicros =
+          Math.max(lastArrivalMicros, now + vary(conditions.latencyMicros()) + delays.get(route));
       world.after(lastArrivalMicros - now, () -> arrive(delivery));
     }
 
@@ -58,6 +62,7 @@ public final class Network {
 
   private final World world;
   private final Int2ObjectOpenHashMap<Cut> cuts = new Int2ObjectOpenHashMap<>();
+  private final Int2LongOpenHashMap delays = new Int2LongOpenHashMap();
   private final Set<Pipe> stalled = new LinkedHashSet<>();
   private Conditions conditions;
 
@@ -79,6 +84,11 @@ public final class Network {
     cuts.put(route(from, to), cut);
   }
 
+  /** Makes all that is sent in one direction take so much longer. */
+  public void delay(int from, int to, long micros) {
+    delays.put(route(from, to), micros);
+  }
+
   /** Opens one direction. What was stalled arrives a little later, pipe by pipe. */
   public void mend(int from, int to) {
     cuts.remove(route(from, to));
@@ -92,9 +102,11 @@ public final class Network {
 
   /** How long something takes this time, that usually takes about so long. */
   long vary(long micros) {
-    return world.chance(conditions.hiccups())
-        ? world.spread(micros, 1000 * micros)
-        : world.random().nextLong(micros / 2, 2 * micros);
+    long varied =
+        world.chance(conditions.hiccups())
+            ? world.spread(micros, 1000 * micros)
+            : world.random().nextLong(micros / 2, 2 * micros);
+    return Math.min(varied, LONGEST_MICROS);
   }
 
   private void releaseStalled() {

@@ -1,6 +1,6 @@
 package dev.keelson.simulation.world;
 
-import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage;
 
@@ -14,6 +14,11 @@ public interface Tap {
   /** A client sends a request. */
   default void onRequest(Connection connection, Request request) {}
 
-  /** A gateway sends its reply to a request. The tap may still reset the connection. */
-  default void onReply(Connection connection, Request request, Reply reply) {}
+  /** A request reaches a gateway. */
+  default void onArrival(Request request) {}
+
+  /**
+   * A gateway sends its answer to a request that arrived. The tap may still reset the connection.
+   */
+  default void onAnswer(Connection connection, Request request, Answer answer) {}
 }
