@@ -84,6 +84,8 @@ class OperationsTest {
       List<String> walt =
           List.of("--cluster=" + cluster.address(1), "--credentials=" + scratch.resolve("walt"));
       keelson("status", walt).succeeds();
+      String stranger = "k1-%x-abc-0-1".formatted(cluster.folder().config(1).database());
+      assertThat(keelson("resolve", stranger, walt).exitsWith(4)).startsWith("Unknown");
       keelson("credentials", "revoke", "rita", walt).failsWith("needs ADMIN");
       keelson("drain-node", 1, walt).failsWith("needs ADMIN");
       keelson("credentials", "revoke", "admin", at(cluster)).failsWith("shut you out");
