@@ -21,4 +21,4 @@ to the other nodes that is an old disk, which they already do not trust.
 **A wrong first version** took any non-empty data folder for a founded one and deleted the ticket. A `data` setting that pointed at
 a stranger's folder would have used the ticket up and then failed to start. It now asks for the data folder's own marker.
 
-**Seen.** Four nodes were wiped and restarted. `status` exited with 4 and said of each that it has an empty disk.
+**Seen.** Four nodes were wiped and restarted. `status` exited with 4 and said of each node that answered that it has an empty disk.
