@@ -13,6 +13,7 @@ import dev.keelson.client.Watch;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
@@ -252,6 +253,34 @@ class ScenarioTest {
     }
 
     assertThat(scene.connect(only).read(id)).isEqualTo(1);
+  }
+
+  @Test
+  void reformingReachesAnEmptyVoterThatNoCheckpointNames() {
+    Scene scene = new Scene();
+    scene.cluster.machines().forEach(machine -> machine.setDiskFull(true));
+    for (int i = 0; i < 2; i++) {
+      Machine added = scene.cluster.addMachine();
+      added.start();
+      Request add = new Request.Admin.AddNode(added.id(), added.address(), "");
+      Probe.ask(scene.cluster.addWorkstation(), scene.leader(), add, _ -> {});
+    }
+    scene.await(
+        "five voters",
+        () ->
+            scene.leader().status().members().stream().filter(NodeStatus.Member::voter).count()
+                == 5);
+    scene.world.run(100 * MILLIS);
+
+    scene.cluster.machine(5).replaceDisk(new Disk());
+    scene.cluster.machines().forEach(Machine::crash);
+    for (int node = 1; node <= 5; node++) {
+      scene.cluster.machine(node).setDiskFull(false);
+      scene.cluster.machine(node).start();
+    }
+    scene.world.run(2 * SECONDS);
+
+    assertThat(scene.cluster.machine(5).status().identity()).isNotZero();
   }
 
   @Test

@@ -80,10 +80,12 @@ public final class NodeCore implements NodeLogic {
         new Feed.Listener() {
           @Override
           public void onRearranged() {
-            locateMembers();
+            locate(feed.ledger().topology());
           }
         });
-    locateMembers();
+    locate(feed.ledger().topology());
+    // An election may need a node that only the log's unapplied end has the address of.
+    raft.unapplied().flatMap(Feed::topologiesIn).forEach(this::locate);
     quorumRead.whenPresent(shards::onPresent);
   }
 
@@ -252,8 +254,8 @@ public final class NodeCore implements NodeLogic {
     return any;
   }
 
-  private void locateMembers() {
-    for (Topology.Node node : feed.ledger().topology().nodes()) {
+  private void locate(Topology topology) {
+    for (Topology.Node node : topology.nodes()) {
       if (node.id() != context.node()) {
         context.host().locate(node.id(), node.address());
       }

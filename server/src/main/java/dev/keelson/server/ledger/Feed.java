@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * A node's reading of the sequencer's log. It keeps the ledger, the recent changes, and the
@@ -47,6 +48,16 @@ public final class Feed implements StateMachine {
 
   public Feed(Tuning tuning) {
     changes = new ChangeLog(tuning.rememberedChanges(), 0);
+  }
+
+  /** The topologies that an entry of the log would put in force. */
+  public static Stream<Topology> topologiesIn(byte[] data) {
+    return Batch.CODEC.decode(data).commands().stream()
+        .flatMap(
+            command ->
+                command instanceof Command.Rearrange(Topology topology)
+                    ? Stream.of(topology)
+                    : Stream.empty());
   }
 
   public void subscribe(Listener listener) {

@@ -18,6 +18,7 @@ import dev.keelson.server.wire.WalRecord;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,6 +141,16 @@ public final class Raft {
   /** The weight of the entries that are appended and not yet applied. */
   public long backlog() {
     return log.weightBetween(appliedIndex, log.lastIndex());
+  }
+
+  /** The data that is logged and not yet applied. It may never be committed. */
+  public Stream<byte[]> unapplied() {
+    return log.entriesFrom(appliedIndex + 1, Long.MAX_VALUE).stream()
+        .flatMap(
+            entry ->
+                entry.body() instanceof LogEntry.Data data
+                    ? Stream.of(data.bytes())
+                    : Stream.empty());
   }
 
   /** Runs the task in a later {@link #runWaiters}, once the log is applied up to the index. */
