@@ -83,6 +83,10 @@ final class SyntheticGateway implements Platform {
     return new Signal() {
       @Override
       public boolean await(long deadlineNanos) {
+        // A thread that sleeps wakes on another core, and would measure that core's cold caches.
+        for (int i = 0; i < 100_000 && raised.getCount() > 0; i++) {
+          Thread.onSpinWait();
+        }
         try {
           return raised.await(deadlineNanos - nanoTime(), TimeUnit.NANOSECONDS);
         } catch (InterruptedException e) {

@@ -36,6 +36,7 @@ final class Cache {
 
   private static final int COLD_TRANSACTIONS = 128;
   private static final int OLD_COPIES_SHARE = 8;
+  private static final int MOST_TO_REFRESH = 1024;
 
   /** An open view, for which superseded copies are kept. */
   interface Reader {
@@ -59,6 +60,9 @@ final class Cache {
 
   /** Pages that a gap left unverified, the most recently used first. */
   private final ArrayDeque<Long> toVerify = new ArrayDeque<>();
+
+  /** Tracked pages with changes that came without their values, the latest last. */
+  private final LinkedHashSet<Long> toRefresh = new LinkedHashSet<>();
 
   private ObjectSet watched = ObjectSet.EMPTY;
   private boolean watchedChanged;
@@ -230,6 +234,18 @@ final class Cache {
     return taken;
   }
 
+  /** Takes some of the pages in use whose changes came without values. */
+  List<Page> takeStale(int most) {
+    List<Page> taken = new ArrayList<>();
+    while (taken.size() < most && !toRefresh.isEmpty()) {
+      Page page = pages.get(toRefresh.removeLast());
+      if (page != null && page.isTracked()) {
+        taken.add(page);
+      }
+    }
+    return taken;
+  }
+
   // Watches. A watched page stays tracked: it never goes cold, and eviction takes only its values.
 
   void setWatched(ObjectSet objects) {
@@ -263,14 +279,20 @@ final class Cache {
       if (page != null && page.isTracked()) {
         supersede(page, version.id(), Copy.of(version, null), through);
         changed.add(page);
+        if (version.kind() == Version.Kind.WITHHELD && !isLongUnread(page)) {
+          toRefresh.addLast(page.id);
+        }
       }
+    }
+    while (toRefresh.size() > MOST_TO_REFRESH) {
+      toRefresh.removeFirst();
     }
     epoch = changes.epoch();
     through = changes.through();
     for (Page page : changed) {
       settle(page);
       if (++page.changesSinceUse >= COLD_CHANGES
-          && clock - page.lastUsed > COLD_TRANSACTIONS
+          && isLongUnread(page)
           && watched.maskOf(page.id) == 0) {
         untrack(page);
       }
@@ -434,6 +456,10 @@ final class Cache {
         return;
       }
     }
+  }
+
+  private boolean isLongUnread(Page page) {
+    return clock - page.lastUsed > COLD_TRANSACTIONS;
   }
 
   private void settle(Page page) {

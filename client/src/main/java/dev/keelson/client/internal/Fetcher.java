@@ -21,7 +21,7 @@ final class Fetcher {
   private static final int PAGES_A_CALL = 64;
   private static final int LARGE_OBJECTS_A_CALL = 4;
   private static final int CALLS_AHEAD = 6;
-  private static final int PAGES_VERIFIED_ALONG = 128;
+  private static final int PAGES_TAKEN_ALONG = Limits.FETCH_PAGES / 2;
 
   /**
    * An object's version at a snapshot.
@@ -33,8 +33,8 @@ final class Fetcher {
   private final Session session;
   private final long timeoutNanos;
 
-  /** The session in which a batch of unverified pages is being checked, if any. */
-  private long verifyingIn;
+  /** The session in which a batch of pages is being refreshed, if any. */
+  private long refreshingIn;
 
   Fetcher(Session session, long timeoutNanos) {
     this.session = session;
@@ -81,10 +81,11 @@ final class Fetcher {
         asks = asksFor(cache, snapshot, id, found != null);
       }
       caller.checkTime();
+      boolean outOfDate = cache.page(Ids.page(id)) != null;
       Exchange exchange =
           submit(cache, snapshot, asks, () -> latest[0] = look(cache, snapshot, id, true));
-      if (asks.getFirst().query().track() && asks.getFirst().query().since() > 0) {
-        verifyOthers(cache, Ids.page(id));
+      if (outOfDate) {
+        refreshOthers(cache, Ids.page(id));
       }
       Caller.expect(caller.finish(exchange), Reply.Pages.class);
     }
@@ -173,14 +174,20 @@ final class Fetcher {
       return List.of(
           versionKnown ? oneSlot(id, page, snapshot) : wholePage(Ids.page(id), page, snapshot));
     }
-    // Its stale neighbours come along. One alone would come even if it were large, so the mask
-    // also names the object itself, whose value then travels twice if it is small.
     long others = lacking(cache, page, snapshot, ~Ids.bit(id), false);
-    long mask = Long.bitCount(others) == 1 ? others | Ids.bit(id) : others;
     Ask own = oneSlot(id, page, snapshot);
-    return others == 0
-        ? List.of(own)
-        : List.of(own, new Ask(new PageQuery(page.id, mask, 0, false), null));
+    return others == 0 ? List.of(own) : List.of(own, smallValues(page, others, snapshot));
+  }
+
+  /** Asks for values in passing. A large one would come if it were the only slot in the mask. */
+  private static Ask smallValues(Page page, long slots, long snapshot) {
+    long since = snapshot;
+    for (long rest = slots; rest != 0; rest &= rest - 1) {
+      long number = page.number(Long.numberOfTrailingZeros(rest));
+      since = Math.min(since, number > snapshot ? 0 : number - 1);
+    }
+    long mask = Long.bitCount(slots) == 1 ? slots | Long.rotateLeft(slots, 1) : slots;
+    return new Ask(new PageQuery(page.id, mask, since, false), null);
   }
 
   /** Those of these slots whose values at the snapshot are not cached. */
@@ -220,26 +227,35 @@ final class Fetcher {
     return asks;
   }
 
-  /** Checks more unverified pages in a call of their own, so that a dead shard delays nobody. */
-  private void verifyOthers(Cache cache, long except) {
+  /**
+   * A miss on a page that is cached means that others are probably out of date too. They are
+   * brought up in a call of their own, so that a dead shard among them delays nobody.
+   */
+  private void refreshOthers(Cache cache, long except) {
     synchronized (session) {
-      if (cache.isVoid() || !session.isOpen() || verifyingIn == session.counters.sessions) {
+      if (cache.isVoid() || !session.isOpen() || refreshingIn == session.counters.sessions) {
         return;
       }
       long snapshot = cache.through();
-      List<Ask> asks =
-          cache.takeUnverified(PAGES_VERIFIED_ALONG).stream()
-              .filter(page -> page.id != except)
-              .map(page -> wholePage(page.id, page, snapshot))
-              .toList();
+      List<Ask> asks = new ArrayList<>();
+      for (Page page : cache.takeUnverified(PAGES_TAKEN_ALONG)) {
+        asks.add(wholePage(page.id, page, snapshot));
+      }
+      for (Page page : cache.takeStale(PAGES_TAKEN_ALONG)) {
+        long stale = lacking(cache, page, snapshot, Ids.ALL_SLOTS, false);
+        if (stale != 0) {
+          asks.add(smallValues(page, stale, snapshot));
+        }
+      }
+      asks.removeIf(ask -> ask.query().page() == except);
       if (asks.isEmpty()) {
         return;
       }
-      verifyingIn = session.counters.sessions;
+      refreshingIn = session.counters.sessions;
       session.post(
           request(snapshot, asks),
           reply -> {
-            verifyingIn = 0;
+            refreshingIn = 0;
             install(cache, snapshot, asks, reply);
           });
     }

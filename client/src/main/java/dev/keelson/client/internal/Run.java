@@ -3,6 +3,7 @@ package dev.keelson.client.internal;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,6 +94,19 @@ class Run extends OnlineView {
       super.prefetch(wanted);
     }
     waitedNanos += session.platform.nanoTime() - start;
+  }
+
+  /** Fetches the stale values among these objects, as far as their pages are cached and few. */
+  final void refresh(PageMasks objects) {
+    PageMasks cached = new PageMasks();
+    for (int i = 0; i < Math.min(objects.pageCount(), Limits.FETCH_PAGES); i++) {
+      if (cache.page(objects.page(i)) != null) {
+        cached.addAt(cached.indexOf(objects.page(i)), objects.mask(i));
+      }
+    }
+    if (cached.pageCount() > 0) {
+      prefetch(cached);
+    }
   }
 
   final long present() {

@@ -63,11 +63,14 @@ final class Runner {
     long present = start(cache, updates);
     PageMasks shared = new PageMasks();
     PageMasks exclusive = new PageMasks();
+    PageMasks lastReads = new PageMasks();
     for (int attempt = 1; ; attempt++) {
       Reservation reservation = attempt == 1 ? null : reserve(cache, shared, exclusive);
       boolean mayBeLast = attempt >= SURE_ATTEMPTS;
       Tx tx = new Tx(client, cache, present, reservation, mayBeLast);
       try {
+        // While others wait, what has gone stale comes in one round trip instead of many.
+        tx.refresh(lastReads);
         Result<T> result = attempt(tx, body, attempt == 1);
         if (result != null) {
           return result;
@@ -82,6 +85,7 @@ final class Runner {
         throw tx.conflict();
       }
       present = retry(tx);
+      lastReads = tx.reads;
       tx.conflicts.forEach(newer -> shared.add(newer.id()));
       shared.addAll(tx.hotReads);
       if (attempt + 1 >= WHOLE_FOOTPRINT_ATTEMPT) {

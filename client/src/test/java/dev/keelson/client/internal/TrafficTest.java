@@ -87,6 +87,20 @@ class TrafficTest extends ScriptedTest {
   }
 
   @Test
+  void stalePagesAreRefreshedTogether() {
+    long[] ids = fill(40);
+    Database db = cluster.connect();
+    db.read(view -> view.getMany(ids));
+    cluster.model.pushesValues = false;
+    set(1, ids);
+    db.read(_ -> 0);
+    cluster.requests.clear();
+    assertThat(db.<Long>read(view -> Arrays.stream(ids).map(id -> value(view, id)).sum()))
+        .isEqualTo(ids.length);
+    assertThat(cluster.seen(Request.Fetch.class)).hasSizeLessThanOrEqualTo(3);
+  }
+
+  @Test
   void pagesAreCheckedInBatchesAfterAGap() {
     long[] ids = fill(100);
     Database db = cluster.connect();
