@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -42,9 +43,10 @@ public final class Index<K extends Comparable<? super K>, V> implements Handle {
   /** The reference under this key, if any. */
   public Optional<Ref<V>> get(ObjectView view, K key) {
     Objects.requireNonNull(key, "key");
-    Node node = nodes.load(view.raw(), root);
+    NodeStore store = view.nodes(nodes);
+    Node node = store.load(root);
     while (!node.isLeaf()) {
-      node = nodes.load(view.raw(), node.id(node.childFor(key)));
+      node = store.load(node.id(node.childFor(key)));
     }
     int position = node.search(key);
     return position < 0 ? Optional.empty() : Optional.of(new Ref<>(values, node.id(position)));
@@ -72,14 +74,14 @@ public final class Index<K extends Comparable<? super K>, V> implements Handle {
       added.add(key, entry.getValue().id());
       previous = key;
     }
-    new TreeWriter(tx.raw(), nodes, root).putAll(added.build());
+    change(tx, tree -> tree.putAll(added.build()));
   }
 
   /** Removes an entry, and returns the reference that was there. The object itself stays. */
   public Optional<Ref<V>> remove(ObjectTransaction tx, K key) {
     Optional<Ref<V>> before = get(tx, key);
     if (before.isPresent()) {
-      new TreeWriter(tx.raw(), nodes, root).remove(key);
+      change(tx, tree -> tree.remove(key));
     }
     return before;
   }
@@ -112,7 +114,7 @@ public final class Index<K extends Comparable<? super K>, V> implements Handle {
     TreeScan.Entries<Map.Entry<K, Ref<V>>> entries =
         (key, id) -> Map.entry((K) key, new Ref<>(values, id));
     return StreamSupport.stream(
-        new TreeScan<>(view.raw(), nodes, root, from, to, ascending, entries), false);
+        new TreeScan<>(view.nodes(nodes), root, from, to, ascending, entries), false);
   }
 
   /**
@@ -120,7 +122,11 @@ public final class Index<K extends Comparable<? super K>, V> implements Handle {
    * every 40 entries, so an index of millions must first be emptied over several transactions.
    */
   public void delete(ObjectTransaction tx) {
-    new TreeWriter(tx.raw(), nodes, root).delete();
+    change(tx, TreeWriter::delete);
+  }
+
+  private void change(ObjectTransaction tx, Consumer<TreeWriter> change) {
+    tx.allOrNoCommit(() -> change.accept(new TreeWriter(tx.raw(), tx.nodes(nodes), root)));
   }
 
   @Override

@@ -52,12 +52,23 @@ public final class Keelson implements AutoCloseable {
 
   /** Runs a transaction, again after each conflict, until it commits or the timeout passes. */
   public <T extends @Nullable Object> T update(Function<ObjectTransaction, T> body) {
-    return database.update(tx -> body.apply(new ObjectTransaction(tx)));
+    return database.update(
+        raw -> {
+          var tx = new ObjectTransaction(raw);
+          T result = body.apply(tx);
+          tx.checkWhole();
+          return result;
+        });
   }
 
   /** Like {@link #update} for a body without a result. Returns the commit number. */
   public long write(Consumer<ObjectTransaction> body) {
-    return database.write(tx -> body.accept(new ObjectTransaction(tx)));
+    return database.write(
+        raw -> {
+          var tx = new ObjectTransaction(raw);
+          body.accept(tx);
+          tx.checkWhole();
+        });
   }
 
   /** Begins a transaction that the caller commits or closes. It is not retried. */

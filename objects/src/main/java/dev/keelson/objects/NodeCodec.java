@@ -6,8 +6,6 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.LimitExceededException;
-import dev.keelson.client.NoSuchObjectException;
-import dev.keelson.client.View;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -53,19 +51,6 @@ final class NodeCodec implements Decoder<Node> {
     if (text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
       throw new IllegalArgumentException("An index key holds half of a surrogate pair: " + text);
     }
-  }
-
-  Node load(View view, long id) {
-    Node node;
-    try {
-      node = view.get(id, this);
-    } catch (WrongTypeException e) {
-      throw e.at("Cannot read Index#" + id);
-    }
-    if (node == null) {
-      throw new NoSuchObjectException("Index#" + id + " was deleted or never existed");
-    }
-    return node;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.keelson.objects;
 
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Transaction;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -8,6 +9,7 @@ import java.util.function.UnaryOperator;
 /** A view that can also write. It sees its own writes; others see all of them or none. */
 public sealed class ObjectTransaction extends ObjectView permits OpenObjectTransaction {
   private final Transaction transaction;
+  private int unfinishedChanges;
 
   ObjectTransaction(Transaction transaction) {
     super(transaction);
@@ -38,8 +40,9 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
   /** Makes an empty sorted map. Keep it in a field or a root. */
   public final <K extends Comparable<? super K>, V> Index<K, V> createIndex(
       Class<K> keyType, Class<V> valueType) {
-    NodeCodec nodes = NodeCodec.of(keyType);
-    return new Index<>(nodes, ObjectCodec.of(valueType), TreeWriter.create(transaction, nodes));
+    NodeCodec codec = NodeCodec.of(keyType);
+    long root = nodes(codec).createApart(transaction, Node.EMPTY);
+    return new Index<>(codec, ObjectCodec.of(valueType), root);
   }
 
   /**
@@ -105,5 +108,19 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
   @Override
   public final Transaction raw() {
     return transaction;
+  }
+
+  /** Runs writes that must not be committed in part, even if the application catches a failure. */
+  final void allOrNoCommit(Runnable writes) {
+    unfinishedChanges++;
+    writes.run();
+    unfinishedChanges--;
+  }
+
+  final void checkWhole() {
+    if (unfinishedChanges > 0) {
+      throw new KeelsonException(
+          "A change to an index failed half-way, so this transaction cannot commit. Start again.");
+    }
   }
 }

@@ -5,7 +5,9 @@ import dev.keelson.client.View;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
   private final View view;
+  private final Map<NodeCodec, NodeStore> nodeStores = new HashMap<>();
 
   ObjectView(View view) {
     this.view = view;
@@ -91,6 +94,10 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
     } catch (WrongTypeException e) {
       throw e.at("Cannot read " + ref);
     }
+  }
+
+  final NodeStore nodes(NodeCodec codec) {
+    return nodeStores.computeIfAbsent(codec, key -> new NodeStore(view, key));
   }
 
   final NoSuchObjectException missing(Ref<?> ref) {

@@ -17,7 +17,10 @@ public final class OpenObjectTransaction extends ObjectTransaction implements Au
    * @see OpenTransaction#commit
    */
   public long commit() {
-    return transaction.commit();
+    try (transaction) {
+      checkWhole();
+      return transaction.commit();
+    }
   }
 
   /** Asks the cluster whether something that it read has changed, so that it cannot commit. */

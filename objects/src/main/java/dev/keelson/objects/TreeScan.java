@@ -1,6 +1,5 @@
 package dev.keelson.objects;
 
-import dev.keelson.client.View;
 import java.util.Spliterator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +17,7 @@ final class TreeScan<E> implements Spliterator<E> {
     E of(Object key, long id);
   }
 
-  private final View view;
-  private final NodeCodec nodes;
+  private final NodeStore nodes;
   private final long root;
   private final boolean ascending;
   private final Entries<E> entries;
@@ -38,14 +36,12 @@ final class TreeScan<E> implements Spliterator<E> {
   private long prefetchedBranch;
 
   TreeScan(
-      View view,
-      NodeCodec nodes,
+      NodeStore nodes,
       long root,
       @Nullable Object from,
       @Nullable Object to,
       boolean ascending,
       Entries<E> entries) {
-    this.view = view;
     this.nodes = nodes;
     this.root = root;
     this.from = from;
@@ -73,20 +69,20 @@ final class TreeScan<E> implements Spliterator<E> {
   private void nextLeaf() {
     Object fence = null;
     long id = root;
-    Node node = nodes.load(view, id);
+    Node node = nodes.load(id);
     while (!node.isLeaf()) {
       int first = from == null ? 0 : node.childFor(from);
       int last = to == null ? node.size() - 1 : node.childBelow(to);
       // A scan that ends within its first leaf, as most short ones do, fetches nothing more.
       if (node.height() == 1 && pastFirstLeaf && id != prefetchedBranch) {
-        view.prefetch(node.ids(first, last + 1));
+        nodes.prefetch(node.ids(first, last + 1));
         prefetchedBranch = id;
       }
       if (first < last) {
         fence = node.key(ascending ? first + 1 : last);
       }
       id = node.id(ascending ? first : last);
-      node = nodes.load(view, id);
+      node = nodes.load(id);
     }
     leaf = node;
     low = from == null ? 0 : node.ceiling(from);

@@ -22,33 +22,28 @@ final class TreeWriter {
   private static final int FILL_ENTRIES = MAX_ENTRIES * 3 / 4;
 
   private final Transaction tx;
-  private final NodeCodec nodes;
+  private final NodeStore nodes;
   private final long root;
 
-  TreeWriter(Transaction tx, NodeCodec nodes, long root) {
+  TreeWriter(Transaction tx, NodeStore nodes, long root) {
     this.tx = tx;
     this.nodes = nodes;
     this.root = root;
   }
 
-  /** Makes an empty tree and returns its root. */
-  static long create(Transaction tx, NodeCodec nodes) {
-    return tx.createApart(nodes.encode(Node.EMPTY));
-  }
-
   /** Adds or replaces the entries of a leaf of any size. */
   void putAll(Node entries) {
-    Node top = insert(nodes.load(tx, root), entries);
+    Node top = insert(nodes.load(root), entries);
     if (top == null) {
       return;
     }
     while (top.size() > MAX_ENTRIES) {
       Node.Builder parent = new Node.Builder(top.height() + 1, 2);
       // Each level starts on a page of its own, so that branches ship with branches.
-      store(top, top.key(0), parent, tx.createApart(new byte[0]));
+      store(top, top.key(0), parent, nodes.createApart(tx, Node.EMPTY));
       top = parent.build();
     }
-    tx.put(root, nodes.encode(top));
+    nodes.put(tx, root, top);
   }
 
   /** The node with the entries added under it, perhaps overfull; null if it stays as it is. */
@@ -74,7 +69,7 @@ final class TreeWriter {
 
   private @Nullable Node insertInBranch(Node branch, Node entries) {
     if (entries.size() > 1) {
-      tx.prefetch(
+      nodes.prefetch(
           IntStream.range(0, entries.size())
               .mapToLong(i -> branch.id(branch.childFor(entries.key(i))))
               .distinct()
@@ -86,7 +81,7 @@ final class TreeWriter {
     while (from < entries.size()) {
       int child = branch.childFor(entries.key(from));
       int to = child + 1 < branch.size() ? entries.ceiling(branch.key(child + 1)) : entries.size();
-      Node changed = insert(nodes.load(tx, branch.id(child)), entries.slice(from, to));
+      Node changed = insert(nodes.load(branch.id(child)), entries.slice(from, to));
       if (changed != null) {
         grown.add(branch, copied, child);
         store(changed, branch.key(child), grown, branch.id(child));
@@ -101,16 +96,16 @@ final class TreeWriter {
 
   /** Removes a key that is present. */
   void remove(Object key) {
-    Node top = remove(nodes.load(tx, root), key);
+    Node top = remove(nodes.load(root), key);
     if (top == null) {
       return;
     }
     if (!top.isLeaf() && top.size() == 1) {
       long child = top.id(0);
-      top = nodes.load(tx, child);
-      tx.delete(child);
+      top = nodes.load(child);
+      nodes.delete(tx, child);
     }
-    tx.put(root, nodes.encode(top));
+    nodes.put(tx, root, top);
   }
 
   /** The node without the key under it, perhaps underfull; null if it stays as it is. */
@@ -123,21 +118,21 @@ final class TreeWriter {
       return rest.build();
     }
     int child = node.childFor(key);
-    Node changed = remove(nodes.load(tx, node.id(child)), key);
+    Node changed = remove(nodes.load(node.id(child)), key);
     if (changed == null) {
       return null;
     }
     if (changed.size() >= MIN_ENTRIES) {
-      tx.put(node.id(child), nodes.encode(changed));
+      nodes.put(tx, node.id(child), changed);
       return null;
     }
     // Join it with a neighbour. If the two are too much for one node, storing splits them evenly.
     int left = Math.max(0, child - 1);
     Node.Builder joined = new Node.Builder(changed.height(), MIN_ENTRIES + MAX_ENTRIES);
     for (int i = left; i <= left + 1; i++) {
-      joined.add(i == child ? changed : nodes.load(tx, node.id(i)));
+      joined.add(i == child ? changed : nodes.load(node.id(i)));
     }
-    tx.delete(node.id(left + 1));
+    nodes.delete(tx, node.id(left + 1));
     rest.add(node, 0, left);
     store(joined.build(), node.key(left), rest, node.id(left));
     rest.add(node, left + 2, node.size());
@@ -148,12 +143,12 @@ final class TreeWriter {
   private void store(Node node, Object key, Node.Builder parent, long id) {
     int size = node.size();
     int pieces = size <= MAX_ENTRIES ? 1 : Math.ceilDiv(size, FILL_ENTRIES);
-    tx.put(id, nodes.encode(node.slice(0, size / pieces)));
+    nodes.put(tx, id, node.slice(0, size / pieces));
     parent.add(key, id);
     long previous = id;
     for (long i = 1; i < pieces; i++) {
       Node piece = node.slice((int) (i * size / pieces), (int) ((i + 1) * size / pieces));
-      previous = tx.create(nodes.encode(piece), previous);
+      previous = nodes.create(tx, piece, previous);
       parent.add(piece.key(0), previous);
     }
   }
@@ -164,12 +159,12 @@ final class TreeWriter {
   }
 
   private void delete(long id) {
-    Node node = nodes.load(tx, id);
+    Node node = nodes.load(id);
     if (!node.isLeaf()) {
       long[] children = node.ids(0, node.size());
-      tx.prefetch(children);
+      nodes.prefetch(children);
       LongStream.of(children).forEach(this::delete);
     }
-    tx.delete(id);
+    nodes.delete(tx, id);
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.View;
+import dev.keelson.protocol.Limits;
 import dev.keelson.testkit.TestDatabase;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -107,7 +108,7 @@ class IndexTest {
 
   /** Checks a subtree's balance, fill and order, and returns its height. */
   private int check(View view, long id, Long from, Long to) {
-    Node node = NodeCodec.of(Long.class).load(view, id);
+    Node node = view.get(id, NodeCodec.of(Long.class));
     assertThat(node.size())
         .isBetween(id == index.id() ? 0 : TreeWriter.MIN_ENTRIES, TreeWriter.MAX_ENTRIES);
     for (int i = 0; i < node.size(); i++) {
@@ -203,6 +204,21 @@ class IndexTest {
       assertThatThrownBy(() -> asText.get(tx, "a"))
           .hasMessageEndingWith("its type is Index<Long>, not Index<String>");
     }
+  }
+
+  @Test
+  void aChangeThatFailedHalfWayIsNeverCommitted() {
+    load(64);
+    try (var tx = alice.begin()) {
+      // Leaves room for some of the writes of a split.
+      for (int i = 0; i < Limits.TRANSACTION_WRITES - 1; i++) {
+        tx.raw().create(new byte[0]);
+      }
+      assertThatThrownBy(() -> index.put(tx, 1L, ref(1)))
+          .isInstanceOf(LimitExceededException.class);
+      assertThatThrownBy(tx::commit).hasMessageContaining("failed half-way");
+    }
+    assertThat(bob.<Long>read(tx -> index.entries(tx).count())).isEqualTo(64);
   }
 
   private void load(int count) {

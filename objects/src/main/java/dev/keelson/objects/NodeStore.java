@@ -1,0 +1,63 @@
+package dev.keelson.objects;
+
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.Transaction;
+import dev.keelson.client.View;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The index nodes with one type of key, as one view sees them. The client caches only what is
+ * committed, so the nodes that a transaction has written are remembered here, to save decoding them
+ * again for every key.
+ */
+final class NodeStore {
+  private final View view;
+  private final NodeCodec codec;
+  private final Map<Long, Node> written = new HashMap<>();
+
+  NodeStore(View view, NodeCodec codec) {
+    this.view = view;
+    this.codec = codec;
+  }
+
+  Node load(long id) {
+    Node node = written.isEmpty() ? null : written.get(id);
+    try {
+      node = node == null ? view.get(id, codec) : node;
+    } catch (WrongTypeException e) {
+      throw e.at("Cannot read Index#" + id);
+    }
+    if (node == null) {
+      throw new NoSuchObjectException("Index#" + id + " was deleted or never existed");
+    }
+    return node;
+  }
+
+  void prefetch(long[] ids) {
+    view.prefetch(ids);
+  }
+
+  long createApart(Transaction tx, Node node) {
+    return remember(tx.createApart(codec.encode(node)), node);
+  }
+
+  long create(Transaction tx, Node node, long near) {
+    return remember(tx.create(codec.encode(node), near), node);
+  }
+
+  void put(Transaction tx, long id, Node node) {
+    tx.put(id, codec.encode(node));
+    written.put(id, node);
+  }
+
+  void delete(Transaction tx, long id) {
+    tx.delete(id);
+    written.remove(id);
+  }
+
+  private long remember(long id, Node node) {
+    written.put(id, node);
+    return id;
+  }
+}
