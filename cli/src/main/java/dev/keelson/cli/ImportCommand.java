@@ -24,6 +24,9 @@ final class ImportCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new CommandException(file + " is a folder. Give a JSON Lines file.");
+    }
     try (var job = new InterruptibleJob(progress());
         InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file);
         Database database =

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.io.JsonEOFException;
+import com.fasterxml.jackson.core.io.NumberInput;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.BigIntegerNode;
@@ -187,7 +188,7 @@ final class LineReader implements Closeable {
 
   /** A double if that prints as these very digits, and otherwise an exact decimal. */
   private JsonNode fraction(String digits) {
-    double value = Double.parseDouble(digits);
+    double value = NumberInput.parseDouble(digits, true);
     if (Double.toString(value).equals(digits)) {
       return DoubleNode.valueOf(value);
     }
