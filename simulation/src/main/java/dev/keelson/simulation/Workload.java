@@ -22,6 +22,8 @@ final class Workload implements AutoCloseable {
   /** A commit whose outcome its caller never learned. */
   record Doubt(Operation operation, String transactionId) {}
 
+  static final long ROOMY_CACHE_BYTES = 16 << 20;
+
   private final World world;
   private final Cluster cluster;
   private final Oracle oracle;
@@ -70,7 +72,7 @@ final class Workload implements AutoCloseable {
   void addSeat() {
     ClientOptions options =
         options("seat" + seats.size())
-            .withCacheBytes(world.chance(0.5) ? 1 << 22 : world.spread(64, 1 << 18))
+            .withCacheBytes(world.chance(0.5) ? ROOMY_CACHE_BYTES : world.spread(64, 1 << 18))
             .withCacheFile(world.chance(0.3) ? cacheFiles.create() : null)
             .withTimeout(Duration.ofNanos(1000 * world.spread(300 * MILLIS, 20 * SECONDS)));
     seats.add(start(options));
@@ -170,6 +172,6 @@ final class Workload implements AutoCloseable {
   private ClientOptions options(String name) {
     return ClientOptions.of(addresses().toArray(String[]::new))
         .withName(name)
-        .withCacheBytes(1 << 22);
+        .withCacheBytes(ROOMY_CACHE_BYTES);
   }
 }

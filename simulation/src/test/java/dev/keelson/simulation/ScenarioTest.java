@@ -244,6 +244,8 @@ class ScenarioTest {
     assertThat(scene.cluster.machines())
         .filteredOn(machine -> !machine.disk().objects(Ids.shard(id)).isEmpty())
         .containsExactly(only);
+    assertThat(scene.cluster.machines())
+        .allMatch(machine -> machine.measure("unsettled_batches") > 0);
 
     only.replaceDisk(new Disk());
     for (Machine machine : scene.cluster.machines()) {
@@ -258,12 +260,14 @@ class ScenarioTest {
   @Test
   void reformingReachesAnEmptyVoterThatNoCheckpointNames() {
     Scene scene = new Scene();
-    scene.cluster.machines().forEach(machine -> machine.setDiskFull(true));
     for (int i = 0; i < 2; i++) {
       Machine added = scene.cluster.addMachine();
+      // No checkpoint is stored from now on.
+      scene.cluster.machines().forEach(machine -> machine.setDiskFull(true));
       added.start();
       Request add = new Request.Admin.AddNode(added.id(), added.address(), "");
       Probe.ask(scene.cluster.addWorkstation(), scene.leader(), add, _ -> {});
+      scene.world.run(SECONDS);
     }
     scene.await(
         "five voters",

@@ -65,10 +65,6 @@ public final class Cluster {
     taps.add(added);
   }
 
-  public void removeTap(Tap removed) {
-    taps.remove(removed);
-  }
-
   public World world() {
     return world;
   }

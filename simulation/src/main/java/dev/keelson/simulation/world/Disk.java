@@ -42,17 +42,11 @@ public final class Disk {
     return shard(objects, shard).values();
   }
 
-  public List<WalRecord> log() {
-    return log.stream().map(WalRecord.CODEC::decode).toList();
-  }
-
-  /** The records that no power cut can take. */
-  public List<WalRecord> syncedLog() {
-    return log().subList(0, syncedRecords);
-  }
-
   Recovered recover() {
-    return new Recovered(state == null ? null : state.clone(), picture(), log());
+    return new Recovered(
+        state == null ? null : state.clone(),
+        picture(),
+        log.stream().map(WalRecord.CODEC::decode).toList());
   }
 
   StoredObjects picture() {
