@@ -91,6 +91,15 @@ public final class Picture implements Client.Writer {
     }
   }
 
+  /** Whether this is a change of the deck plan, which everybody knows to be contended. */
+  public boolean readsOnlyPlans() {
+    return numbers[numbers.length - 1] < plans;
+  }
+
+  public boolean writesTo(int assembly) {
+    return !writesIn(assembly).isEmpty();
+  }
+
   public Map<Long, byte[]> writesIn(int assembly) {
     return writes.subMap(Ship.object(assembly, 0), Ship.object(assembly + 1, 0));
   }

@@ -94,8 +94,7 @@ final class IgniteDriver implements Driver, CachingClient.Backend {
   @Override
   public boolean update(Picture picture, Runnable body, @Nullable Picture failed) {
     // The deck plan's writers lock it. Optimistic ones starve each other, and all its readers too.
-    int[] read = picture.numbers();
-    return attempt(picture, body, read[read.length - 1] < ship.plans());
+    return attempt(picture, body, picture.readsOnlyPlans());
   }
 
   private boolean attempt(Picture picture, Runnable body, boolean locks) {

@@ -81,17 +81,17 @@ final class PostgresDriver implements Driver, CachingClient.Backend {
 
   @Override
   public boolean update(Picture picture, Runnable body, @Nullable Picture failed) {
-    if (failed == null) {
+    Work work;
+    if (failed != null) {
+      work = session -> session.updateLocked(picture, body, failed::writesTo);
+    } else if (picture.readsOnlyPlans()) {
+      work = session -> session.updateLocked(picture, body, _ -> true);
+    } else {
       refresh(picture);
       body.run();
+      work = session -> session.commit(picture);
     }
-    boolean committed =
-        withSession(
-            session ->
-                failed == null
-                    ? session.commit(picture)
-                    : session.rerunLocked(picture, body, failed),
-            true);
+    boolean committed = withSession(work, true);
     picture.keep();
     return committed;
   }
@@ -162,8 +162,8 @@ final class PostgresDriver implements Driver, CachingClient.Backend {
     var source = new PGSimpleDataSource();
     source.setUrl("jdbc:postgresql://" + endpoint.addresses().getFirst() + "/postgres");
     source.setSslMode("disable");
-    // Prepared on the server, with binary transfer, from the first use.
-    source.setPrepareThreshold(-1);
+    // Prepared on the server from the first use, with binary results from the second.
+    source.setPrepareThreshold(1);
     return source.getConnection(PostgresStore.USER, password());
   }
 

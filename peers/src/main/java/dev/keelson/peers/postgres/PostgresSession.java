@@ -7,8 +7,11 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
 
-/** A connection and its statements. Outside a rerun, each is a transaction of its own. */
+/** A connection and its statements. Each is one round trip. */
 final class PostgresSession {
   /** In one snapshot, the objects that have changed since the given versions of the assemblies. */
   private static final String REFRESH =
@@ -20,52 +23,81 @@ final class PostgresSession {
       where a.id = any (?) and a.version <> (?::int[])[array_position(?, a.id)]
       """;
 
+  private static final String COMMIT = "select commit_writes(?, ?, ?, ?, ?, ?, ?)";
+
   private final Connection connection;
   private final PreparedStatement refresh;
   private final PreparedStatement commit;
-  private final PreparedStatement lock;
+  private final PreparedStatement beginLocked;
+  private final PreparedStatement commitLocked;
 
   PostgresSession(Connection connection) throws SQLException {
     this.connection = connection;
     refresh = connection.prepareStatement(REFRESH);
-    lock = connection.prepareStatement("select lock_all(?, ?)");
-    commit = connection.prepareStatement("select commit_writes(?, ?, ?, ?, ?, ?, ?)");
+    commit = connection.prepareStatement(COMMIT);
+    beginLocked = connection.prepareStatement("begin; select lock_all(?, ?); " + REFRESH);
+    commitLocked = connection.prepareStatement(COMMIT + "; commit");
   }
 
   boolean refresh(Picture picture) throws SQLException {
-    int[] ids = picture.numbers();
-    int[] versions = picture.versions();
-    try (ResultSet rows = query(refresh, versions, ids, ids, versions, ids)) {
-      while (rows.next()) {
-        picture.fetched(rows.getInt(1), rows.getInt(2), rows.getShort(3), rows.getBytes(4));
-      }
-    }
+    refresh(picture, refresh, List.of());
     return true;
   }
 
   /** Returns false if something that the picture read has changed. */
   boolean commit(Picture picture) throws SQLException {
-    int count = picture.writes().size();
+    return commit(picture, commit);
+  }
 
-    int[] assemblies = new int[count];
-    short[] slots = new short[count];
+  /** Takes the locks before it reads, and so cannot conflict. */
+  boolean updateLocked(Picture picture, Runnable body, IntPredicate writes) throws SQLException {
+    refresh(picture, beginLocked, List.of(picture.numbers(), writing(picture, writes)));
+    body.run();
+    return commit(picture, commitLocked);
+  }
+
+  void close() {
+    try {
+      connection.close();
+    } catch (SQLException alreadyBroken) {
+      // Nothing is left to release.
+    }
+  }
+
+  private static void refresh(Picture picture, PreparedStatement statement, List<Object> locks)
+      throws SQLException {
+    int[] ids = picture.numbers();
+    int[] versions = picture.versions();
+    List<Object> parameters = new ArrayList<>(locks);
+    parameters.addAll(List.of(versions, ids, ids, versions, ids));
+    // With locks, the results of BEGIN and of locking come first.
+    try (ResultSet rows = query(statement, locks.isEmpty() ? 0 : 2, parameters)) {
+      while (rows.next()) {
+        picture.fetched(rows.getInt(1), rows.getInt(2), rows.getShort(3), rows.getBytes(4));
+      }
+    }
+  }
+
+  private static boolean commit(Picture picture, PreparedStatement statement) throws SQLException {
+    int[] assemblies = new int[picture.writes().size()];
+    short[] slots = new short[assemblies.length];
     int next = 0;
     for (long object : picture.writes().keySet()) {
-
       assemblies[next] = Ship.assemblyOf(object);
       slots[next++] = (short) Ship.slotOf(object);
     }
     byte[][] values = picture.writes().values().toArray(byte[][]::new);
-    try (ResultSet rows =
-        query(
-            commit,
+    boolean[] writing = writing(picture, picture::writesTo);
+    List<Object> parameters =
+        List.of(
             picture.numbers(),
             picture.versions(),
             picture.masks(),
-            writing(picture),
+            writing,
             assemblies,
             slots,
-            values)) {
+            values);
+    try (ResultSet rows = query(statement, 0, parameters)) {
       Array versions = rows.next() ? rows.getArray(1) : null;
       if (versions == null) {
         return false;
@@ -77,39 +109,23 @@ final class PostgresSession {
     }
   }
 
-  /** Takes the locks before it reads, so that a transaction that has failed once cannot again. */
-  boolean rerunLocked(Picture picture, Runnable body, Picture failed) throws SQLException {
-    connection.setAutoCommit(false);
-    query(lock, failed.numbers(), writing(failed)).close();
-    refresh(picture);
-    body.run();
-    boolean committed = commit(picture);
-    connection.setAutoCommit(true); // This commits.
-    return committed;
-  }
-
-  void close() {
-    try {
-      connection.close();
-    } catch (SQLException alreadyBroken) {
-      // Nothing is left to release.
-    }
-  }
-
-  private static boolean[] writing(Picture picture) {
+  private static boolean[] writing(Picture picture, IntPredicate writes) {
     boolean[] writing = new boolean[picture.numbers().length];
-    picture
-        .writes()
-        .keySet()
-        .forEach(object -> writing[picture.indexOf(Ship.assemblyOf(object))] = true);
+    for (int i = 0; i < writing.length; i++) {
+      writing[i] = writes.test(picture.numbers()[i]);
+    }
     return writing;
   }
 
-  private static ResultSet query(PreparedStatement statement, Object... parameters)
-      throws SQLException {
-    for (int i = 0; i < parameters.length; i++) {
-      statement.setObject(i + 1, parameters[i]);
+  private static ResultSet query(
+      PreparedStatement statement, int resultsToSkip, List<Object> parameters) throws SQLException {
+    for (int i = 0; i < parameters.size(); i++) {
+      statement.setObject(i + 1, parameters.get(i));
     }
-    return statement.executeQuery();
+    statement.execute();
+    for (int i = 0; i < resultsToSkip; i++) {
+      statement.getMoreResults();
+    }
+    return statement.getResultSet();
   }
 }

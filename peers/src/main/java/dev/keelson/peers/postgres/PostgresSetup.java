@@ -1,7 +1,6 @@
 package dev.keelson.peers.postgres;
 
 import com.sun.security.auth.module.UnixSystem;
-import dev.keelson.bench.run.Machine;
 import dev.keelson.bench.store.ServerSpec;
 import dev.keelson.peers.ServerProcesses;
 import java.io.File;
@@ -79,10 +78,8 @@ final class PostgresSetup {
   }
 
   private String settings() {
-    long bufferMegabytes =
-        Math.clamp((Machine.memoryBytes() >> 20) / 4 / spec.nodes(), 128, 16_384);
     return ServerProcesses.resource(PostgresSetup.class, "postgresql.conf")
-        + "shared_buffers = %dMB\n".formatted(bufferMegabytes)
+        + "shared_buffers = %dMB\n".formatted(spec.heapMegabytes() / 2)
         + "max_connections = %d\n".formatted(spec.connections() + SPARE_CONNECTIONS)
         + (spec.nodes() == 1 ? "synchronous_standby_names = ''\n" : "");
   }
