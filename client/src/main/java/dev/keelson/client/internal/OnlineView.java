@@ -22,6 +22,7 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
   private volatile long snapshot;
   private long pageId = NO_PAGE;
   private boolean ended;
+  private long endedNanos;
   private long hits;
   private long misses;
 
@@ -49,6 +50,7 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
   /** Makes this the page at hand, and tells whether it was not already. */
   final boolean turnTo(long id) {
     if (Ids.page(id) == pageId) {
+
       return false;
     }
     checkOpen();
@@ -117,6 +119,7 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
   final void endReading() {
     if (!ended) {
       ended = true;
+      endedNanos = session.platform.nanoTime();
       pageId = NO_PAGE;
       page = null;
       synchronized (session) {
@@ -125,6 +128,11 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
         session.counters.misses += misses;
       }
     }
+  }
+
+  /** When the reading ended, or now if it has not. */
+  final long endedNanos() {
+    return ended ? endedNanos : session.platform.nanoTime();
   }
 
   final void checkOpen() {

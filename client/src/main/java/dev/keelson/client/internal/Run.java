@@ -113,9 +113,9 @@ class Run extends OnlineView {
     return present;
   }
 
-  /** The time since the run began, less its waits for the cluster. */
+  /** The time that the body took, less its waits for the cluster. */
   final long computeNanos() {
-    return session.platform.nanoTime() - beganNanos - waitedNanos;
+    return endedNanos() - beganNanos - waitedNanos;
   }
 
   /** Whether the run sees every commit that was acknowledged before the caller's call. */

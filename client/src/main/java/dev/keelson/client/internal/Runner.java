@@ -11,8 +11,8 @@ final class Runner {
   /** However long its body takes, an update gets this many attempts before the timeout counts. */
   private static final int SURE_ATTEMPTS = 4;
 
-  /** From this attempt on, a retry reserves all that the earlier ones read. */
-  private static final int WHOLE_FOOTPRINT_ATTEMPT = 3;
+  /** A body this short that lost to a passing writer is likely to win next time, unaided. */
+  private static final long SHORT_BODY_NANOS = Long.getLong("keelson.shortBody", 4_000_000);
 
   /** A body's result, and the number of the commit that it led to. */
   record Result<T extends @Nullable Object>(T value, long commitNumber) {}
@@ -64,8 +64,9 @@ final class Runner {
     PageMasks shared = new PageMasks();
     PageMasks exclusive = new PageMasks();
     PageMasks lastReads = new PageMasks();
+    boolean reserving = false;
     for (int attempt = 1; ; attempt++) {
-      Reservation reservation = attempt == 1 ? null : reserve(cache, shared, exclusive);
+      Reservation reservation = reserving ? reserve(cache, shared, exclusive) : null;
       boolean mayBeLast = attempt >= SURE_ATTEMPTS;
       Tx tx = new Tx(client, cache, present, reservation, mayBeLast);
       try {
@@ -88,10 +89,11 @@ final class Runner {
       lastReads = tx.reads;
       tx.conflicts.forEach(newer -> shared.add(newer.id()));
       shared.addAll(tx.hotReads);
-      if (attempt + 1 >= WHOLE_FOOTPRINT_ATTEMPT) {
+      if (reserving) { // What was reserved was not enough.
         shared.addAll(tx.reads.without(tx.created));
       }
       exclusive.addAll(tx.writes.ids().without(tx.created));
+      reserving = attempt > 1 || tx.computeNanos() > SHORT_BODY_NANOS || tx.lostARaceToWrite();
     }
   }
 

@@ -187,6 +187,11 @@ final class Tx extends Run implements OpenTransaction {
     return interrupted;
   }
 
+  /** Whether it met another writer of something that it writes, and not just a stale cache. */
+  boolean lostARaceToWrite() {
+    return isConfirmed() && conflicts.stream().anyMatch(newer -> writes.get(newer.id()) != null);
+  }
+
   boolean wasEmpty(long page) {
     return placement != null && placement.wasEmpty(page);
   }
