@@ -11,7 +11,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reservations, and the commits that wait for them. All of it is soft state: a turn only makes a
@@ -61,9 +62,14 @@ final class Turns {
     final String owner;
     final long arrival;
     final List<Claim> claims = new ArrayList<>();
+
+    /** The waiting turns that need not be looked at again until this one ends. */
+    final List<Turn> blocked = new ArrayList<>(0);
+
     Round round = new Round(0);
     Waiter waiter;
     boolean granted;
+    boolean ended;
     long leaseMicros = Long.MAX_VALUE;
     long lifeMicros = Long.MAX_VALUE;
 
@@ -83,10 +89,13 @@ final class Turns {
   private final Long2ObjectLinkedOpenHashMap<Turn> reservations =
       new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectOpenHashMap<List<Claim>> claimsByPage = new Long2ObjectOpenHashMap<>();
-  private final TreeSet<Turn> waiting = new TreeSet<>(ORDER);
+
+  /** The waiting turns that may have become free. */
+  private final PriorityQueue<Turn> unexamined = new PriorityQueue<>(ORDER);
+
   private long arrivals;
   private int claimCount;
-  private boolean changed;
+  private int turnCount;
 
   Turns(Context context) {
     this.context = context;
@@ -148,12 +157,15 @@ final class Turns {
 
   /** Grants whatever has become free. */
   void step() {
-    while (changed) {
-      changed = false;
-      for (Turn turn : List.copyOf(waiting)) {
-        if (!isBlocked(turn)) {
-          grant(turn);
-        }
+    while (unexamined.poll() instanceof Turn turn) {
+      if (turn.ended) {
+        continue;
+      }
+      Turn blocker = lastBlockerOf(turn);
+      if (blocker == null) {
+        grant(turn);
+      } else {
+        blocker.blocked.add(turn);
       }
     }
   }
@@ -170,7 +182,7 @@ final class Turns {
 
   private boolean enqueue(Turn turn, ObjectSet shared, ObjectSet exclusive) {
     if (claimCount + shared.pageCount() + exclusive.pageCount() > MOST_CLAIMS
-        || reservations.size() + waiting.size() > MOST_TURNS) {
+        || turnCount >= MOST_TURNS) {
       turn.waiter.onTurn(false);
       return false;
     }
@@ -192,8 +204,8 @@ final class Turns {
       claimsByPage.computeIfAbsent(claim.page, _ -> new ArrayList<>(2)).add(claim);
     }
     claimCount += turn.claims.size();
-    waiting.add(turn);
-    changed = true;
+    turnCount++;
+    unexamined.add(turn);
     return true;
   }
 
@@ -212,20 +224,22 @@ final class Turns {
     return last != null ? last : new Round(turn.arrival);
   }
 
-  private boolean isBlocked(Turn turn) {
+  /** Of the turns that this one must wait for, the one likely to end last; or null. */
+  private @Nullable Turn lastBlockerOf(Turn turn) {
+    Turn last = null;
     for (Claim claim : turn.claims) {
       for (Claim other : claimsOn(claim.page)) {
         if (claim.clashesWith(other)
-            && (other.turn.granted || ORDER.compare(other.turn, turn) < 0)) {
-          return true;
+            && (other.turn.granted || ORDER.compare(other.turn, turn) < 0)
+            && (last == null || ORDER.compare(other.turn, last) > 0)) {
+          last = other.turn;
         }
       }
     }
-    return false;
+    return last;
   }
 
   private void grant(Turn turn) {
-    waiting.remove(turn);
     turn.granted = true;
     turn.round.begun = true;
     turn.lifeMicros = context.now() + LIFE_MICROS;
@@ -239,14 +253,16 @@ final class Turns {
     reservations.remove(turn.id);
     for (Claim claim : turn.claims) {
       List<Claim> claims = claimsOn(claim.page);
-      claims.remove(claim);
+      claims.removeIf(other -> other.turn.equals(turn));
       if (claims.isEmpty()) {
         claimsByPage.remove(claim.page);
       }
     }
     claimCount -= turn.claims.size();
-    changed = true;
-    if (waiting.remove(turn)) {
+    turnCount--;
+    turn.ended = true;
+    unexamined.addAll(turn.blocked);
+    if (!turn.granted) {
       turn.waiter.onTurn(false);
     }
   }
