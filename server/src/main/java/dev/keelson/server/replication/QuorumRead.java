@@ -2,15 +2,15 @@ package dev.keelson.server.replication;
 
 import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Counter;
-import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.PeerMessage.AskPresent;
 import dev.keelson.server.wire.PeerMessage.Present;
 import dev.keelson.server.wire.PeerMessage.ToQuorumRead;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings a node up to the present in one round trip, shared by everyone who is waiting.
@@ -22,27 +22,36 @@ import java.util.TreeMap;
  */
 public final class QuorumRead {
   /** The least time between rounds, which bounds their cost however many syncs arrive. */
-  private static final long PACE_MICROS = Long.getLong("keelson.readPace", 400);
+  private static final long PACE_MICROS = Long.getLong("keelson.readPace", 300);
+
+  /** On a slow network, the next round starts after this without waiting for the last. */
+  private static final long OVERLAP_MICROS = 1500;
 
   private static final long RETRY_MICROS = 20_000;
+  private static final int MOST_ROUNDS = 32;
+
+  private record Round(long number, List<Runnable> tasks) {}
 
   private final Context context;
   private final Raft raft;
-  private final Period pace = new Period(PACE_MICROS);
+  private final ArrayDeque<Round> open = new ArrayDeque<>();
+
+  /** Each voter's latest answer, which serves for its round and all before. */
   private final Map<Integer, Present> answers = new TreeMap<>();
+
   private List<Runnable> waitingForNext = new ArrayList<>();
-  private List<Runnable> waitingForRound = List.of();
 
   /** The voters whose answers made the last majority. Only they are asked at first. */
   private List<Integer> quick = List.of();
 
-  private long round;
+  private long lastRound;
+  private long startMicros = Long.MIN_VALUE;
   private long retryMicros;
 
   public QuorumRead(Context context, Raft raft) {
     this.context = context;
     this.raft = raft;
-    this.round = context.randomId();
+    this.lastRound = context.randomId();
   }
 
   /** Runs the task once this node has applied every commit acknowledged before this call. */
@@ -52,22 +61,24 @@ public final class QuorumRead {
 
   /** Whether a round is open in which most voters have not answered. */
   public boolean isCutOff() {
-    return !waitingForRound.isEmpty()
-        && raft.voters().stream().filter(answers::containsKey).count() <= raft.voters().size() / 2;
+    return !open.isEmpty()
+        && raft.voters().stream().filter(voter -> answerFor(open.getFirst(), voter) != null).count()
+            <= raft.voters().size() / 2;
   }
 
   public void onMessage(int from, ToQuorumRead message) {
     switch (message) {
       case AskPresent ask -> context.send(from, raft.present(ask.round()));
       case Present present -> {
-        if (present.round() == round
-            && !waitingForRound.isEmpty()
+        if (!open.isEmpty()
+            && present.round() >= open.getFirst().number
+            && present.round() <= lastRound
             && present.identity() == raft.identity()) {
           answers.put(from, present);
-          answers.values().stream()
-              .filter(answer -> answer.commitIndex() > 0)
-              .max(Comparator.comparingLong(Present::term))
-              .ifPresent(this::tryToFinish);
+          while (!open.isEmpty() && tryToFinish(open.getFirst())) {
+            open.removeFirst();
+            retryMicros = context.now() + RETRY_MICROS;
+          }
         }
       }
     }
@@ -75,52 +86,72 @@ public final class QuorumRead {
 
   public void step() {
     long now = context.now();
-    if (!waitingForRound.isEmpty()) {
-      if (now >= retryMicros) {
-        ask(raft.voters());
-      }
-    } else if (!waitingForNext.isEmpty()) {
-      if (pace.isDue(now)) {
-        start();
+    if (!waitingForNext.isEmpty() && open.size() < MOST_ROUNDS) {
+      long dueMicros = startMicros + (open.isEmpty() ? PACE_MICROS : OVERLAP_MICROS);
+      if (now >= dueMicros) {
+        start(now);
       } else {
-        context.wakeBy(pace.nextMicros());
+        context.wakeBy(dueMicros);
       }
     }
-  }
-
-  private void start() {
-    round++;
-    waitingForRound = waitingForNext;
-    waitingForNext = new ArrayList<>();
-    answers.clear();
-    context.count(Counter.QUORUM_READS);
-    ask(quick.contains(raft.leader()) ? quick : raft.voters());
-  }
-
-  private void ask(List<Integer> voters) {
-    retryMicros = context.now() + RETRY_MICROS;
-    for (int voter : voters) {
-      context.send(voter, new AskPresent(round));
+    if (!open.isEmpty() && now >= retryMicros) {
+      retryMicros = now + RETRY_MICROS;
+      quick = List.of();
+      ask();
     }
   }
 
-  private void tryToFinish(Present leaders) {
+  private void start(long now) {
+    if (open.isEmpty()) {
+      retryMicros = now + RETRY_MICROS;
+    }
+    startMicros = now;
+    open.add(new Round(++lastRound, waitingForNext));
+    waitingForNext = new ArrayList<>();
+    context.count(Counter.QUORUM_READS);
+    ask();
+  }
+
+  private void ask() {
+    AskPresent ask = new AskPresent(lastRound);
+    for (int voter : quick.contains(raft.leader()) ? quick : raft.voters()) {
+      context.send(voter, ask);
+    }
+  }
+
+  private @Nullable Present answerFor(Round round, int voter) {
+    return answers.get(voter) instanceof Present answer && answer.round() >= round.number
+        ? answer
+        : null;
+  }
+
+  private boolean tryToFinish(Round round) {
+    Present leaders = null;
+    for (Present answer : answers.values()) {
+      if (answer.round() >= round.number
+          && answer.commitIndex() > 0
+          && (leaders == null || answer.term() > leaders.term())) {
+        leaders = answer;
+      }
+    }
+    if (leaders == null) {
+      return false;
+    }
     List<Integer> agreeing = new ArrayList<>();
     for (int voter : leaders.voters()) {
-      if (answers.get(voter) instanceof Present answer
+      if (answerFor(round, voter) instanceof Present answer
           && answer.counts()
           && answer.term() <= leaders.term()) {
-        agreeing.add(voter);
+        agreeing.add(
+            voter == raft.leader() || voter == context.node() ? 0 : agreeing.size(), voter);
       }
     }
     int majority = leaders.voters().size() / 2 + 1;
-    if (agreeing.size() >= majority) {
-      agreeing.sort(
-          Comparator.comparing(voter -> voter != raft.leader() && voter != context.node()));
-      quick = agreeing.subList(0, majority);
-      List<Runnable> tasks = waitingForRound;
-      waitingForRound = List.of();
-      raft.whenApplied(leaders.commitIndex(), () -> tasks.forEach(Runnable::run));
+    if (agreeing.size() < majority) {
+      return false;
     }
+    quick = agreeing.subList(0, majority);
+    raft.whenApplied(leaders.commitIndex(), () -> round.tasks.forEach(Runnable::run));
+    return true;
   }
 }

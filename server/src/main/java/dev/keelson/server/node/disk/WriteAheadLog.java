@@ -1,6 +1,7 @@
 package dev.keelson.server.node.disk;
 
 import dev.keelson.protocol.Output;
+import dev.keelson.server.node.time.Pace;
 import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.WalRecord;
 import java.io.Closeable;
@@ -35,6 +36,12 @@ final class WriteAheadLog implements Closeable {
 
   /** How far a segment may outgrow its size while the next is not ready. */
   private static final int OVERRUN_BYTES = 256 << 20;
+
+  /** Under load, syncs start at least this far apart. Each costs as much as a few commits. */
+  private static final long PACE_MICROS = Long.getLong("keelson.logPace", 1000);
+
+  /** A lone commit's stage and decision are not held up. */
+  private static final int UNPACED_SYNCS = 4;
 
   private final int segmentBytes;
   private final SegmentSupply supply;
@@ -141,8 +148,10 @@ final class WriteAheadLog implements Closeable {
 
   private void writeBatches() throws IOException, InterruptedException {
     Output batch = new Output();
+    Pace pace = new Pace(PACE_MICROS, UNPACED_SYNCS);
     while (true) {
       Group last = encodeSubmitted(batch);
+      boolean full = batch.size() >= BATCH_BYTES;
       if (batch.size() > 0) {
         write(batch);
         batch.clear();
@@ -151,6 +160,9 @@ final class WriteAheadLog implements Closeable {
       }
       if (last.cut() != null) {
         last.cut().complete(writer.end());
+      }
+      if (!full) {
+        pace.await();
       }
     }
   }

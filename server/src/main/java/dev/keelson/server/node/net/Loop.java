@@ -1,11 +1,11 @@
 package dev.keelson.server.node.net;
 
+import dev.keelson.server.node.time.Pace;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * The turn of the one thread that owns a node's logic and its open connections.
@@ -18,14 +18,14 @@ public final class Loop {
    * Under load, turns start at least this far apart. A wake-up or a send costs as much as several
    * transactions, so it pays to let work gather.
    */
-  private static final long PACE_NANOS = 200_000;
+  private static final long PACE_MICROS = Long.getLong("keelson.pace", 400);
 
   /** After a quiet spell this many turns run without a pause, which covers a lone commit. */
   private static final int UNPACED_TURNS = 16;
 
   private final ManualIoEventLoop io;
   private final ArrayDeque<Runnable> events = new ArrayDeque<>();
-  private long nextTurnNanos = System.nanoTime();
+  private final Pace pace = new Pace(PACE_MICROS, UNPACED_TURNS);
   private long turns;
 
   public Loop(Thread owner) {
@@ -50,7 +50,8 @@ public final class Loop {
    * Waits for something to happen, until a {@link System#nanoTime} at most, and runs the events.
    */
   public void turn(long deadlineNanos) {
-    long now = pace();
+    pace.await();
+    long now = System.nanoTime();
     if (deadlineNanos - now > 0 && events.isEmpty()) {
       io.run(deadlineNanos - now);
     } else {
@@ -77,18 +78,5 @@ public final class Loop {
 
   EventLoop io() {
     return io;
-  }
-
-  /** A token bucket. Returns the time. */
-  private long pace() {
-    long now = System.nanoTime();
-    if (nextTurnNanos - now > 0) {
-      LockSupport.parkNanos(nextTurnNanos - now);
-      now = System.nanoTime();
-      nextTurnNanos = now + PACE_NANOS;
-    } else {
-      nextTurnNanos = now - Math.min(now - nextTurnNanos, UNPACED_TURNS * PACE_NANOS) + PACE_NANOS;
-    }
-    return now;
   }
 }

@@ -1,0 +1,5 @@
+/** Waiting on the real clock. */
+@NullMarked
+package dev.keelson.server.node.time;
+
+import org.jspecify.annotations.NullMarked;
