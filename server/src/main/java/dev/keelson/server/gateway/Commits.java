@@ -9,6 +9,7 @@ import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
+import dev.keelson.server.gateway.Stager.Part;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.support.Context;
@@ -16,22 +17,23 @@ import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.StageResult;
-import dev.keelson.server.wire.PeerMessage.Status;
 import dev.keelson.server.wire.PeerMessage.Verdict;
 import dev.keelson.server.wire.Staged;
-import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The life of a commit at its gateway.
  *
  * <pre>
- * checked against the feed --> STAGING --a majority of every shard--> STAGED
+ * checked against the feed --> QUEUED --room at the replicas--> STAGING
+ * STAGING --a majority of every shard--> STAGED
  * STAGED --a leader is known--> ASKED --its verdict--> answered
  * ASKED --silence or a new leader--> resolved: the sequencer finds the decision or fences it
  * </pre>
@@ -42,18 +44,19 @@ import org.jspecify.annotations.Nullable;
 final class Commits {
   private static final long STAGE_LIFE_MILLIS = 20_000;
   private static final long STAGING_MICROS = 2_000_000;
-  private static final long RESEND_MICROS = 300_000;
-  private static final long AFTER_DECLINE_MICROS = 50_000;
+  private static final long QUEUED_MICROS = 5_000_000;
+  private static final long RESEND_MICROS = 50_000;
   private static final long VERDICT_MICROS = 1_500_000;
 
-  /** Waits are lengthened for a large commit as if it moved at 10 MB a second. */
-  private static final int BYTES_PER_MICRO = 10;
+  /** A step looks no further down the queue once this many commits have had to stay. */
+  private static final int MOST_LOOKED_AT = 64;
 
   private static final int MOST_IN_FLIGHT = 4096;
   private static final int MOST_PER_SHARD = MOST_IN_FLIGHT / 2;
   private static final int MOST_PER_SESSION = 256;
 
   private enum Phase {
+    QUEUED,
     STAGING,
     STAGED,
     ASKED
@@ -65,6 +68,8 @@ final class Commits {
   private final Sessions sessions;
   private final Forwarder forwarder;
   private final Contention contention;
+  private final Stager stager;
+  private final Set<Commit> queued = new LinkedHashSet<>();
   private final Long2ObjectLinkedOpenHashMap<Commit> inFlight =
       new Long2ObjectLinkedOpenHashMap<>();
 
@@ -87,6 +92,7 @@ final class Commits {
     this.sessions = sessions;
     this.forwarder = forwarder;
     this.contention = contention;
+    this.stager = new Stager(context);
   }
 
   int inFlight() {
@@ -113,19 +119,40 @@ final class Commits {
       objection = new Refused(Reason.OVERLOADED, "Too many commits are waiting at this gateway");
     }
     if (objection == null) {
-      new Commit(session, call, request, blind, bytes).stage();
+      new Commit(session, call, request, blind, bytes).begin();
     } else {
       forwarder.release(session, request.reservation());
       answer(session, call, objection);
     }
   }
 
+  void onStaged(int from, StageResult result) {
+    stager.onResult(from, result);
+    if (inFlight.get(result.call()) instanceof Commit commit) {
+      commit.onStaged(from, result);
+    }
+  }
+
+  /** Starts the queued commits that the replicas now have room for. */
+  void step() {
+    int stayed = 0;
+    for (Iterator<Commit> each = queued.iterator(); each.hasNext() && stayed < MOST_LOOKED_AT; ) {
+      if (each.next().tryToStage()) {
+        each.remove();
+      } else {
+        stayed++;
+      }
+    }
+  }
+
   void onLinkDown(int node) {
+    stager.onLinkDown(node);
     inFlight.values().forEach(commit -> commit.onLinkDown(node));
   }
 
   void tick() {
     long now = context.now();
+    stager.tick();
     List.copyOf(inFlight.values()).forEach(commit -> commit.tick(now));
   }
 
@@ -154,8 +181,14 @@ final class Commits {
     if (reply instanceof Reply.Conflict conflict) {
       context.count(Counter.CONFLICTS);
       contention.note(conflict.newer());
+      sessions.answer(
+          session,
+          call,
+          reply,
+          id -> conflict.newer().stream().anyMatch(newer -> newer.id() == id));
+    } else {
+      sessions.answer(session, call, reply);
     }
-    sessions.answer(session, call, reply);
   }
 
   private static long[] ids(Request.Commit request, Write.Kind kind, Write.Kind otherKind) {
@@ -168,47 +201,18 @@ final class Commits {
     return ids.toLongArray();
   }
 
-  /** A commit's writes to one shard, and what each of its replicas has said. */
-  private static final class Part {
-    final PeerMessage.Stage message;
-    final Topology.Placement placement;
-    final @Nullable Status[] statuses;
-
-    Part(PeerMessage.Stage message, Topology.Placement placement) {
-      this.message = message;
-      this.placement = placement;
-      this.statuses = new Status[placement.replicas().size()];
-    }
-
-    int shard() {
-      return message.staged().shard();
-    }
-
-    int count(Status wanted) {
-      int count = 0;
-      for (Status status : statuses) {
-        count += status == wanted ? 1 : 0;
-      }
-      return count;
-    }
-
-    boolean isDurable() {
-      return count(Status.OK) >= placement.majority();
-    }
-  }
-
   private final class Commit {
     private final Session session;
     private final long call;
     private final Request.Commit request;
     private final ObjectSet blind;
     private final long bytes;
-    private final long key = context.openCall(this::onResult);
+    private final long key = context.openCall((_, result) -> onVerdict((Verdict) result));
     private final long checkedThrough = feed.ledger().commitNumber();
     private final long expiryMillis = feed.ledger().timeMillis() + STAGE_LIFE_MILLIS;
     private final long startMicros = context.now();
-    private final List<Part> parts = new ArrayList<>(2);
-    private Phase phase = Phase.STAGING;
+    private final List<Part> parts;
+    private Phase phase = Phase.QUEUED;
     private long resendMicros;
     private long deadlineMicros;
     private long askedTerm;
@@ -220,33 +224,39 @@ final class Commits {
       this.request = request;
       this.blind = blind;
       this.bytes = bytes;
+      this.parts = stager.split(key, expiryMillis, request.writes(), feed.ledger());
     }
 
-    void stage() {
-      List<Write> writes = request.writes();
-      for (int from = 0, to = 0; from < writes.size(); from = to) {
-        int shard = Ids.shard(writes.get(from).id());
-        while (to < writes.size() && Ids.shard(writes.get(to).id()) == shard) {
-          to++;
-        }
-        Staged staged = new Staged(key, shard, expiryMillis, writes.subList(from, to));
-        Part part =
-            new Part(
-                new PeerMessage.Stage(feed.identity(), staged),
-                feed.ledger().topology().shards().get(shard));
-        parts.add(part);
-        sendToAll(part, part.message);
-      }
-      resendMicros = startMicros + RESEND_MICROS + bytes / BYTES_PER_MICRO;
-      deadlineMicros = startMicros + STAGING_MICROS + bytes / BYTES_PER_MICRO;
+    void begin() {
       inFlight.put(key, this);
       account(1);
+      deadlineMicros = startMicros + QUEUED_MICROS;
+      if (!tryToStage()) {
+        queued.add(this);
+      }
+    }
+
+    boolean tryToStage() {
+      for (Part part : parts) {
+        if (part.mustWait()) {
+          return false;
+        }
+      }
+      parts.forEach(Part::start);
+      phase = Phase.STAGING;
+      resendMicros = context.now() + RESEND_MICROS + Staged.transferMicros(bytes);
+      deadlineMicros = context.now() + STAGING_MICROS + Staged.transferMicros(bytes);
+      return true;
     }
 
     void tick(long now) {
       if (phase == Phase.ASKED) {
         if (now >= deadlineMicros || (raft.leader() != 0 && raft.term() != askedTerm)) {
           resolve();
+        }
+      } else if (phase == Phase.QUEUED) {
+        if (now >= deadlineMicros || session.closed) {
+          giveUp(Reason.OVERLOADED, "The shards cannot take writes as fast as they come");
         }
       } else if (now >= deadlineMicros) {
         String what =
@@ -259,59 +269,38 @@ final class Commits {
       } else if (phase == Phase.STAGED) {
         ask();
       } else if (now >= resendMicros) {
-        resendMicros = now + RESEND_MICROS + bytes / BYTES_PER_MICRO;
-        parts.stream().filter(part -> !part.isDurable()).forEach(this::resend);
+        resendMicros = now + RESEND_MICROS + Staged.transferMicros(bytes);
+        parts.stream().filter(part -> !part.isDurable()).forEach(Part::sendToThoseLacking);
       }
     }
 
-    /** The node may come back without its disk, so what it has acknowledged is void. */
     void onLinkDown(int node) {
-      if (phase != Phase.ASKED) {
-        for (Part part : parts) {
-          int place = part.placement.replicas().indexOf(node);
-          if (place >= 0) {
-            part.statuses[place] = null;
-            phase = part.isDurable() ? phase : Phase.STAGING;
-          }
-        }
+      if (phase == Phase.STAGING || phase == Phase.STAGED) {
+        parts.forEach(part -> part.onLinkDown(node));
+        phase = parts.stream().allMatch(Part::isDurable) ? Phase.STAGED : Phase.STAGING;
       } else if (node == askedNode) {
         deadlineMicros = Long.MIN_VALUE;
       }
     }
 
-    private void resend(Part part) {
-      for (int place = 0; place < part.statuses.length; place++) {
-        if (part.statuses[place] != Status.OK) {
-          part.statuses[place] = null;
-          context.send(part.placement.replicas().get(place), part.message);
-        }
+    void onStaged(int from, StageResult result) {
+      if (phase != Phase.STAGING) {
+        return;
       }
-    }
-
-    private void onResult(int from, PeerMessage.Result result) {
-      if (result instanceof Verdict verdict) {
-        end();
-        decided.put(key, session);
-        raft.whenApplied(
-            verdict.index(),
-            () -> {
-              decided.remove(key);
-              conclude(verdict.reply());
-            });
-      } else if (phase == Phase.STAGING) {
-        onStaged(from, (StageResult) result);
-      }
-    }
-
-    private void onStaged(int from, StageResult result) {
       boolean durable = true;
       for (Part part : parts) {
-        int place = part.shard() == result.shard() ? part.placement.replicas().indexOf(from) : -1;
-        if (place >= 0 && part.statuses[place] != Status.OK) {
-          part.statuses[place] = result.status();
-          if (result.status() != Status.OK && onDeclined(part)) {
-            return;
-          }
+        if (part.shard() == result.shard()) {
+          part.onResult(from, result.status());
+        }
+        if (part.isRefused()) {
+          giveUp(
+              Reason.OVERLOADED,
+              "Shard "
+                  + part.shard()
+                  + (part.metFullDisk()
+                      ? " is out of disk space"
+                      : " has too many writes waiting"));
+          return;
         }
         durable &= part.isDurable();
       }
@@ -321,20 +310,15 @@ final class Commits {
       }
     }
 
-    /** Returns whether the commit has ended. */
-    private boolean onDeclined(Part part) {
-      resendMicros =
-          Math.min(resendMicros, context.now() + AFTER_DECLINE_MICROS + bytes / BYTES_PER_MICRO);
-      int full = part.count(Status.DISK_FULL);
-      if (part.statuses.length - full - part.count(Status.BUSY) >= part.placement.majority()) {
-        return false;
-      }
-      giveUp(
-          Reason.OVERLOADED,
-          "Shard "
-              + part.shard()
-              + (full > 0 ? " is out of disk space" : " has too many writes waiting"));
-      return true;
+    private void onVerdict(Verdict verdict) {
+      end();
+      decided.put(key, session);
+      raft.whenApplied(
+          verdict.index(),
+          () -> {
+            decided.remove(key);
+            conclude(verdict.reply());
+          });
     }
 
     private void ask() {
@@ -347,12 +331,13 @@ final class Commits {
       deadlineMicros = context.now() + VERDICT_MICROS + request.reads().pageCount();
       long placements = 0;
       for (Part part : parts) {
-        placements += part.placement.version();
+        placements += part.placementVersion();
       }
       Command.Commit commit =
           new Command.Commit(
               request.id(),
               key,
+              (int) (parts.stream().mapToLong(Part::weight).sum() >> 10),
               ids(request, Write.Kind.PUT, Write.Kind.BLIND),
               ids(request, Write.Kind.DELETE, Write.Kind.DELETE));
       context.send(
@@ -390,9 +375,8 @@ final class Commits {
       if (reply instanceof Reply.Committed) {
         context.count(Counter.COMMITS);
         context.count(Counter.COMMIT_MICROS, context.now() - startMicros);
-      } else if (!(reply instanceof Reply.Unknown)) {
-        parts.forEach(
-            part -> sendToAll(part, new PeerMessage.Unstage(feed.identity(), key, part.shard())));
+      } else if (!(reply instanceof Reply.Unknown) && phase != Phase.QUEUED) {
+        parts.forEach(Part::unstage);
       }
       answer(
           session,
@@ -402,15 +386,12 @@ final class Commits {
               : reply);
     }
 
-    private void sendToAll(Part part, PeerMessage message) {
-      for (int node : part.placement.replicasAnd(part.placement.joining())) {
-        context.send(node, message);
-      }
-    }
-
     private void end() {
       context.closeCall(key);
       inFlight.remove(key);
+      if (phase == Phase.QUEUED) {
+        queued.remove(this);
+      }
       account(-1);
     }
 

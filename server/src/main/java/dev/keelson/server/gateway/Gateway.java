@@ -120,7 +120,12 @@ public final class Gateway implements Feed.Listener {
     commits.onLinkDown(node);
   }
 
+  public void onStaged(int from, PeerMessage.StageResult result) {
+    commits.onStaged(from, result);
+  }
+
   public void step() {
+    commits.step();
     sessions.step();
     fetches.step();
     values.step();
@@ -216,13 +221,21 @@ public final class Gateway implements Feed.Listener {
           sessions.refuse(
               session, call, Reason.OVERLOADED, "Too many requests are waiting for the sequencer");
         } else {
-          forwarder.forward(session, sequenced, reply -> sessions.answer(session, call, reply));
+          forwarder.forward(
+              session,
+              sequenced,
+              reply -> sessions.answer(session, call, reply, id -> isReserved(sequenced, id)));
         }
       }
       default ->
           sessions.refuse(
               session, call, Reason.INVALID, "A session must be opened first, and only once");
     }
+  }
+
+  private static boolean isReserved(Request request, long id) {
+    return request instanceof Request.Reserve reserve
+        && (reserve.shared().contains(id) || reserve.exclusive().contains(id));
   }
 
   private void open(Session session, long call, Request.Open request) {

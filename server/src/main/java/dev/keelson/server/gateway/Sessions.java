@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -108,11 +109,16 @@ final class Sessions {
 
   /** Answers a call, with the changes up to where this node's feed has reached. */
   void answer(Session session, long call, Reply reply) {
+    answer(session, call, reply, _ -> false);
+  }
+
+  /** The same, with the values of the objects that the client is about to read, if not large. */
+  void answer(Session session, long call, Reply reply, LongPredicate wanted) {
     session.callsInFlight--;
     if (reply instanceof Reply.Refused) {
       context.count(Counter.REFUSALS);
     }
-    send(session, call, reply, PUSHED_BYTES_PER_ANSWER);
+    send(session, call, reply, PUSHED_BYTES_PER_ANSWER, wanted);
   }
 
   void refuse(Session session, long call, Reason reason, String message) {
@@ -163,11 +169,11 @@ final class Sessions {
   private void push(Session session, int valueBytes) {
     if (session.pending != null) {
       context.count(Counter.PUSHES);
-      send(session, 0, Reply.DONE, valueBytes);
+      send(session, 0, Reply.DONE, valueBytes, _ -> false);
     }
   }
 
-  private void send(Session session, long call, Reply reply, int valueBytes) {
+  private void send(Session session, long call, Reply reply, int valueBytes, LongPredicate wanted) {
     if (!session.closed) {
       Ledger ledger = feed.ledger();
       session.link.send(
@@ -175,13 +181,15 @@ final class Sessions {
               call,
               session.open
                   ? new Answer.Changes(
-                      ledger.epoch(), ledger.commitNumber(), takePending(session, valueBytes))
+                      ledger.epoch(),
+                      ledger.commitNumber(),
+                      takePending(session, valueBytes, wanted))
                   : null,
               reply));
     }
   }
 
-  private List<Version> takePending(Session session, int valueBytes) {
+  private List<Version> takePending(Session session, int valueBytes, LongPredicate wanted) {
     Long2LongOpenHashMap pending = session.pending;
     if (pending == null) {
       return List.of();
@@ -198,7 +206,9 @@ final class Sessions {
         version =
             values.filled(
                 version,
-                session.watched.contains(id) ? Limits.SMALL_OBJECT_BYTES : Values.PUSHED_BYTES);
+                session.watched.contains(id) || wanted.test(id)
+                    ? Limits.SMALL_OBJECT_BYTES
+                    : Values.PUSHED_BYTES);
         valueBytes -= version.bytes().length;
       }
       versions.add(version);

@@ -27,7 +27,7 @@ final class Values {
 
   private static final int ENTRY_BYTES = 128;
   private static final int MOST_LOADING = 1 << 16;
-  private static final int LOAD_IDS = 4096;
+  private static final int LOAD_IDS = 1024;
   private static final byte[] NO_DELTA = {};
 
   /** A value or, with a base, the delta to it from that version. */

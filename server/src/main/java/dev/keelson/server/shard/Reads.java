@@ -76,7 +76,7 @@ final class Reads {
     if (replica == null || read.identity() != feed.identity() || !(exact || replica.isReady())) {
       decline(request, Status.NOT_READY);
     } else if (replica.applied() < needed) {
-      if (context.now() < request.deadlineMicros) {
+      if (context.now() < request.deadlineMicros && !replica.isLagging()) {
         return false;
       }
       decline(request, Status.NOT_READY);
@@ -184,7 +184,7 @@ final class Reads {
       long call, Exactly wanted, List<PageSource> then, List<PageSource> now) {
     List<Version> versions = new ArrayList<>();
     long bytes = 0;
-    for (int i = 0; i < then.size() && bytes < Limits.FETCH_BYTES; i++) {
+    for (int i = 0; i < then.size() && bytes < RANGE_BYTES; i++) {
       long id = wanted.ids()[i];
       long number = wanted.numbers()[i];
       Version version = then.get(i).findExactly(id, number);

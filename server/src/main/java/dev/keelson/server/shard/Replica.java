@@ -42,7 +42,10 @@ final class Replica {
   /** A stage and its decision travel apart, so the stage may only be a little late. */
   private static final long PATIENCE_MICROS = 20_000;
 
-  private static final int REPAIR_IDS = 4096;
+  /** Bulk writes may also be behind a window of others. */
+  private static final long BULK_PATIENCE_MICROS = 500_000;
+
+  private static final int REPAIR_IDS = 2048;
   private static final long WHOLE = -1;
 
   enum State {
@@ -145,6 +148,11 @@ final class Replica {
 
   long appliedMillis() {
     return queue.isEmpty() ? feed.ledger().timeMillis() : queue.getFirst().decision.timeMillis();
+  }
+
+  /** Whether it has fallen behind the feed by more than a moment. */
+  boolean isLagging() {
+    return !queue.isEmpty() && context.now() > queue.getFirst().arrivedMicros + PATIENCE_MICROS;
   }
 
   boolean isCopyingRange() {
@@ -270,7 +278,12 @@ final class Replica {
   }
 
   private void repair(Pending first) {
-    if (repairing || context.now() < Math.max(retryMicros, first.arrivedMicros + PATIENCE_MICROS)) {
+    long weight = (long) first.decision.commit().kibibytes() << 10;
+    long patience =
+        Staged.isBulk(weight)
+            ? BULK_PATIENCE_MICROS + Staged.transferMicros(weight)
+            : PATIENCE_MICROS;
+    if (repairing || context.now() < Math.max(retryMicros, first.arrivedMicros + patience)) {
       return;
     }
     LongArrayList ids = new LongArrayList();

@@ -7,6 +7,7 @@ import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Query;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Status;
+import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
@@ -76,6 +77,17 @@ public final class ShardReader {
     operation.askNext();
   }
 
+  private static long likelyBytes(Query query) {
+    long objects =
+        switch (query) {
+          case PeerMessage.PagesAt pages ->
+              pages.queries().stream().mapToLong(page -> Long.bitCount(page.mask())).sum();
+          case PeerMessage.Exactly versions -> versions.ids().length;
+          case PeerMessage.RangeAt _ -> 2048;
+        };
+    return 512 * objects;
+  }
+
   private final class Operation {
     private final PeerMessage.Read read;
     private final List<Integer> nodes;
@@ -85,6 +97,9 @@ public final class ShardReader {
     /** By place in {@code nodes}, when it may be asked again. */
     private final long[] notBefore;
 
+    /** Asking a second replica for a large read too soon would only double the traffic. */
+    private final long transferMicros;
+
     private int next;
     private int awaited;
     private long hedgeMicros;
@@ -92,6 +107,7 @@ public final class ShardReader {
     Operation(int shard, Query query, List<Integer> nodes, Consumer<ReadResult> then) {
       this.nodes = nodes;
       this.then = then;
+      this.transferMicros = Staged.transferMicros(likelyBytes(query));
       this.notBefore = new long[nodes.size()];
       Arrays.fill(notBefore, Long.MIN_VALUE);
       this.read =
@@ -108,19 +124,19 @@ public final class ShardReader {
       for (int tries = 0; tries < nodes.size() && awaited == 0; tries++) {
         int place = next++ % nodes.size();
         if (now >= notBefore[place]) {
-          notBefore[place] = now + AFTER_SILENCE_MICROS;
+          notBefore[place] = now + AFTER_SILENCE_MICROS + 2 * transferMicros;
           awaited = nodes.get(place);
           context.send(awaited, read);
         }
       }
-      hedgeMicros = awaited == 0 ? now : now + HEDGE_MICROS;
+      hedgeMicros = awaited == 0 ? now : now + HEDGE_MICROS + 2 * transferMicros;
     }
 
     void tick() {
       long now = context.now();
       if (tooOld() > nodes.size() / 2 && now > startMicros + AFTER_SILENCE_MICROS) {
         fail(Status.TOO_OLD);
-      } else if (now > startMicros + DEADLINE_MICROS) {
+      } else if (now > startMicros + DEADLINE_MICROS + 2 * transferMicros) {
         fail(Status.NOT_READY);
       } else if (now >= hedgeMicros) {
         if (awaited != 0) {

@@ -6,9 +6,14 @@ import dev.keelson.protocol.TxId;
 
 /** A decision of the sequencer. Every node applies the same ones in the same order. */
 public sealed interface Command {
-  /** Commits a transaction with the next commit number. Both id arrays ascend. */
+  /**
+   * Commits a transaction with the next commit number. Both id arrays ascend.
+   *
+   * @param kibibytes the weight of what was staged, which tells a replica how long to wait for it
+   */
   @Tag(1)
-  record Commit(TxId id, long stageKey, long[] written, long[] deleted) implements Command {}
+  record Commit(TxId id, long stageKey, int kibibytes, long[] written, long[] deleted)
+      implements Command {}
 
   /** This transaction, and those before it in its lane, will never commit. */
   @Tag(2)

@@ -159,7 +159,7 @@ public sealed interface PeerMessage {
   record Stage(long identity, Staged staged) implements ToShards {
     @Override
     public boolean bulk() {
-      return staged.weight() > 256 << 10;
+      return Staged.isBulk(staged.weight());
     }
   }
 

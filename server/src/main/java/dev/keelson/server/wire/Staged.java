@@ -10,6 +10,16 @@ import java.util.List;
  * @param expiryMillis on the log's clock; the sequencer commits nothing past it
  */
 public record Staged(long key, int shard, long expiryMillis, List<Write> writes) {
+  /** Whether writes of this weight must not hold up heartbeats and small commits. */
+  public static boolean isBulk(long weight) {
+    return weight > 128 << 10;
+  }
+
+  /** How much longer to wait for this many bytes: as if they moved at 10 MB a second. */
+  public static long transferMicros(long bytes) {
+    return bytes / 10;
+  }
+
   /** About how much memory the writes take. */
   public long weight() {
     long weight = 128;

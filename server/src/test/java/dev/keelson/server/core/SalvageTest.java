@@ -126,7 +126,8 @@ class SalvageTest {
     /** Logs a decision without its writes. */
     Disk misses(int value) {
       return append(
-          new Command.Commit(new TxId(1, 0, value), value, new long[] {id(0), id(1)}, new long[0]));
+          new Command.Commit(
+              new TxId(1, 0, value), value, 0, new long[] {id(0), id(1)}, new long[0]));
     }
 
     Disk electsLeader() {
@@ -147,7 +148,7 @@ class SalvageTest {
       ledger.apply(new Command.Register(1, "client"));
       for (int number = 1; number <= checkpoint; number++) {
         ledger.apply(
-            new Command.Commit(new TxId(1, 0, number), number, new long[] {id(0)}, new long[0]));
+            new Command.Commit(new TxId(1, 0, number), number, 0, new long[] {id(0)}, new long[0]));
       }
       ledger.apply(new Command.Settle(new long[] {checkpoint, checkpoint}, new long[2]));
       byte[] feed = Feed.CODEC.encode(new Feed.Image(ledger.image(), List.of()));

@@ -66,6 +66,6 @@ class ChangeLogTest {
   }
 
   private static Command.Commit commit(long[] written, long[] deleted) {
-    return new Command.Commit(new TxId(1, 0, 1), 1, written, deleted);
+    return new Command.Commit(new TxId(1, 0, 1), 1, 0, written, deleted);
   }
 }

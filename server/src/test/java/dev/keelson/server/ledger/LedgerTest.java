@@ -55,6 +55,6 @@ class LedgerTest {
   }
 
   private void commit(TxId id) {
-    ledger.apply(new Command.Commit(id, 1, new long[] {128}, new long[0]));
+    ledger.apply(new Command.Commit(id, 1, 0, new long[] {128}, new long[0]));
   }
 }

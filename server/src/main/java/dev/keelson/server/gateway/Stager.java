@@ -1,0 +1,192 @@
+package dev.keelson.server.gateway;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Write;
+import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.support.Context;
+import dev.keelson.server.support.Counter;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.StageResult;
+import dev.keelson.server.wire.PeerMessage.Status;
+import dev.keelson.server.wire.Staged;
+import dev.keelson.server.wire.Topology;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends staged writes to replicas, no faster than they answer. Small writes go once a majority has
+ * room, and a replica that has none gets them by repair. Bulk writes wait for every replica that is
+ * answering, since nobody is in a hurry for them and a repair would cost as much again.
+ */
+final class Stager {
+  private final Context context;
+
+  /** By node, its window for small writes and its window for bulk. */
+  private final Int2ObjectOpenHashMap<StageWindow[]> windows = new Int2ObjectOpenHashMap<>();
+
+  /** A commit's writes to one shard, and what each of its replicas has said. */
+  final class Part {
+    private final PeerMessage.Stage message;
+    private final Topology.Placement placement;
+    private final long weight;
+    private final boolean[] sent;
+    private final @Nullable Status[] statuses;
+
+    private Part(PeerMessage.Stage message, Topology.Placement placement) {
+      this.message = message;
+      this.placement = placement;
+      this.weight = message.staged().weight();
+      this.sent = new boolean[placement.replicas().size()];
+      this.statuses = new Status[sent.length];
+    }
+
+    int shard() {
+      return message.staged().shard();
+    }
+
+    long weight() {
+      return weight;
+    }
+
+    int placementVersion() {
+      return placement.version();
+    }
+
+    boolean isDurable() {
+      return count(Status.OK) >= placement.majority();
+    }
+
+    /** Whether so many replicas have refused that the rest make no majority. */
+    boolean isRefused() {
+      return statuses.length - count(Status.DISK_FULL) - count(Status.BUSY) < placement.majority();
+    }
+
+    boolean metFullDisk() {
+      return count(Status.DISK_FULL) > 0;
+    }
+
+    /** Whether it must wait for room. If too few replicas answer at all, waiting would not help. */
+    boolean mustWait() {
+      int withRoom = 0;
+      int busy = 0;
+      for (int node : placement.replicas()) {
+        withRoom += window(node).hasRoom() ? 1 : 0;
+        busy += window(node).hasRoom() || window(node).isSilent(context.now()) ? 0 : 1;
+      }
+      return busy > 0 && (Staged.isBulk(weight) || withRoom < placement.majority());
+    }
+
+    void start() {
+      sendToThoseLacking();
+      if (placement.joining() != 0) {
+        send(placement.joining());
+      }
+    }
+
+    /** Sends to each replica that was passed over, declined, or may have lost the message. */
+    void sendToThoseLacking() {
+      for (int place = 0; place < sent.length; place++) {
+        if (!sent[place] && send(placement.replicas().get(place))) {
+          sent[place] = true;
+          statuses[place] = null;
+        }
+      }
+    }
+
+    void onResult(int from, Status status) {
+      int place = placement.replicas().indexOf(from);
+      if (place >= 0 && statuses[place] != Status.OK) {
+        statuses[place] = status;
+        sent[place] = status == Status.OK;
+      }
+    }
+
+    /** The node may come back without its disk, so what it has acknowledged is void. */
+    void onLinkDown(int node) {
+      int place = placement.replicas().indexOf(node);
+      if (place >= 0) {
+        statuses[place] = null;
+        sent[place] = false;
+      }
+    }
+
+    void unstage() {
+      for (int node : placement.replicasAnd(placement.joining())) {
+        context.send(
+            node, new PeerMessage.Unstage(message.identity(), message.staged().key(), shard()));
+      }
+    }
+
+    private boolean send(int node) {
+      StageWindow window = window(node);
+      boolean hasRoom = window.hasRoom();
+      if (hasRoom) {
+        window.onSent(message.staged().key(), shard(), weight, context.now());
+        context.send(node, message);
+      } else {
+        context.count(Counter.STAGES_PASSED_OVER);
+      }
+      return hasRoom;
+    }
+
+    private StageWindow window(int node) {
+      return windowsOf(node)[Staged.isBulk(weight) ? 1 : 0];
+    }
+
+    private int count(Status wanted) {
+      int count = 0;
+      for (Status status : statuses) {
+        count += status == wanted ? 1 : 0;
+      }
+      return count;
+    }
+  }
+
+  Stager(Context context) {
+    this.context = context;
+  }
+
+  /** Cuts writes, which ascend by id, into one part for each shard. */
+  List<Part> split(long key, long expiryMillis, List<Write> writes, Ledger ledger) {
+    List<Part> parts = new ArrayList<>(2);
+    for (int from = 0, to = 0; from < writes.size(); from = to) {
+      int shard = Ids.shard(writes.get(from).id());
+      while (to < writes.size() && Ids.shard(writes.get(to).id()) == shard) {
+        to++;
+      }
+      Staged staged = new Staged(key, shard, expiryMillis, writes.subList(from, to));
+      parts.add(
+          new Part(
+              new PeerMessage.Stage(ledger.identity(), staged),
+              ledger.topology().shards().get(shard)));
+    }
+    return parts;
+  }
+
+  void onResult(int from, StageResult result) {
+    long now = context.now();
+    for (StageWindow window : windowsOf(from)) {
+      window.onAnswered(result.call(), result.shard(), now);
+    }
+  }
+
+  void onLinkDown(int node) {
+    Arrays.stream(windowsOf(node)).forEach(StageWindow::clear);
+  }
+
+  void tick() {
+    for (StageWindow[] pair : windows.values()) {
+      for (StageWindow window : pair) {
+        window.forgetLost(context.now());
+      }
+    }
+  }
+
+  private StageWindow[] windowsOf(int node) {
+    return windows.computeIfAbsent(
+        node, _ -> new StageWindow[] {new StageWindow(), new StageWindow()});
+  }
+}
