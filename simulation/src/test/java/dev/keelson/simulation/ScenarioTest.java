@@ -265,8 +265,8 @@ class ScenarioTest {
       // No checkpoint is stored from now on.
       scene.cluster.machines().forEach(machine -> machine.setDiskFull(true));
       added.start();
-      Request add = new Request.Admin.AddNode(added.id(), added.address(), "");
-      Probe.ask(scene.cluster.addWorkstation(), scene.leader(), add, _ -> {});
+      scene.order(
+          scene.cluster.machine(1), new Request.Admin.AddNode(added.id(), added.address(), ""));
       scene.world.run(SECONDS);
     }
     scene.await(
@@ -285,6 +285,31 @@ class ScenarioTest {
     scene.world.run(2 * SECONDS);
 
     assertThat(scene.cluster.machine(5).status().identity()).isNotZero();
+  }
+
+  @Test
+  void aClientOutlivesEveryNodeThatItKnew() {
+    Scene scene = new Scene();
+    User user = scene.connect(scene.cluster.machine(1));
+    long id = user.create(1)[0];
+    List<Machine> old = scene.cluster.machines();
+    for (Machine leaving : old.reversed()) {
+      Machine added = scene.cluster.addMachine();
+      added.start();
+      scene.order(
+          scene.cluster.machine(1), new Request.Admin.AddNode(added.id(), added.address(), ""));
+      scene.order(added, new Request.Admin.DrainNode(leaving.id()));
+      scene.await(
+          "drain",
+          () ->
+              added.status().members().size() == 3
+                  && added.status().members().stream()
+                      .noneMatch(member -> member.node() == leaving.id()));
+      leaving.crash();
+    }
+
+    user.increment(id);
+    assertThat(user.read(id)).isEqualTo(1);
   }
 
   @Test

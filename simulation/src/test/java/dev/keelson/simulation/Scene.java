@@ -117,6 +117,14 @@ final class Scene {
     world.await(Cluster.PATIENCE_MICROS, condition, () -> "no " + what + cluster.describe());
   }
 
+  /** Has an operator make a change through one gateway. */
+  void order(Machine gateway, Request.Admin change) {
+    await("gateway", () -> gateway.status().leader() != 0 && gateway.status().identity() != 0);
+    List<Reply> replies = new ArrayList<>();
+    Probe.ask(cluster.addWorkstation(), gateway, change, replies::add);
+    await("change " + change, () -> replies.contains(Reply.DONE));
+  }
+
   /** Destroys the next message of a kind, and then does something. */
   void loseNext(Class<? extends PeerMessage> kind, Runnable then) {
     cluster.addTap(

@@ -63,6 +63,8 @@ public final class Gateway implements Feed.Listener {
   /** When the unanswered probe was sent, or never. */
   private long probeMicros = Long.MAX_VALUE;
 
+  private boolean draining;
+
   public Gateway(
       Context context,
       Raft raft,
@@ -114,6 +116,19 @@ public final class Gateway implements Feed.Listener {
   @Override
   public void onGap(long lastNumber) {
     sessions.closeAll(session -> session.open, Counter.SESSIONS_DROPPED);
+  }
+
+  /**
+   * A workstation learns the nodes when its session opens, and this may be the last that it knows.
+   */
+  @Override
+  public void onRearranged() {
+    boolean wasDraining = draining;
+    draining =
+        feed.ledger().topology().node(context.node()).map(Topology.Node::draining).orElse(false);
+    if (draining && !wasDraining) {
+      sessions.closeAll(session -> session.open, Counter.SESSIONS_DROPPED);
+    }
   }
 
   public void onLinkDown(int node) {
