@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.util.function.DoubleFunction;
 
 /**
- * Finds the highest rate within the limits: a closed loop shows the ceiling, short trials bisect
- * below it, and only a full run counts. If no rate holds the limits, the result is a full run at
- * saturation.
+ * Finds the highest rate within the limits: a closed loop gives a first guess, short trials bracket
+ * and bisect from there, and only a full run counts. If no rate holds the limits, the result is a
+ * full run at saturation.
  */
 public final class RateSearch {
   /** Runs one step. */
@@ -17,8 +17,10 @@ public final class RateSearch {
   private static final int BISECTIONS = 5;
   private static final int CONFIRMATIONS = 4;
 
-  /** An open loop batches better than a closed one, so it may pass that one's ceiling. */
-  private static final double HEADROOM = 1.25;
+  private static final double PRECISION = 0.04;
+
+  /** The step upwards where an open loop does better than the closed one, which contends more. */
+  private static final double ADVANCE = 1.5;
 
   private static final double RETREAT = 0.85;
 
@@ -33,20 +35,21 @@ public final class RateSearch {
   public static Measurement find(
       Runner runner, Load saturation, DoubleFunction<Load> loadAt, double highest)
       throws IOException, InterruptedException {
-    double ceiling =
-        Math.min(highest, HEADROOM * runner.run(saturation, true).committedPerSecond());
     double good = 0;
-    if (ceiling == highest && holds(runner, loadAt.apply(highest))) {
-      good = highest;
-    } else {
-      double bad = ceiling;
-      for (int i = 0; i < BISECTIONS && bad >= 2; i++) {
-        double rate = (good + bad) / 2;
-        if (holds(runner, loadAt.apply(rate))) {
-          good = rate;
-        } else {
-          bad = rate;
-        }
+    double next =
+        Math.clamp(
+            runner.run(saturation, true).committedPerSecond(), Math.min(1, highest), highest);
+    while (good < highest && holds(runner, loadAt.apply(next))) {
+      good = next;
+      next = Math.min(highest, ADVANCE * next);
+    }
+    double bad = next;
+    for (int i = 0; i < BISECTIONS && bad - good > PRECISION * bad; i++) {
+      double rate = (good + bad) / 2;
+      if (holds(runner, loadAt.apply(rate))) {
+        good = rate;
+      } else {
+        bad = rate;
       }
     }
     for (int i = 0; i < CONFIRMATIONS && good > 0; i++, good *= RETREAT) {

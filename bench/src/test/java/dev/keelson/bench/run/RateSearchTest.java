@@ -23,6 +23,12 @@ class RateSearchTest {
   }
 
   @Test
+  void passesTheClosedLoopsRate() throws Exception {
+    assertThat(search(30_000, 30_000, Double.MAX_VALUE).step().rate())
+        .isBetween(28_500.0, 30_000.0);
+  }
+
+  @Test
   void retreatsFromARateThatOnlyShortTrialsHold() throws Exception {
     assertThat(search(7000, 5500, Double.MAX_VALUE).step().rate()).isBetween(4600.0, 5500.0);
   }
@@ -45,7 +51,7 @@ class RateSearchTest {
         (load, trial) -> {
           var latency = new Histogram(2);
           latency.recordValue(load.rate() <= (trial ? trialKnee : runKnee) ? 1000 : 20_000);
-          long committed = (long) (load.rate() == 0 ? CEILING : Math.min(CEILING, load.rate()));
+          long committed = (long) (load.rate() == 0 ? CEILING : load.rate());
           return new Measurement(
               load.at(0, 0, 1, trial),
               new Result(
