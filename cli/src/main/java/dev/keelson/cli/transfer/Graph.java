@@ -1,5 +1,6 @@
 package dev.keelson.cli.transfer;
 
+import dev.keelson.cli.CommandException;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import java.io.BufferedOutputStream;
@@ -100,6 +101,9 @@ final class Graph {
         case Line.End _ -> ended = true;
       }
       reporter.report(() -> "Checked %,d lines".formatted(reader.lineNumber()));
+    }
+    if (size() == 0 && !isExport) {
+      throw new CommandException("The file holds no objects. Did whatever wrote it fail?");
     }
     if (isExport && !ended) {
       throw reader.error("the export is cut short here: its \"end\" line is missing");

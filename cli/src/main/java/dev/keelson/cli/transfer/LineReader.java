@@ -94,11 +94,18 @@ final class LineReader implements Closeable {
       throw error("the file ends in the middle of this line");
     } catch (JsonProcessingException e) {
       long at = in.currentLocation().getLineNr();
-      String problem = "invalid JSON: " + e.getOriginalMessage();
+      String problem = "invalid JSON: " + explain(e);
       throw begun && at != lineNumber
           ? error(problem + " (seen on line " + at + ")")
           : error(at, problem);
     }
+  }
+
+  /** The parser's message, with advice for this program's users in place of that for its own. */
+  private static String explain(JsonProcessingException e) {
+    return String.valueOf(e.getOriginalMessage())
+        .replaceFirst("'(NaN|-?Infinity)': enable .*", "'$1': write {\"\\$double\": \"$1\"}")
+        .replaceFirst(" \\(not recognized as one since .*", "");
   }
 
   private Line interpret(JsonNode line) {

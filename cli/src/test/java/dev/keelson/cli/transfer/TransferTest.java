@@ -220,6 +220,9 @@ class TransferTest {
     cases.put(link("b", "typo"), "no line of the file has the id \"typo\"");
     cases.put("{\"id\":1,\"type\":\"T\",\"value\":{}\n" + link("c", "a"), "invalid JSON");
     cases.put("{\"id\":1,", "");
+    cases.put(
+        typed.formatted("{\"a\":NaN}"),
+        "invalid JSON: Non-standard token 'NaN': write {\"$double\": \"NaN\"}");
     cases.put("oops\n", "invalid JSON");
     cases.put("[1]", "expected one JSON object a line");
     cases.put("{\"id\":1,\"type\":\"T\",\"value\":{},\"extra\":1}", "expected the keys");
@@ -248,6 +251,7 @@ class TransferTest {
     load(ring(3));
     String cut = export(db, QUIET).lines().limit(4).collect(Collectors.joining("\n"));
     assertThatThrownBy(() -> load(cut)).hasMessageStartingWith("line 4: the export is cut short");
+    assertThatThrownBy(() -> load("")).hasMessageStartingWith("The file holds no objects");
   }
 
   @Test
