@@ -1,12 +1,16 @@
 package dev.keelson.bench.features;
 
 import dev.keelson.cli.LocalCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -54,6 +58,8 @@ public final class FeaturesCommand implements Callable<Integer> {
     System.out.printf("%s, size %,d%n", feature.name().toLowerCase(Locale.ROOT), size);
     Path folder = Files.createTempDirectory("keelson-features");
     LocalCluster cluster = LocalCluster.create(folder, LocalCluster.Spec.of(3));
+    Thread onInterrupt = new Thread(() -> delete(cluster, folder));
+    Runtime.getRuntime().addShutdownHook(onInterrupt);
     try {
       cluster.start();
       cluster.awaitReady(Duration.ofMinutes(1));
@@ -65,7 +71,19 @@ public final class FeaturesCommand implements Callable<Integer> {
         case TRANSFER -> TransferTimings.run(trial);
       }
     } finally {
-      cluster.delete();
+      Runtime.getRuntime().removeShutdownHook(onInterrupt);
+      delete(cluster, folder);
+    }
+  }
+
+  private static void delete(LocalCluster cluster, Path folder) {
+    cluster.close();
+    try (Stream<Path> paths = Files.walk(folder)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.deleteIfExists(path);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }
