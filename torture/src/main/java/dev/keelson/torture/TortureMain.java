@@ -32,7 +32,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "keelson torture",
     description = "Run workstations against a local cluster under faults, and check what they saw.",
-    subcommands = {RecordCommand.class, CheckCommand.class},
+    subcommands = {RecordCommand.class, CheckCommand.class, OverloadCommand.class},
     showDefaultValues = true,
     sortOptions = false)
 public final class TortureMain implements Callable<Integer> {

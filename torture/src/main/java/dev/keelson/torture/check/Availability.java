@@ -1,10 +1,10 @@
 package dev.keelson.torture.check;
 
-import java.util.Arrays;
 import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.Event.Fault;
 import dev.keelson.torture.history.Event.Span;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +73,9 @@ final class Availability {
     history.events(Event.Resolved.class).forEach(resolved -> doubted.add(resolved.run()));
     return history.runs.stream()
         .filter(run -> run.acknowledged() && !doubted.contains(run.id))
-        .filter(run -> Arrays.stream(run.writes).anyMatch(write -> write.change != Event.Change.CREATE));
+        .filter(
+            run ->
+                Arrays.stream(run.writes).anyMatch(write -> write.change != Event.Change.CREATE));
   }
 
   private void attributeGaps(Stream<Run> updates, String client, Map<Fault, Long> pauses) {

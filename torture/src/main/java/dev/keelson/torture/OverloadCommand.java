@@ -1,0 +1,128 @@
+package dev.keelson.torture;
+
+import dev.keelson.cli.LocalCluster;
+import dev.keelson.torture.workload.Surge;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "overload",
+    description = "Find a small local cluster's capacity, offer three times that, then half of it.",
+    showDefaultValues = true)
+final class OverloadCommand implements Callable<Integer> {
+  private static final int HEAP_MEGABYTES = 1024;
+  private static final int CLIENTS = 100;
+  private static final int STEP_SECONDS = 3;
+  private static final int CALM_SECONDS = 10;
+
+  @Spec CommandSpec command = CommandSpec.create();
+
+  @Option(
+      names = "--cpus",
+      paramLabel = "LIST",
+      description = "The cores that all three nodes share.")
+  String cpus = "0";
+
+  @Option(names = "--seconds", paramLabel = "N", description = "How long the overload lasts.")
+  int seconds = 20;
+
+  @Option(names = "--timeout-seconds", paramLabel = "N", description = "When a call gives up.")
+  int timeoutSeconds = 3;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (seconds < 1 || timeoutSeconds < 1) {
+      throw new IllegalArgumentException("--seconds and --timeout-seconds must be at least 1");
+    }
+    var spec = LocalCluster.Spec.of(3).withCpus(cpus).withHeapMegabytes(HEAP_MEGABYTES);
+    LocalCluster cluster = LocalCluster.create(Files.createTempDirectory("keelson-overload"), spec);
+    try {
+      cluster.start();
+      cluster.awaitReady(Duration.ofMinutes(2));
+      try (Surge surge =
+          new Surge(cluster.clientOptions(), CLIENTS, Duration.ofSeconds(timeoutSeconds))) {
+        measure(surge);
+        boolean alive = cluster.nodes().stream().allMatch(cluster::isRunning);
+        boolean correct = surge.addsUp();
+        out()
+            .printf(
+                "Every node lived in its %d MiB of heap: %s. The counters add up: %s.%n",
+                HEAP_MEGABYTES, alive, correct);
+        return alive && correct ? 0 : 1;
+      }
+    } finally {
+      cluster.delete();
+    }
+  }
+
+  private void measure(Surge surge) throws InterruptedException {
+    out()
+        .printf(
+            "%9s %9s %9s %9s %9s %9s%n",
+            "offered", "committed", "refused", "timed out", "in doubt", "mean ms");
+    // The first climb only warms the nodes up.
+    climb(surge, 500);
+    long warm = climb(surge, 500);
+    long goodput = mean(offer(surge, 3 * warm, seconds));
+    List<Surge.Second> calm = offer(surge, warm / 2, CALM_SECONDS);
+    int recovery = calm.size();
+    while (recovery > 0 && isHealthy(calm.get(recovery - 1))) {
+      recovery--;
+    }
+    out()
+        .printf(
+            "Capacity %,d updates a second. At three times that, %,d (%d%%). Recovered %s.%n",
+            warm,
+            goodput,
+            100 * goodput / Math.max(1, warm),
+            recovery == calm.size()
+                ? "not within " + CALM_SECONDS + " s"
+                : "within " + recovery + " s");
+  }
+
+  /** Raises the rate until the cluster falls behind, lets it rest, and returns its best goodput. */
+  private long climb(Surge surge, long first) throws InterruptedException {
+    long best = 0;
+    for (long rate = first; rate == first || best > rate / 2; rate = rate * 3 / 2) {
+      best = Math.max(best, mean(offer(surge, rate, STEP_SECONDS)));
+    }
+    offer(surge, 0, timeoutSeconds + 2);
+    return best;
+  }
+
+  private List<Surge.Second> offer(Surge surge, long rate, int count) throws InterruptedException {
+    List<Surge.Second> results = new ArrayList<>();
+    while (results.size() < count) {
+      Surge.Second s = surge.offer(rate);
+      out()
+          .printf(
+              "%,9d %,9d %,9d %,9d %,9d %,9d%n",
+              s.offered(), s.committed(), s.refused(), s.timedOut(), s.inDoubt(), s.meanMs());
+      results.add(s);
+    }
+    return results;
+  }
+
+  private static boolean isHealthy(Surge.Second second) {
+    return second.refused() + second.timedOut() + second.inDoubt() == 0
+        && second.committed() >= second.offered() * 8 / 10
+        && second.meanMs() < 200;
+  }
+
+  private static long mean(List<Surge.Second> results) {
+    return results.stream().mapToLong(Surge.Second::committed).sum() / results.size();
+  }
+
+  private PrintWriter out() {
+    return command.commandLine().getOut();
+  }
+}
