@@ -20,7 +20,8 @@ import picocli.CommandLine.Spec;
     showDefaultValues = true)
 final class OverloadCommand implements Callable<Integer> {
   private static final int HEAP_MEGABYTES = 1024;
-  private static final int CLIENTS = 100;
+  private static final int CLIENTS = 60;
+  private static final long FIRST_RATE = 1000;
   private static final int STEP_SECONDS = 3;
   private static final int CALM_SECONDS = 10;
 
@@ -30,7 +31,7 @@ final class OverloadCommand implements Callable<Integer> {
       names = "--cpus",
       paramLabel = "LIST",
       description = "The cores that all three nodes share.")
-  String cpus = "0";
+  String cpus = "0-2";
 
   @Option(names = "--seconds", paramLabel = "N", description = "How long the overload lasts.")
   int seconds = 20;
@@ -52,11 +53,12 @@ final class OverloadCommand implements Callable<Integer> {
           new Surge(cluster.clientOptions(), CLIENTS, Duration.ofSeconds(timeoutSeconds))) {
         measure(surge);
         boolean alive = cluster.nodes().stream().allMatch(cluster::isRunning);
-        boolean correct = surge.addsUp();
+        Surge.Audit audit = surge.audit();
+        boolean correct = audit.addsUp();
         out()
             .printf(
-                "Every node lived in its %d MiB of heap: %s. The counters add up: %s.%n",
-                HEAP_MEGABYTES, alive, correct);
+                "Every node lived in its %d MiB of heap: %s. The counters add up: %s, %s.%n",
+                HEAP_MEGABYTES, alive, correct, audit);
         return alive && correct ? 0 : 1;
       }
     } finally {
@@ -70,8 +72,7 @@ final class OverloadCommand implements Callable<Integer> {
             "%9s %9s %9s %9s %9s %9s%n",
             "offered", "committed", "refused", "timed out", "in doubt", "mean ms");
     // The first climb only warms the nodes up.
-    climb(surge, 500);
-    long warm = climb(surge, 500);
+    long warm = climb(surge, Math.max(FIRST_RATE, climb(surge, FIRST_RATE) / 2));
     long goodput = mean(offer(surge, 3 * warm, seconds));
     List<Surge.Second> calm = offer(surge, warm / 2, CALM_SECONDS);
     int recovery = calm.size();

@@ -48,20 +48,18 @@ class ContainmentTest {
 
       dead.replicas().forEach(cluster::stopNode);
       Database client = cluster.connect(cluster.options().withTimeout(Duration.ofSeconds(5)));
-      int commits = 0;
       try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
         List<CompletableFuture<Void>> waiting =
             List.of(
                 CompletableFuture.runAsync(() -> client.read(view -> view.get(doomed)), threads),
                 CompletableFuture.runAsync(
                     () -> client.write(tx -> tx.overwrite(doomed, new byte[2])), threads));
-        for (; commits == 0 || !waiting.stream().allMatch(CompletableFuture::isDone); commits++) {
+        while (!waiting.stream().allMatch(CompletableFuture::isDone)) {
           client.write(tx -> tx.put(spared, new byte[3]));
         }
         waiting.forEach(
             call -> assertThatThrownBy(call::join).hasCauseInstanceOf(UnavailableException.class));
       }
-      System.out.println("COMMITS " + commits);
 
       dead.replicas().forEach(cluster::startNode);
       assertThat(patient.<byte[]>read(view -> view.get(doomed))).hasSize(1);

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -332,16 +333,21 @@ final class Strike {
         .toList();
   }
 
-  /** Takes one backup after another until the node is gone, so that one is under way. */
-  private void backUp() throws IOException, InterruptedException {
-    CompletableFuture<Void> killed =
-        CompletableFuture.runAsync(
-            () -> cluster.kill(victim),
-            CompletableFuture.delayedExecutor(random.nextLong(200, 800), TimeUnit.MILLISECONDS));
-    while (!killed.isDone()) {
+  /** Takes one backup after another until the node is back, so that one is under way as it dies. */
+  private void backUp() throws IOException {
+    long downMillis = random.nextLong(2500);
+    CompletableFuture<Void> back =
+        CompletableFuture.runAsync(() -> cluster.kill(victim), after(random.nextLong(200, 800)))
+            .thenCompose(
+                _ -> CompletableFuture.runAsync(() -> cluster.start(victim), after(downMillis)));
+    while (!back.isDone()) {
       scene.supervisor.backUp(rig.addresses(), rig.folder.resolve("backup"));
     }
-    crash(victim);
+    back.join();
+  }
+
+  private static Executor after(long millis) {
+    return CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS);
   }
 
   /** Repeats a command, as an operator would while another fault holds the cluster up. */

@@ -19,14 +19,17 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Gatherers;
 
 /**
- * Offers updates at any rate, however the cluster answers. Each adds one to two counters, and so
- * many counters take turns that capacity, not contention, is the limit.
+ * Offers updates at any rate, however the cluster answers. Each adds one to sixteen counters, and
+ * so many counters take turns that capacity, not contention, is the limit.
  */
 public final class Surge implements AutoCloseable {
-  private static final int COUNTERS_PER_CLIENT = 2048;
-  private static final int VALUE_BYTES = 400;
+  private static final int COUNTERS_PER_CLIENT = 16_384;
+  private static final int WRITES = 16;
+  private static final int VALUE_BYTES = 200;
+  private static final int RESOLVERS = 256;
   private static final long TICKS_PER_SECOND = 200;
 
   /**
@@ -37,6 +40,13 @@ public final class Surge implements AutoCloseable {
    */
   public record Second(
       long offered, long committed, long refused, long timedOut, long inDoubt, long meanMs) {}
+
+  /** The counters' sum, what the known commits added, and how many outcomes were forgotten. */
+  public record Audit(long sum, long expected, long forgotten) {
+    public boolean addsUp() {
+      return sum % WRITES == 0 && expected <= sum && sum <= expected + WRITES * forgotten;
+    }
+  }
 
   private record Client(Database database, long[] counters, AtomicLong turn) {}
 
@@ -90,11 +100,11 @@ public final class Surge implements AutoCloseable {
 
   private void update(Client client) {
     long start = System.nanoTime();
-    int first = (int) (client.turn.getAndIncrement() % (COUNTERS_PER_CLIENT / 2));
+    int first = (int) (client.turn.getAndAdd(WRITES) % COUNTERS_PER_CLIENT);
     try {
       client.database.write(
           tx -> {
-            for (int i = first; i < COUNTERS_PER_CLIENT; i += COUNTERS_PER_CLIENT / 2) {
+            for (int i = first; i < first + WRITES; i++) {
               ByteBuffer value =
                   ByteBuffer.wrap(Objects.requireNonNull(tx.get(client.counters[i])));
               tx.put(client.counters[i], value.putLong(0, value.getLong(0) + 1).array());
@@ -113,21 +123,21 @@ public final class Surge implements AutoCloseable {
     }
   }
 
-  /** Waits for all calls, and returns whether the counters hold exactly the commits. */
-  public boolean addsUp() {
+  /** Waits for all calls, and reads the counters. */
+  public Audit audit() {
     calls.close();
     try (Database auditor = Database.connect(options)) {
-      long late =
-          doubts.stream()
-              .filter(doubt -> auditor.resolve(doubt) instanceof Outcome.Committed)
-              .count();
+      List<Outcome> outcomes =
+          doubts.stream().gather(Gatherers.mapConcurrent(RESOLVERS, auditor::resolve)).toList();
+      long late = outcomes.stream().filter(Outcome.Committed.class::isInstance).count();
+      long forgotten = outcomes.stream().filter(Outcome.Unknown.class::isInstance).count();
       long sum = 0;
       for (Client client : clients) {
         for (byte[] value : auditor.read(view -> view.getMany(client.counters))) {
           sum += ByteBuffer.wrap(Objects.requireNonNull(value)).getLong();
         }
       }
-      return sum == 2 * (acknowledged.sum() + late);
+      return new Audit(sum, WRITES * (acknowledged.sum() + late), forgotten);
     }
   }
 
