@@ -51,8 +51,7 @@ final class Commits {
   /** A step looks no further down the queue once this many commits have had to stay. */
   private static final int MOST_LOOKED_AT = 64;
 
-  private static final int MOST_IN_FLIGHT = 4096;
-  private static final int MOST_PER_SHARD = MOST_IN_FLIGHT / 2;
+  private static final int MOST_PER_SHARD = CommitLimit.MOST * 2 / 3;
   private static final int MOST_PER_SESSION = 256;
 
   private enum Phase {
@@ -77,6 +76,7 @@ final class Commits {
   private final Long2ObjectOpenHashMap<Session> decided = new Long2ObjectOpenHashMap<>();
 
   private final int[] inFlightByShard = new int[Ids.MAX_SHARDS];
+  private final CommitLimit limit = new CommitLimit();
   private long bytesInFlight;
 
   Commits(
@@ -153,6 +153,7 @@ final class Commits {
   void tick() {
     long now = context.now();
     stager.tick();
+    limit.tick(now, inFlight.size());
     List.copyOf(inFlight.values()).forEach(commit -> commit.tick(now));
   }
 
@@ -169,7 +170,7 @@ final class Commits {
   /** A retry that holds a reservation is let in after new work is refused. */
   private boolean hasRoom(Session session, Request.Commit request, long bytes) {
     int quarters = request.reservation() == 0 ? 3 : 4;
-    return inFlight.size() < MOST_IN_FLIGHT * quarters / 4
+    return inFlight.size() < limit.get() * quarters / 3
         && inFlightByShard[Ids.shard(request.writes().getFirst().id())]
             < MOST_PER_SHARD * quarters / 4
         && bytesInFlight < context.tuning().stagedBytes() * quarters / 4
@@ -373,6 +374,7 @@ final class Commits {
 
     private void conclude(Reply reply) {
       if (reply instanceof Reply.Committed) {
+        limit.onCommitted(context.now() - startMicros);
         context.count(Counter.COMMITS);
         context.count(Counter.COMMIT_MICROS, context.now() - startMicros);
       } else if (!(reply instanceof Reply.Unknown) && phase != Phase.QUEUED) {
