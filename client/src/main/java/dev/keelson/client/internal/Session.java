@@ -241,7 +241,10 @@ final class Session {
   private @Nullable Exchange apply(Connection from, Answer answer) {
     Reply reply = answer.reply();
     Answer.Changes changes = answer.changes();
-    liveness.onReply(reply);
+    // A push shows only that the gateway can speak, not that it hears.
+    if (answer.id() != 0) {
+      liveness.onReply(reply);
+    }
     // It stays among the sent until all is done, so that it is lost if anything here throws.
     Exchange exchange = sent.get(answer.id());
     if (exchange != null && exchange.request instanceof Request.Open) {

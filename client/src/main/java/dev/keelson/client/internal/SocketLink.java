@@ -205,7 +205,7 @@ final class SocketLink implements Platform.Link {
         throw new EOFException();
       }
       at += count;
-      if (at < length) {
+      if (at < length && length > CHUNK_BYTES) {
         listener.onProgress();
       }
     }
