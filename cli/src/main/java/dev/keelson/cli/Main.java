@@ -40,7 +40,7 @@ import picocli.CommandLine.ScopeType;
       ExportCommand.class,
       SalvageCommand.class,
     },
-    footer = "%nIn a checkout also: demo, bench, torture, build, test, format, package.")
+    footer = "%nIn a checkout also: demo, bench, torture, simulate, build, test, format, package.")
 public final class Main {
   @Option(
       names = {"-h", "--help"},

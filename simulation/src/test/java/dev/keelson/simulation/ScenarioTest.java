@@ -112,12 +112,7 @@ class ScenarioTest {
     long client = ((Reply.Registered) replies.removeFirst()).client();
 
     old.setDiskStuck(true);
-    for (Machine other : others) {
-      scene.cluster.network().cut(old.id(), other.id(), Cut.DROPS);
-      scene.cluster.network().cut(other.id(), old.id(), Cut.DROPS);
-    }
-    // Frozen, it does not notice the time pass, and so wakes up sure that it leads.
-    old.program().freeze();
+    scene.strandLeader();
     long replaced = writer.increment(id);
     assertThat(old.status().leader()).isEqualTo(old.id());
     ObjectSet object = ObjectSet.of(id);
@@ -138,6 +133,34 @@ class ScenarioTest {
     assertThat(replies).allMatch(Reply.Refused.class::isInstance);
     assertThat(writer.<Optional<String>>call(db -> db.lockHolder(id))).isEmpty();
     assertThat(scene.connect(old).read(id)).isEqualTo(1);
+  }
+
+  @Test
+  void aWipedNodeDoesNotCountByCatchingUpWithADeposedLeader() {
+    Scene scene = new Scene();
+    Machine old = scene.leader();
+    Machine keeper = scene.followers().getFirst();
+    Machine wiped = scene.followers().getLast();
+    User writer = scene.connect(keeper);
+    long id = writer.create(1)[0];
+    scene.strandLeader();
+    writer.increment(id);
+
+    wiped.replaceDisk(new Disk());
+    scene.cluster.network().mendAll();
+    scene.cut(keeper, old);
+    scene.cut(keeper, wiped);
+    wiped.start();
+    old.program().thaw();
+    List<Reply> replies = new ArrayList<>();
+    new Probe(scene.cluster.addWorkstation(), old, "probe")
+        .send(new Request.Open(0, 0, 0), replies::add);
+    scene.world.run(3 * SECONDS);
+
+    assertThat(wiped.status().identity()).isNotZero();
+    assertThat(replies).isEmpty();
+    scene.cluster.network().mendAll();
+    assertThat(scene.connect(wiped).read(id)).isEqualTo(1);
   }
 
   @Test

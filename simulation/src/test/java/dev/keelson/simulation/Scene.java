@@ -12,6 +12,7 @@ import dev.keelson.simulation.world.Cluster;
 import dev.keelson.simulation.world.Conditions;
 import dev.keelson.simulation.world.Connection;
 import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Network;
 import dev.keelson.simulation.world.Tap;
 import dev.keelson.simulation.world.Workstation;
 import dev.keelson.simulation.world.World;
@@ -123,6 +124,37 @@ final class Scene {
     List<Reply> replies = new ArrayList<>();
     Probe.ask(cluster.addWorkstation(), gateway, change, replies::add);
     await("change " + change, () -> replies.contains(Reply.DONE));
+  }
+
+  /**
+   * Cuts the leader off, frozen with acknowledgements yet to read. Once thawed, it is sure for a
+   * while that it still leads.
+   */
+  void strandLeader() {
+    Machine leader = leader();
+    List<Machine> others = followers();
+    boolean[] frozen = {false};
+    cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            if (!frozen[0]
+                && message instanceof PeerMessage.Append append
+                && !append.entries().isEmpty()) {
+              frozen[0] = true;
+              leader.program().freeze();
+            }
+            return true;
+          }
+        });
+    await("entry", () -> frozen[0]);
+    world.run(10 * World.MILLIS);
+    others.forEach(other -> cut(leader, other));
+  }
+
+  void cut(Machine one, Machine other) {
+    cluster.network().cut(one.id(), other.id(), Network.Cut.DROPS);
+    cluster.network().cut(other.id(), one.id(), Network.Cut.DROPS);
   }
 
   /** Destroys the next message of a kind, and then does something. */
