@@ -86,6 +86,7 @@ final class Nemesis implements Tap {
   private final List<Runnable> remedies = new ArrayList<>();
   private final Map<Machine, Class<?>> deafTo = new HashMap<>();
   private final Map<Machine, Class<?>> muteIn = new HashMap<>();
+  private int unansweredOrders;
   private @Nullable Fault ambush;
   private @Nullable Runnable pendingStrike;
 
@@ -125,6 +126,13 @@ final class Nemesis implements Tap {
     pendingStrike = null;
     List.copyOf(remedies).forEach(this::apply);
     network.mendAll();
+  }
+
+  /** Waits until each of the operator's changes has been answered, or its session has lapsed. */
+  void awaitOrders() {
+    for (int i = 0; i < 60 && unansweredOrders > 0; i++) {
+      world.run(200 * MILLIS);
+    }
   }
 
   /** Forgets the disks of a history that has been lost. */
@@ -342,7 +350,8 @@ final class Nemesis implements Tap {
   }
 
   private void order(Request.Admin change) {
-    Probe.ask(operator, target(), change, _ -> {});
+    unansweredOrders++;
+    Probe.ask(operator, target(), change, _ -> unansweredOrders--);
   }
 
   private void ifUp(Machine machine, Consumer<Program> action) {
