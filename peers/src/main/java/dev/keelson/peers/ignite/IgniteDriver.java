@@ -1,7 +1,6 @@
 package dev.keelson.peers.ignite;
 
 import static org.apache.ignite.transactions.TransactionConcurrency.OPTIMISTIC;
-import static org.apache.ignite.transactions.TransactionConcurrency.PESSIMISTIC;
 import static org.apache.ignite.transactions.TransactionIsolation.SERIALIZABLE;
 
 import dev.keelson.bench.ship.Ship;
@@ -44,6 +43,10 @@ final class IgniteDriver implements Driver, CachingClient.Backend {
 
   private final Ship ship;
   private final Ignite ignite;
+
+  /** The deck plan's writers take turns here. Let loose, they starve each other and its readers. */
+  private final Object planWriter = new Object();
+
   private final IgniteCache<Long, byte[]> entries;
 
   IgniteDriver(Endpoint endpoint, Ship ship) {
@@ -88,19 +91,22 @@ final class IgniteDriver implements Driver, CachingClient.Backend {
 
   @Override
   public boolean refresh(Picture picture) {
-    return attempt(picture, () -> {}, false);
+    return attempt(picture, () -> {});
   }
 
   @Override
   public boolean update(Picture picture, Runnable body, @Nullable Picture failed) {
-    // The deck plan's writers lock it. Optimistic ones starve each other, and all its readers too.
-    return attempt(picture, body, picture.readsOnlyPlans());
+    if (!picture.readsOnlyPlans()) {
+      return attempt(picture, body);
+    }
+    synchronized (planWriter) {
+      return attempt(picture, body);
+    }
   }
 
-  private boolean attempt(Picture picture, Runnable body, boolean locks) {
+  private boolean attempt(Picture picture, Runnable body) {
     Map<Integer, Header> raised = new HashMap<>();
-    try (Transaction transaction =
-        ignite.transactions().txStart(locks ? PESSIMISTIC : OPTIMISTIC, SERIALIZABLE)) {
+    try (Transaction transaction = ignite.transactions().txStart(OPTIMISTIC, SERIALIZABLE)) {
       Map<Integer, Header> headers = fetch(picture);
       body.run();
       Map<Long, byte[]> writes = new TreeMap<>(picture.writes());

@@ -1,0 +1,68 @@
+# Making the peers strong
+
+A weak peer proves nothing, so the aim was the figures of an earlier, separate study on a quiet
+machine, per server core-second at saturation:
+
+| | `peak-a` | `peak-b` |
+|---|---|---|
+| PostgreSQL, the aim | 4,349 | 572 |
+| PostgreSQL, this driver | 3,302 (2,576 in another run) | 488 |
+| Ignite, the aim | 296 | 112 |
+| Ignite, this driver | 196 | not run |
+
+Our figures are single runs of 8 s on a 32-core machine with a load average of 70 to 120, where
+other work shared the servers' cores. PostgreSQL had 200 workstations and 6 s of warm-up, Ignite 64
+and 35 s. They show that the drivers are of the right order, and no more. Figures to compare with
+are in `docs/performance.md`.
+
+## One cache for both
+
+The peers' client knows a transaction's footprint, so a reader is one request and never runs twice.
+Keelson's client is not told. A peer that could only run the body and then validate would send the
+same statement, so this costs its servers nothing and spares its clients a rerun.
+
+An assembly's version counts writes of objects, and its row lists the slots of the last 32. With
+masks, SQL would have to expand bits into keys; a slice of that list goes straight into an index
+condition.
+
+## PostgreSQL's read statement
+
+CPU per statement in one backend, for about 35 assemblies of which 4% had changed, in three
+alternating rounds of 8,000 (a PL/pgSQL loop, so without the protocol):
+
+| form | µs |
+|---|---|
+| `id = any(ids)`, the known version by `array_position` (kept) | 36, 46, 38 |
+| the same by `width_bucket`, a binary search | 37, 30, 45 |
+| a join with `unnest(ids, versions)` | 204, 202, 190 |
+| versions only, fetching nothing | 20, 16, 18 |
+
+So the statement is a small part of the 300 µs that a transaction costs. `perf` showed a flat
+profile with 37% (`peak-a`) to 42% (`peak-b`) in the kernel, led by task switches and wake-ups; the
+largest user function was `hash_search_with_hash_value`, at 8%.
+
+## The deck plan decides both peers
+
+| peer | the deck plan's writers | result on `peak-a` |
+|---|---|---|
+| PostgreSQL | optimistic, with back-off (`1e3954a`) | 104 attempts and 4.6 s at worst; 1,471 per core-second |
+| | a rerun locks first, over four round trips (`4397038`) | 2 attempts, but a convoy: hot writes p50 300 to 350 ms |
+| | they always lock first, in two pipelined round trips (kept) | hot writes p50 61 to 66 ms, at the full 50 a second |
+| Ignite | optimistic, up to 64 at once (`1e3954a`) | 45 transactions a second |
+| | pessimistic (`f140308`) | none: the plan was always locked, and every loop ended up retrying a read of it |
+| | optimistic, one at a time in each process (kept) | 588 a second, with only 8.5 changes of the plan a second |
+
+Locking helped PostgreSQL, and it was a wrong guess that it would help Ignite, which has no shared
+locks: an optimistic reader that meets a lock fails and does not queue. At saturation Ignite does
+not keep the plan's rate, so its figure is for a lighter workload than the others run.
+
+One trap: with `prepareThreshold=-1`, the JDBC driver sends the wrong result formats for a prepared
+statement of several commands. A threshold of 1 works.
+
+## What the load generator costs
+
+A worker spent 770 to 920 µs of CPU per `peak-a` transaction on Keelson at 8,000 a second. In the
+profile 31% was the copy out of the cache, 25% finding the object, and under 10% the checks. Copying
+400 bytes from random pages of 2.6 GB, with nothing else, took 88 ns with huge pages and 151 ns under
+ZGC, whose heap is shared memory and gets none. Touching a page's lines ahead made it slower (97 to
+121 ns). So workers use Shenandoah with huge pages, and memory limits what one machine can offer.
