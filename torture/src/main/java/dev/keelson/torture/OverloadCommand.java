@@ -71,7 +71,8 @@ final class OverloadCommand implements Callable<Integer> {
         .printf(
             "%9s %9s %9s %9s %9s %9s%n",
             "offered", "committed", "refused", "timed out", "in doubt", "mean ms");
-    // The first climb only warms the nodes up.
+    // The first seconds and the first climb only warm the nodes up.
+    offer(surge, FIRST_RATE / 4, CALM_SECONDS);
     long warm = climb(surge, Math.max(FIRST_RATE, climb(surge, FIRST_RATE) / 2));
     long goodput = mean(offer(surge, 3 * warm, seconds));
     List<Surge.Second> calm = offer(surge, warm / 2, CALM_SECONDS);

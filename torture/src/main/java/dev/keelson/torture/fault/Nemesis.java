@@ -110,11 +110,19 @@ public final class Nemesis {
   private boolean fits(FaultKind kind, List<Strike> others) {
     long alike = others.stream().filter(other -> other.kind.target == kind.target).count();
     boolean sharesBystanders = others.stream().anyMatch(other -> touchesBystanders(other.kind));
+    long disksLost = others.stream().filter(other -> losesDisk(other.kind)).count();
+    if (losesDisk(kind) && disksLost >= (rig.replication - 1) / 2) {
+      return false;
+    }
     return switch (kind.target) {
-      case DISK -> alike < Math.max(1, (rig.replication - 1) / 2);
       case CLIENT -> alike == 0;
-      case NODE, CLUSTER, MEMBERSHIP -> !(touchesBystanders(kind) && sharesBystanders);
+      case NODE, DISK, CLUSTER, MEMBERSHIP -> !(touchesBystanders(kind) && sharesBystanders);
     };
+  }
+
+  /** A drained node that is killed never comes back. */
+  private static boolean losesDisk(FaultKind kind) {
+    return kind.target == Target.DISK || kind.target == Target.MEMBERSHIP;
   }
 
   private static boolean touchesBystanders(FaultKind kind) {

@@ -297,10 +297,11 @@ class CheckerTest {
   @Test
   void measuresThePauseOfTheClientThatFaredWorst() {
     add("bob", new Event.Fault("kill", "", new Span(SECOND, 3 * SECOND), true, ""));
+    new Tx(5).appends(Y, SETUP).ends(COMMITTED, 3, 4);
     new Tx(2).by("bob").appends(X, SETUP).ends(COMMITTED, 10, SECOND);
     new Tx(3).by("bob").appends(X, 2).ends(COMMITTED, SECOND, SECOND + 500_000);
-    new Tx(4).appends(X, 3).ends(COMMITTED, SECOND, 2 * SECOND + 2);
-    Report report = audit(4, SETUP);
+    new Tx(4).appends(X, 3).ends(COMMITTED, SECOND, 2 * SECOND + 4);
+    Report report = audit(4, 5);
     assertThat(report.longestPauseMs()).isEqualTo(2000);
     assertThat(report.faults().get("kill").clusterMs()).isEqualTo(999);
   }
