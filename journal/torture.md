@@ -57,7 +57,7 @@ shard are slow without any overload.
 On three cores every failure was an explicit refusal, no node left its 1 GiB heap, and the counters added up.
 The old code was not run on three cores, so the table does not show how much of that is the change's doing.
 **Three nodes on one shared core still collapse.** The change moved the onset from the capacity itself to three
-times it, and cut the commits in doubt from about 100,000 to about 3,000. Nodes that get no CPU for 300 ms hold
+times it, and cut the commits in doubt from about 80,000 to about 3,000. Nodes that get no CPU for 300 ms hold
 elections and drop their sessions; a run on cores that other programs saturated fared as badly.
 
 The first run's counters did not add up to the known commits. That audit took a forgotten outcome for an abort,
