@@ -102,9 +102,11 @@ public sealed interface Request {
    * grant. That is no quorum read, so the transaction still needs a commit or a sync to end.
    *
    * @param reservation a random positive number
+   * @param holdMillis how long it expects to hold them, if it gives way to quicker turns; else 0
    */
   @Tag(13)
-  record Reserve(long reservation, ObjectSet shared, ObjectSet exclusive) implements Sequenced {}
+  record Reserve(long reservation, ObjectSet shared, ObjectSet exclusive, long holdMillis)
+      implements Sequenced {}
 
   /** Takes a lock, numbered by its client. Answered {@link Reply.Done}. */
   @Tag(14)

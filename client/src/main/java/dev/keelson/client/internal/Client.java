@@ -95,7 +95,7 @@ public final class Client implements Database {
 
   @Override
   public OpenTransaction begin() {
-    return inOneHistory(cache -> new Tx(this, cache, fetcher.sync(cache), null, true));
+    return inOneHistory(cache -> new Tx(this, cache, fetcher.sync(cache), false, true));
   }
 
   @Override

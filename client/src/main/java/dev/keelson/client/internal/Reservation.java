@@ -1,11 +1,10 @@
 package dev.keelson.client.internal;
 
-import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import org.jspecify.annotations.Nullable;
 
-/** A retry's turn at the objects that it needs. Losing it costs a retry, never a wrong result. */
+/** An update's turn at the objects that it needs. Losing it costs a retry, never a wrong result. */
 final class Reservation {
   private final Session session;
   private final long id;
@@ -17,8 +16,7 @@ final class Reservation {
   }
 
   /** Waits for the turn, after which the cache has reached the grant. Null if it is refused. */
-  static @Nullable Reservation await(
-      Session session, Caller caller, Cache cache, ObjectSet shared, ObjectSet exclusive) {
+  static @Nullable Reservation await(Session session, Caller caller, Cache cache, Needs needs) {
     Reservation reservation = new Reservation(session);
     long start = session.platform.nanoTime();
     synchronized (session) {
@@ -26,8 +24,7 @@ final class Reservation {
     }
     boolean granted = false;
     try {
-      Request request = new Request.Reserve(reservation.id, shared, exclusive);
-      granted = caller.call(cache, request) instanceof Reply.Done;
+      granted = caller.call(cache, needs.request(reservation.id)) instanceof Reply.Done;
       return granted ? reservation : null;
     } finally {
       synchronized (session) {

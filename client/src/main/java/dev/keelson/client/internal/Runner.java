@@ -11,11 +11,10 @@ final class Runner {
   /** However long its body takes, an update gets this many attempts before the timeout counts. */
   private static final int SURE_ATTEMPTS = 4;
 
-  /** A body this short that lost to a passing writer is likely to win next time, unaided. */
-  private static final long SHORT_BODY_NANOS = Long.getLong("keelson.shortBody", 4_000_000);
-
   /** A body's result, and the number of the commit that it led to. */
   record Result<T extends @Nullable Object>(T value, long commitNumber) {}
+
+  private record Returned<T extends @Nullable Object>(T value) {}
 
   private final Client client;
   private final Session session;
@@ -61,46 +60,56 @@ final class Runner {
   <T extends @Nullable Object> Result<T> update(Cache cache, Function<? super Tx, T> body) {
     long deadlineNanos = session.platform.nanoTime() + timeoutNanos;
     long present = start(cache, updates);
-    PageMasks shared = new PageMasks();
-    PageMasks exclusive = new PageMasks();
+    Needs needs = new Needs();
     PageMasks lastReads = new PageMasks();
-    boolean reserving = false;
-    for (int attempt = 1; ; attempt++) {
-      Reservation reservation = reserving ? reserve(cache, shared, exclusive) : null;
-      boolean mayBeLast = attempt >= SURE_ATTEMPTS;
-      Tx tx = new Tx(client, cache, present, reservation, mayBeLast);
-      try {
-        // While others wait, what has gone stale comes in one round trip instead of many.
-        tx.refresh(lastReads);
-        Result<T> result = attempt(tx, body, attempt == 1);
-        if (result != null) {
-          return result;
+    Reservation reservation = null;
+    try {
+      for (int attempt = 1; ; attempt++) {
+        boolean mayBeLast = attempt >= SURE_ATTEMPTS;
+        Tx tx = new Tx(client, cache, present, reservation != null, mayBeLast);
+        try {
+          // While others wait, what has gone stale comes in one round trip instead of many.
+          tx.refresh(lastReads);
+          boolean syncedFirst = tx.isConfirmed();
+          Returned<T> returned = run(tx, body);
+          if (returned != null) {
+            // Of the commits that wait for a hot object only one can win. The rest would come back
+            // too late for the turn that they had waited for.
+            if (reservation == null && tx.writesHotObject()) {
+              needs.learnFrom(tx);
+              reservation = reserve(cache, needs);
+            }
+            boolean stale = !tx.isConfirmed();
+            long number = tx.tryCommit(reservation);
+            if (attempt == 1) {
+              updates.record(tx.computeNanos(), syncedFirst, stale && number == Tx.CONFLICT);
+            }
+            if (number != Tx.CONFLICT) {
+              return new Result<T>(returned.value(), number);
+            }
+          }
+        } finally {
+          tx.abort();
         }
-      } finally {
-        tx.abort();
-        if (reservation != null) {
-          reservation.release();
+        if (mayBeLast && session.platform.nanoTime() - deadlineNanos >= 0) {
+          throw tx.conflict();
+        }
+        present = retry(tx);
+        lastReads = tx.reads;
+        needs.onLost(tx);
+        if (reservation == null || reservation.id() == 0 || tx.ranReserved()) {
+          release(reservation);
+          reservation = needs.wantsTurn() ? reserve(cache, needs) : null;
         }
       }
-      if (mayBeLast && session.platform.nanoTime() - deadlineNanos >= 0) {
-        throw tx.conflict();
-      }
-      present = retry(tx);
-      lastReads = tx.reads;
-      tx.conflicts.forEach(newer -> shared.add(newer.id()));
-      shared.addAll(tx.hotReads);
-      if (reserving) { // What was reserved was not enough.
-        shared.addAll(tx.reads.without(tx.created));
-      }
-      exclusive.addAll(tx.writes.ids().without(tx.created));
-      reserving = attempt > 1 || tx.computeNanos() > SHORT_BODY_NANOS || tx.lostARaceToWrite();
+    } finally {
+      release(reservation);
     }
   }
 
-  /** Returns null after a conflict. */
-  private <T extends @Nullable Object> @Nullable Result<T> attempt(
-      Tx tx, Function<? super Tx, T> body, boolean first) {
-    boolean syncedFirst = tx.isConfirmed();
+  /** Returns null if the body threw because of what it had read. */
+  private static <T extends @Nullable Object> @Nullable Returned<T> run(
+      Tx tx, Function<? super Tx, T> body) {
     T value;
     try {
       value = body.apply(tx);
@@ -111,23 +120,24 @@ final class Runner {
       }
       return null;
     }
-    long computeNanos = tx.computeNanos();
-    boolean stale = !tx.isConfirmed();
-    long number = tx.tryCommit();
-    if (first) {
-      updates.record(computeNanos, syncedFirst, stale && number == Tx.CONFLICT);
+    tx.checkOpen();
+    tx.endReading();
+    return new Returned<T>(value);
+  }
+
+  private static void release(@Nullable Reservation reservation) {
+    if (reservation != null) {
+      reservation.release();
     }
-    return number == Tx.CONFLICT ? null : new Result<T>(value, number);
   }
 
   private long start(Cache cache, StartPolicy policy) {
     return policy.syncsFirst() || !session.isRecent() ? client.fetcher.sync(cache) : Run.NOT_SYNCED;
   }
 
-  private @Nullable Reservation reserve(Cache cache, PageMasks shared, PageMasks exclusive) {
+  private @Nullable Reservation reserve(Cache cache, Needs needs) {
     Caller caller = new Caller(session, timeoutNanos);
-    Reservation reservation =
-        Reservation.await(session, caller, cache, shared.without(exclusive), exclusive.toSet());
+    Reservation reservation = Reservation.await(session, caller, cache, needs);
     if (reservation == null) {
       client.fetcher.sync(cache);
     }

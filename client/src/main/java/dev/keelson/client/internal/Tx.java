@@ -28,7 +28,7 @@ final class Tx extends Run implements OpenTransaction {
 
   private final Client client;
   private final PageMasks overwritten = new PageMasks();
-  private final @Nullable Reservation reservation;
+  private final boolean reserved;
   private final boolean explainsConflicts;
   private @Nullable Placement placement;
   private int readCount;
@@ -43,17 +43,13 @@ final class Tx extends Run implements OpenTransaction {
   /**
    * Begins where the cache stands.
    *
+   * @param reserved whether it runs under a reservation
    * @param explainsConflicts whether a {@link ConflictException} may reach the application
    */
-  Tx(
-      Client client,
-      Cache cache,
-      long present,
-      @Nullable Reservation reservation,
-      boolean explainsConflicts) {
+  Tx(Client client, Cache cache, long present, boolean reserved, boolean explainsConflicts) {
     super(client.session, client.fetcher, cache, present);
     this.client = client;
-    this.reservation = reservation;
+    this.reserved = reserved;
     this.explainsConflicts = explainsConflicts;
   }
 
@@ -136,7 +132,8 @@ final class Tx extends Run implements OpenTransaction {
 
   @Override
   public long commit() {
-    long number = tryCommit();
+    checkOpen();
+    long number = tryCommit(null);
     if (number == CONFLICT) {
       throw conflict();
     }
@@ -165,8 +162,7 @@ final class Tx extends Run implements OpenTransaction {
   }
 
   /** Ends the transaction. Returns its commit number or {@link #CONFLICT}. */
-  long tryCommit() {
-    checkOpen();
+  long tryCommit(@Nullable Reservation reservation) {
     endReading();
     long number = CONFLICT;
     try {
@@ -190,6 +186,14 @@ final class Tx extends Run implements OpenTransaction {
   /** Whether it met another writer of something that it writes, and not just a stale cache. */
   boolean lostARaceToWrite() {
     return isConfirmed() && conflicts.stream().anyMatch(newer -> writes.get(newer.id()) != null);
+  }
+
+  boolean writesHotObject() {
+    return hotReads.pageCount() > 0 && writes.ids().intersects(hotReads.toSet());
+  }
+
+  boolean ranReserved() {
+    return reserved;
   }
 
   boolean wasEmpty(long page) {
@@ -241,7 +245,7 @@ final class Tx extends Run implements OpenTransaction {
 
   @Override
   boolean syncsForHotObject(long nanosSinceSync) {
-    return reservation == null && (!isConfirmed() || nanosSinceSync > RESYNC_NANOS);
+    return !reserved && (!isConfirmed() || nanosSinceSync > RESYNC_NANOS);
   }
 
   @Override

@@ -142,24 +142,49 @@ class OutcomeTest extends ScriptedTest {
   }
 
   @Test
-  void retriesReserveTheirConflictsAndThenTheirWholeFootprint() {
+  void aLongBodyReservesItsWholeFootprintAndGivesWay() {
     Database db = cluster.connect();
     AtomicInteger attempts = new AtomicInteger();
     db.write(
         tx -> {
           tx.put(Y, bytes(value(tx, X) + value(tx, NEAR_X)));
           tx.create(bytes(0));
-          if (attempts.incrementAndGet() < 3) {
-            set(attempts.get(), X);
+          computeForLong();
+          if (attempts.incrementAndGet() == 1) {
+            set(1, X);
           }
         });
-    List<Request.Reserve> reserves = cluster.seen(Request.Reserve.class);
-    assertThat(reserves)
-        .extracting(r -> ids(r.shared()))
-        .containsExactly(List.of(X), List.of(X, NEAR_X));
-    assertThat(reserves).extracting(r -> ids(r.exclusive())).containsOnly(List.of(Y));
+    assertThat(cluster.seen(Request.Reserve.class)).hasSize(1);
+    Request.Reserve reserve = cluster.seen(Request.Reserve.class).getFirst();
+    assertThat(ids(reserve.shared())).containsExactly(X, NEAR_X);
+    assertThat(ids(reserve.exclusive())).containsExactly(Y);
+    assertThat(reserve.holdMillis()).isGreaterThanOrEqualTo(10);
     assertThat(cluster.seen(Request.Commit.class).getLast().reservation())
-        .isEqualTo(reserves.getLast().reservation());
+        .isEqualTo(reserve.reservation());
+  }
+
+  @Test
+  void aWriterOfAHotObjectTakesItsTurnBeforeItCommitsAndKeepsItForTheRerun() {
+    Database db = cluster.connect();
+    for (int change = 1; change <= 5; change++) {
+      set(change, X);
+      read(db, X);
+    }
+    AtomicInteger attempts = new AtomicInteger();
+    db.write(
+        tx -> {
+          tx.put(X, bytes(value(tx, X) + 1));
+          if (attempts.incrementAndGet() == 1) {
+            set(10, X);
+          }
+        });
+    assertThat(read(db, X)).isEqualTo(11);
+    assertThat(cluster.seen(Request.Reserve.class)).hasSize(1);
+    Request.Reserve reserve = cluster.seen(Request.Reserve.class).getFirst();
+    assertThat(reserve.holdMillis()).isZero();
+    assertThat(cluster.seen(Request.Commit.class))
+        .extracting(Request.Commit::reservation)
+        .containsExactly(reserve.reservation());
   }
 
   @Test
@@ -170,6 +195,7 @@ class OutcomeTest extends ScriptedTest {
         tx -> {
           value(tx, X);
           if (attempts.incrementAndGet() == 1) {
+            computeForLong();
             set(1, X);
           } else {
             ScriptedCluster.awaitTrue(
@@ -191,6 +217,11 @@ class OutcomeTest extends ScriptedTest {
     read(db, Y);
     assertThatThrownBy(tx::commit).isInstanceOf(ConflictException.class);
     assertThat(cluster.seen(Request.Commit.class)).isEmpty();
+  }
+
+  private static void computeForLong() {
+    long until = System.nanoTime() + 10_000_000;
+    ScriptedCluster.awaitTrue(() -> System.nanoTime() - until >= 0);
   }
 
   private static List<Long> ids(ObjectSet set) {

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 /** Passes repeatable requests to the sequencer's leader, again and again until it answers. */
 final class Forwarder {
   private static final long RESEND_MICROS = 500_000;
+  private static final long SILENT_MICROS = 400_000;
   private static final int MOST_IN_FLIGHT = 1 << 15;
 
   private final Context context;
@@ -78,11 +79,19 @@ final class Forwarder {
     }
 
     void sendIfDue() {
-      if (raft.leader() != 0 && (raft.term() != sentTerm || context.now() >= resendMicros)) {
+      if (raft.leader() != 0
+          && (raft.term() != sentTerm || context.now() >= resendMicros)
+          && !reservesForSilentClient()) {
         sentTerm = raft.term();
         resendMicros = context.now() + RESEND_MICROS;
         context.send(raft.leader(), message);
       }
+    }
+
+    /** A new leader would give such a reservation a whole new lease. */
+    private boolean reservesForSilentClient() {
+      return message.request() instanceof Request.Reserve
+          && context.now() - session.heardMicros > SILENT_MICROS;
     }
 
     private void onVerdict(Verdict verdict) {

@@ -19,15 +19,25 @@ import org.jspecify.annotations.Nullable;
  * conflict unlikely, and validation still decides.
  *
  * <p>A request gets all its objects at once, when it clashes with no holder and with no request
- * ahead of it in one total order, so there is no deadlock. That order is by <em>round</em>. A
- * request joins the last round that has not begun and wants one of the same objects in the same
- * way, or else starts a new round. So the readers of a hot object go together, then all its waiting
- * writers one after another, then the next readers. First come, first served would let one writer
- * through for each batch of readers.
+ * ahead of it in one total order, so there is no deadlock. First come, first served would let one
+ * writer of a hot object through for each batch of its readers. So there are two kinds of turn:
+ *
+ * <ul>
+ *   <li>A <em>quick</em> one takes its place in the order as it arrives.
+ *   <li>A <em>patient</em> one first waits, holding up no quick one, for the earlier patient turns
+ *       that it clashes with. Only then does it take a place, and that lies a few times its own
+ *       length in the future, on a boundary that it shares with others of its length.
+ * </ul>
+ *
+ * <p>That makes rounds. Readers go together whenever no writer waits, and none of them waits for
+ * another meanwhile, so a writer waits for one reader's length and the writers before it. Writers
+ * that never let up lose their lead at each boundary, to all the readers that are due.
  */
 final class Turns {
   private static final long LEASE_MICROS = Limits.RESERVATION_LEASE_MILLIS * 1000;
   private static final long LIFE_MICROS = Limits.RESERVATION_LIFE_MILLIS * 1000;
+  private static final long LONGEST_ROUND_MICROS = 1 << 21;
+  private static final long NO_PLACE = Long.MAX_VALUE;
   private static final int MOST_CLAIMS = 1 << 20;
   private static final int MOST_TURNS = 1 << 14;
 
@@ -36,22 +46,9 @@ final class Turns {
     void onTurn(boolean granted);
   }
 
-  private static final class Round {
-    final long number;
-    boolean begun;
-
-    Round(long number) {
-      this.number = number;
-    }
-  }
-
   private record Claim(Turn turn, long page, long shared, long exclusive) {
     boolean clashesWith(Claim other) {
       return (exclusive & (other.shared | other.exclusive)) != 0 || (shared & other.exclusive) != 0;
-    }
-
-    boolean resembles(Claim other) {
-      return (exclusive & other.exclusive) != 0 || (shared & other.shared) != 0;
     }
   }
 
@@ -66,7 +63,10 @@ final class Turns {
     /** The waiting turns that need not be looked at again until this one ends. */
     final List<Turn> blocked = new ArrayList<>(0);
 
-    Round round = new Round(0);
+    /** For a patient turn, the time between its boundaries. For a quick one, 0. */
+    long roundMicros;
+
+    long placeMicros = NO_PLACE;
     Waiter waiter;
     boolean granted;
     boolean ended;
@@ -82,7 +82,7 @@ final class Turns {
   }
 
   private static final Comparator<Turn> ORDER =
-      Comparator.<Turn>comparingLong(turn -> turn.round.number)
+      Comparator.<Turn>comparingLong(turn -> turn.placeMicros)
           .thenComparingLong(turn -> turn.arrival);
 
   private final Context context;
@@ -107,6 +107,7 @@ final class Turns {
     if (turn == null) {
       turn = new Turn(request.reservation(), owner, ++arrivals, waiter);
       turn.leaseMicros = context.now() + LEASE_MICROS;
+      turn.roundMicros = roundMicros(request.holdMillis());
       if (enqueue(turn, request.shared(), request.exclusive())) {
         reservations.put(turn.id, turn);
         context.count(Counter.RESERVATIONS);
@@ -162,10 +163,14 @@ final class Turns {
         continue;
       }
       Turn blocker = lastBlockerOf(turn);
-      if (blocker == null) {
-        grant(turn);
-      } else {
+      if (blocker != null) {
         blocker.blocked.add(turn);
+      } else if (turn.placeMicros == NO_PLACE) {
+        long round = turn.roundMicros;
+        turn.placeMicros = Math.ceilDiv(context.now() + round / 2, round) * round;
+        unexamined.add(turn);
+      } else {
+        grant(turn);
       }
     }
   }
@@ -199,7 +204,7 @@ final class Turns {
         turn.claims.add(new Claim(turn, shared.page(i), shared.mask(i), 0));
       }
     }
-    turn.round = roundFor(turn);
+    turn.placeMicros = turn.roundMicros == 0 ? context.now() : NO_PLACE;
     for (Claim claim : turn.claims) {
       claimsByPage.computeIfAbsent(claim.page, _ -> new ArrayList<>(2)).add(claim);
     }
@@ -209,19 +214,10 @@ final class Turns {
     return true;
   }
 
-  private Round roundFor(Turn turn) {
-    Round last = null;
-    for (Claim claim : turn.claims) {
-      for (Claim other : claimsOn(claim.page)) {
-        Round round = other.turn.round;
-        if (!round.begun
-            && claim.resembles(other)
-            && (last == null || round.number > last.number)) {
-          last = round;
-        }
-      }
-    }
-    return last != null ? last : new Round(turn.arrival);
+  /** A power of two, so that rounds nest, which leaves quick turns three quarters of the time. */
+  private static long roundMicros(long holdMillis) {
+    long holdMicros = Math.clamp(holdMillis, 0, Limits.RESERVATION_LIFE_MILLIS) * 1000;
+    return Math.min(Long.highestOneBit(8 * holdMicros), LONGEST_ROUND_MICROS);
   }
 
   /** Of the turns that this one must wait for, the one likely to end last; or null. */
@@ -230,6 +226,7 @@ final class Turns {
     for (Claim claim : turn.claims) {
       for (Claim other : claimsOn(claim.page)) {
         if (claim.clashesWith(other)
+            && (turn.placeMicros != NO_PLACE || other.turn.roundMicros != 0)
             && (other.turn.granted || ORDER.compare(other.turn, turn) < 0)
             && (last == null || ORDER.compare(other.turn, last) > 0)) {
           last = other.turn;
@@ -241,7 +238,6 @@ final class Turns {
 
   private void grant(Turn turn) {
     turn.granted = true;
-    turn.round.begun = true;
     turn.lifeMicros = context.now() + LIFE_MICROS;
     if (turn.id == 0) {
       end(turn);

@@ -30,13 +30,36 @@ class TurnsTest {
     read(5, PLAN);
     assertThat(granted).containsExactly(1L);
     release(1);
-    write(6, PLAN);
     release(2);
     release(4);
     assertThat(granted).containsExactly(1L, 2L, 4L, 3L, 5L);
+  }
+
+  @Test
+  void aReaderThatWaitsForAnotherHoldsUpNoWriter() {
+    reserve(new Request.Reserve(1, ObjectSet.EMPTY, ObjectSet.of(KEEL), 20));
+    reserve(new Request.Reserve(2, ObjectSet.of(PLAN), ObjectSet.of(KEEL), 20));
+    host.now += 900_000;
+    write(3, PLAN);
+    assertThat(granted).containsExactly(1L, 3L);
+    release(1);
     release(3);
-    release(5);
-    assertThat(granted).endsWith(6L);
+    assertThat(granted).containsExactly(1L, 3L, 2L);
+  }
+
+  @Test
+  void writersThatNeverLetUpGiveWayToAllReadersThatAreDue() {
+    write(100, PLAN);
+    read(1, PLAN);
+    host.now += 10_000;
+    read(2, PLAN);
+    for (long writer = 100; granted.getLast() == writer; writer++) {
+      host.now += 5_000;
+      write(writer + 1, PLAN);
+      release(writer);
+    }
+    assertThat(granted).endsWith(1L, 2L);
+    assertThat(host.now).isBetween(80_000L, 200_000L);
   }
 
   @Test
@@ -76,7 +99,10 @@ class TurnsTest {
       granted.clear();
       for (long id = 1; id <= 60 || !granted.isEmpty(); ) {
         if (id <= 60 && (granted.isEmpty() || random.nextBoolean())) {
-          Request.Reserve request = new Request.Reserve(id++, someOf(random, 3), someOf(random, 2));
+          Request.Reserve request =
+              new Request.Reserve(
+                  id++, someOf(random, 3), someOf(random, 2), 10L * random.nextInt(4));
+          host.now += random.nextInt(20_000);
           asked.put(request.reservation(), request);
           reserve(request);
         } else {
@@ -107,11 +133,11 @@ class TurnsTest {
   }
 
   private void read(long reservation, long id) {
-    reserve(new Request.Reserve(reservation, ObjectSet.of(id), ObjectSet.EMPTY));
+    reserve(new Request.Reserve(reservation, ObjectSet.of(id), ObjectSet.EMPTY, 20));
   }
 
   private void write(long reservation, long id) {
-    reserve(new Request.Reserve(reservation, ObjectSet.EMPTY, ObjectSet.of(id)));
+    reserve(new Request.Reserve(reservation, ObjectSet.EMPTY, ObjectSet.of(id), 0));
   }
 
   private void reserve(Request.Reserve request) {
