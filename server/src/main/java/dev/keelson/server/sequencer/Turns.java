@@ -10,8 +10,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +26,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A <em>quick</em> one takes its place in the order as it arrives.
- *   <li>A <em>patient</em> one first waits, holding up no quick one, for the earlier patient turns
- *       that it clashes with. Only then does it take a place, and that lies a few times its own
- *       length in the future, on a boundary that it shares with others of its length.
+ *   <li>A <em>patient</em> one first waits, holding up no quick one, for the patient turns that it
+ *       clashes with. It may pass one that cannot go yet, but each is passed only so often. Only
+ *       then does it take a place, and that lies a few times its own length in the future, on a
+ *       boundary that it shares with others of its length.
  * </ul>
  *
  * <p>That makes rounds. Readers go together whenever no writer waits, and none of them waits for
@@ -38,6 +41,7 @@ final class Turns {
   private static final long LIFE_MICROS = Limits.RESERVATION_LIFE_MILLIS * 1000;
   private static final long LONGEST_ROUND_MICROS = 1 << 21;
   private static final long NO_PLACE = Long.MAX_VALUE;
+  private static final int MOST_PASSES = 32;
   private static final int MOST_CLAIMS = 1 << 20;
   private static final int MOST_TURNS = 1 << 14;
 
@@ -67,6 +71,7 @@ final class Turns {
     long roundMicros;
 
     long placeMicros = NO_PLACE;
+    int timesPassed;
     Waiter waiter;
     boolean granted;
     boolean ended;
@@ -78,6 +83,16 @@ final class Turns {
       this.owner = owner;
       this.arrival = arrival;
       this.waiter = waiter;
+    }
+
+    /** Of two turns that clash, whether this one must let the other end first. */
+    boolean waitsFor(Turn other) {
+      if (placeMicros != NO_PLACE) {
+        return other.granted || ORDER.compare(other, this) < 0;
+      }
+      return other.placeMicros != NO_PLACE
+          ? other.roundMicros != 0
+          : other.arrival < arrival && other.timesPassed >= MOST_PASSES;
     }
   }
 
@@ -166,9 +181,7 @@ final class Turns {
       if (blocker != null) {
         blocker.blocked.add(turn);
       } else if (turn.placeMicros == NO_PLACE) {
-        long round = turn.roundMicros;
-        turn.placeMicros = Math.ceilDiv(context.now() + round / 2, round) * round;
-        unexamined.add(turn);
+        place(turn);
       } else {
         grant(turn);
       }
@@ -226,14 +239,30 @@ final class Turns {
     for (Claim claim : turn.claims) {
       for (Claim other : claimsOn(claim.page)) {
         if (claim.clashesWith(other)
-            && (turn.placeMicros != NO_PLACE || other.turn.roundMicros != 0)
-            && (other.turn.granted || ORDER.compare(other.turn, turn) < 0)
+            && turn.waitsFor(other.turn)
             && (last == null || ORDER.compare(other.turn, last) > 0)) {
           last = other.turn;
         }
       }
     }
     return last;
+  }
+
+  /** Gives a patient turn its place, ahead of any earlier ones that still cannot have theirs. */
+  private void place(Turn turn) {
+    Set<Turn> passed = new HashSet<>();
+    for (Claim claim : turn.claims) {
+      for (Claim other : claimsOn(claim.page)) {
+        if (other.turn.arrival < turn.arrival
+            && claim.clashesWith(other)
+            && passed.add(other.turn)) {
+          other.turn.timesPassed++;
+        }
+      }
+    }
+    long round = turn.roundMicros;
+    turn.placeMicros = Math.ceilDiv(context.now() + round / 2, round) * round;
+    unexamined.add(turn);
   }
 
   private void grant(Turn turn) {

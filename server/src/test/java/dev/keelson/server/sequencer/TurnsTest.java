@@ -48,6 +48,21 @@ class TurnsTest {
   }
 
   @Test
+  void aReaderThatCannotGoYetIsPassedOnlySoOften() {
+    reserve(new Request.Reserve(1, ObjectSet.EMPTY, ObjectSet.of(KEEL), 20));
+    reserve(new Request.Reserve(2, ObjectSet.EMPTY, ObjectSet.of(KEEL, PLAN), 20));
+    for (long passer = 101; passer <= 132; passer++) {
+      read(passer, PLAN);
+      release(passer);
+    }
+    read(133, PLAN);
+    assertThat(granted).endsWith(132L);
+    release(1);
+    release(2);
+    assertThat(granted).endsWith(2L, 133L);
+  }
+
+  @Test
   void writersThatNeverLetUpGiveWayToAllReadersThatAreDue() {
     write(100, PLAN);
     read(1, PLAN);
