@@ -44,6 +44,11 @@ final class Scene {
       return workstation.call(() -> task.apply(database));
     }
 
+    /** Starts a task on a thread of its own. The result waits for it. */
+    <T> Supplier<T> start(Function<Database, T> task) {
+      return workstation.submit(() -> task.apply(database));
+    }
+
     /** Creates counters, each on a page of its own. */
     long[] create(int count) {
       return call(
