@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * How to connect. Start from {@link #of} and change what differs.
  *
- * @param addresses any few nodes, as {@code host:port}; the client learns the rest
+ * @param addresses any few nodes, as {@code host:port}; the client learns the rest, and works
+ *     through any of them. Given only one, it starts with that one
  * @param name what others see as the holder of this client's locks, where no certificate names it
  * @param cacheBytes the most that the cache holds
  * @param cacheFile where the cache is kept between runs, or null for nowhere

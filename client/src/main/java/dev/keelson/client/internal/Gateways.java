@@ -15,6 +15,7 @@ final class Gateways {
   private final List<String> order = new ArrayList<>();
   private int next;
   private int failures;
+  private boolean drawn;
 
   Gateways(Platform platform, List<String> given) {
     this.platform = platform;
@@ -27,9 +28,23 @@ final class Gateways {
     return order.get(next++);
   }
 
+  /**
+   * Whether to leave the first gateway that answers for one drawn from the whole cluster. Otherwise
+   * the few nodes that every workstation is given would serve them all. One address is a choice.
+   */
+  boolean prefersAnother(String address, List<String> learned) {
+    if (drawn || given.size() == 1 || learned.size() <= given.size()) {
+      return false;
+    }
+    drawn = true;
+    arrange(learned, null);
+    return !order.getFirst().equals(address);
+  }
+
   /** Notes a session's start. Its gateway will be the last to be tried again. */
   void onOpened(String address, List<String> learned) {
     failures = 0;
+    drawn = true;
     arrange(learned, address);
   }
 

@@ -277,6 +277,10 @@ final class Session {
     if (!(reply instanceof Reply.Welcome welcome) || changes == null) {
       throw new MalformedException("a session was opened with " + reply);
     }
+    if (gateways.prefersAnother(from.address, welcome.gateways())) {
+      drop(from, "it was only asked for the other nodes", false);
+      return;
+    }
     if (cache.identity() != 0 && !(welcome.trusted() && welcome.identity() == cache.identity())) {
       cache = cache.replace();
     }
