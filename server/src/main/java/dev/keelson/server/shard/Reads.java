@@ -29,6 +29,11 @@ final class Reads {
   private static final long FEED_WAIT_MICROS = 200_000;
   private static final int MOST_WAITING = 4096;
   private static final int MOST_PAGES_IN_FLIGHT = 8192;
+
+  /** Replies are encoded and encrypted on the logic's thread, so large reads wait beyond this. */
+  private static final int MOST_PAGES_BEFORE_LARGE = 512;
+
+  private static final int SMALL_READ_PAGES = 8;
   private static final int RANGE_PAGES = 256;
   private static final int RANGE_BYTES = 1 << 20;
 
@@ -57,7 +62,7 @@ final class Reads {
     }
   }
 
-  /** Looks again at the reads that were ahead of this node's feed. */
+  /** Looks again at the reads that were ahead of this node's feed, or had to wait their turn. */
   void step() {
     waiting.removeIf(this::tryToAnswer);
   }
@@ -81,6 +86,13 @@ final class Reads {
       }
       decline(request, Status.NOT_READY);
     } else if (pagesInFlight > MOST_PAGES_IN_FLIGHT) {
+      decline(request, Status.BUSY);
+    } else if (pagesInFlight > MOST_PAGES_BEFORE_LARGE
+        && read.query() instanceof PagesAt large
+        && large.queries().size() > SMALL_READ_PAGES) {
+      if (context.now() < request.deadlineMicros) {
+        return false;
+      }
       decline(request, Status.BUSY);
     } else if (read.query() instanceof Exactly versions) {
       readExactly(request, versions);
