@@ -58,11 +58,19 @@ final class Fetches {
   private final Sessions sessions;
   private final Values values;
   private final ShardReader reader;
+  private final RemotePages remotePages;
   private final ArrayDeque<Queued> queued = new ArrayDeque<>();
   private final List<Running> window = new ArrayList<>();
   private int inFlight;
 
-  Fetches(Context context, Feed feed, Sessions sessions, Values values, ShardReader reader) {
+  Fetches(
+      Context context,
+      Feed feed,
+      Sessions sessions,
+      Values values,
+      ShardReader reader,
+      RemotePages remotePages) {
+    this.remotePages = remotePages;
     this.context = context;
     this.feed = feed;
     this.sessions = sessions;
@@ -119,12 +127,19 @@ final class Fetches {
       return;
     }
     window.removeIf(running -> running.startMicros < context.now() - WINDOW_MICROS);
+    int startedPages = 0;
     while (!queued.isEmpty()
         && window.stream().mapToInt(running -> running.pages).sum() < WINDOW_PAGES) {
+      // A read of copies ends at once, so the window alone would not bound the step.
+      if (startedPages >= WINDOW_PAGES) {
+        context.wakeBy(context.now());
+        return;
+      }
       Queued next = queued.removeFirst();
       if (next.session.closed) {
         inFlight--;
       } else {
+        startedPages += next.pages;
         start(next, true);
       }
     }
@@ -227,7 +242,7 @@ final class Fetches {
       }
       byShard.keySet().removeIf(shard -> !feed.ledger().topology().hasShard(shard));
       context.count(Counter.PAGES_FROM_MEMORY, queries.size() - pages);
-      context.count(Counter.PAGES_FROM_SHARDS, pages);
+
       awaited = byShard.size();
       if (awaited == 0) {
         finish();
@@ -272,7 +287,22 @@ final class Fetches {
           : versions;
     }
 
-    private void read(int shard, List<Integer> places, Runnable done) {
+    /** Looks for copies only now, since the fetches queued before it may have brought them. */
+    private void read(int shard, List<Integer> wanted, Runnable done) {
+      List<Integer> places = new ArrayList<>();
+      for (int place : wanted) {
+        List<Version> copy = remotePages.answer(queries.get(place), snapshot);
+        results.set(place, copy);
+        if (copy == null) {
+          places.add(place);
+        }
+      }
+      context.count(Counter.PAGES_FROM_MEMORY, wanted.size() - places.size());
+      context.count(Counter.PAGES_FROM_SHARDS, places.size());
+      if (places.isEmpty()) {
+        onShardDone(done);
+        return;
+      }
       reader.read(
           shard,
           new PeerMessage.PagesAt(snapshot, places.stream().map(queries::get).toList()),
@@ -282,11 +312,15 @@ final class Fetches {
             } else {
               failure = refusal(shard, result);
             }
-            if (--awaited == 0) {
-              done.run();
-              finish();
-            }
+            onShardDone(done);
           });
+    }
+
+    private void onShardDone(Runnable done) {
+      if (--awaited == 0) {
+        done.run();
+        finish();
+      }
     }
 
     private void shareOut(List<Version> versions, List<Integer> places) {
@@ -307,6 +341,7 @@ final class Fetches {
           context.count(Counter.HOT_READS);
         }
         results.set(place, versions.subList(first, next));
+        remotePages.offer(query, snapshot, versions.subList(first, next));
       }
     }
 

@@ -52,6 +52,7 @@ public final class Gateway implements Feed.Listener {
   private final Values values;
   private final Sessions sessions;
   private final Forwarder forwarder;
+  private final RemotePages remotePages;
   private final Fetches fetches;
   private final Contention contention = new Contention();
   private final Commits commits;
@@ -81,7 +82,8 @@ public final class Gateway implements Feed.Listener {
     this.values = new Values(context, shards, reader);
     this.sessions = new Sessions(context, feed, values);
     this.forwarder = new Forwarder(context, raft);
-    this.fetches = new Fetches(context, feed, sessions, values, reader);
+    this.remotePages = new RemotePages(feed, shards, context.tuning().valueCacheBytes());
+    this.fetches = new Fetches(context, feed, sessions, values, reader, remotePages);
     this.commits = new Commits(context, raft, feed, sessions, forwarder, contention);
   }
 
@@ -172,7 +174,7 @@ public final class Gateway implements Feed.Listener {
         new NodeStatus.Measure(
             "sessions", sessions.all().stream().filter(session -> session.open).count()),
         new NodeStatus.Measure("interest_bytes", sessions.interest().bytes()),
-        new NodeStatus.Measure("value_cache_bytes", values.bytes()),
+        new NodeStatus.Measure("value_cache_bytes", values.bytes() + remotePages.bytes()),
         new NodeStatus.Measure("commits_in_flight", commits.inFlight()));
   }
 

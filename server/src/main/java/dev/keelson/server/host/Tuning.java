@@ -12,7 +12,8 @@ import dev.keelson.protocol.Limits;
  * @param rememberedChanges how many changed ids the gateway remembers, a power of two
  * @param retainedLogBytes how much of the sequencer's log is kept for nodes that lag
  * @param stagedBytes the most that waits for a decision on this node
- * @param valueCacheBytes the gateway's memory for the values of hot objects
+ * @param valueCacheBytes the gateway's memory for hot values, and as much again for other nodes'
+ *     pages
  * @param shardBytes a shard's soft size cap
  * @param deadNodeMicros the silence after which a node's replicas are rebuilt on others
  */
