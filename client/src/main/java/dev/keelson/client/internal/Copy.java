@@ -91,7 +91,7 @@ record Copy(
     return value == null ? Version.mark(id, number, !exists) : Version.value(id, number, value);
   }
 
-  private boolean isRecent(long clock) {
+  boolean isRecent(long clock) {
     return clock - changedAt <= QUICK_TRANSACTIONS;
   }
 }

@@ -193,7 +193,7 @@ final class Fetcher {
   /** Those of these slots whose values at the snapshot are not cached. */
   private static long lacking(Cache cache, Page page, long snapshot, long slots, boolean large) {
     long lacking = 0;
-    for (long rest = slots; rest != 0; rest &= rest - 1) {
+    for (long rest = slots & page.doubtfulSlots(snapshot); rest != 0; rest &= rest - 1) {
       int slot = Long.numberOfTrailingZeros(rest);
       if (page.number(slot) > snapshot || page.length(slot) == Cursor.WITHHELD) {
         Copy copy = cache.find(Ids.of(page.id, slot), snapshot);

@@ -3,38 +3,32 @@ package dev.keelson.client.internal;
 import dev.keelson.protocol.Ids;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The newest known version, the <i>head</i>, of each of a page's 64 slots. A head is current from
  * its own number up to the page's {@link #verified} number, and is read only within that range.
  *
- * <p>Heads lie packed in one immutable array, so that a full cache is few objects. A change is a
- * patch over its slot until enough have gathered to pack again. One writer at a time, under the
- * client's lock, publishes heads before the number that covers them and a new array before it drops
- * the patches. Readers take no lock and look in the opposite order. Heads only move forward, so a
- * reader that races with the writer sees its own version or one that is plainly too new.
+ * <p>Heads lie {@link Packed}. A change is first a loose patch over its slot, and is packed once it
+ * has proved not to be hot. One writer at a time, under the client's lock, publishes heads before
+ * the number that covers them, a patch before it marks the slot loose, and a packed head before it
+ * drops the patch. Readers take no lock and look in the opposite order. Heads only move forward, so
+ * a reader that races with the writer sees its own version or one that is plainly too new.
  */
 final class Page {
   /** The verified number of a page whose changes arrive with every answer. */
   static final long TRACKED = Long.MAX_VALUE;
 
   private static final VarHandle PATCH = MethodHandles.arrayElementVarHandle(Copy[].class);
-  private static final VarHandle LONG =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle INT =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-
-  /** The array starts with each slot's number, offset and length. */
-  private static final int ENTRY_BYTES = 16;
-
-  private static final int OFFSET_AT = 8;
-  private static final int LENGTH_AT = 12;
   private static final int OVERHEAD_BYTES = 160;
   private static final int SLOT_ARRAY_BYTES = 16 + 4 * Ids.SLOTS;
-  private static final int PATCHES_WORTH_PACKING = 24;
+
+  /** A page that changes gets a quarter again, to take further changes in place. */
+  private static final int SPARE_SHARE = 4;
+
+  private static final int MOST_RECENT_PATCHES = 16;
   private static final int MOST_USES = 3;
 
   /** A decoder's result for one version, and the one that another decoder made before. */
@@ -43,10 +37,11 @@ final class Page {
   final long id;
   private volatile long verified;
   private volatile long newest;
-  private volatile byte[] packed = {};
+  private volatile Packed packed;
   private volatile @Nullable Copy @Nullable [] patches;
   private volatile @Nullable Decoded @Nullable [] decoded;
   private long patchedSlots;
+  private long withheldSlots;
   private long looseBytes;
 
   // Hints, which readers write without the lock. A lost update costs nothing that matters.
@@ -64,7 +59,7 @@ final class Page {
     this.id = id;
     this.verified = verified;
     this.newest = Arrays.stream(heads).mapToLong(Copy::number).max().orElse(0);
-    pack(heads, 0);
+    packed = pack(heads);
   }
 
   static Copy[] unusedSlots() {
@@ -94,22 +89,17 @@ final class Page {
   /** Points at the slot's head and returns its number. */
   long peek(int slot, long clock, Cursor at) {
     while (true) {
+      Packed current = packed;
+      long entry = current.entry(slot);
+      if (entry != Packed.LOOSE) {
+        current.point(entry, at);
+        return at.number;
+      }
       Copy patch = patch(slot);
-      if (patch != null) {
+      if (patch != null) { // Otherwise it has been packed since the first look.
         at.pointAt(patch);
         at.hot = patch.isHot(clock);
         return at.number;
-      }
-      byte[] array = packed;
-      int entry = slot * ENTRY_BYTES;
-      long number = (long) LONG.get(array, entry);
-      if (number >= 0) { // Otherwise the slot was patched and the page packed since the first look.
-        at.bytes = array;
-        at.offset = (int) INT.get(array, entry + OFFSET_AT);
-        at.length = (int) INT.get(array, entry + LENGTH_AT);
-        at.number = number;
-        at.hot = false;
-        return number;
       }
     }
   }
@@ -148,31 +138,28 @@ final class Page {
 
   long number(int slot) {
     Copy patch = patch(slot);
-    return patch != null ? patch.number() : (long) LONG.get(packed, slot * ENTRY_BYTES);
+    return patch != null ? patch.number() : packed.number(packed.entry(slot));
   }
 
   /** The head's length, as in {@link Cursor#length}. */
   int length(int slot) {
     Copy patch = patch(slot);
-    return patch != null
-        ? Cursor.lengthOf(patch)
-        : (int) INT.get(packed, slot * ENTRY_BYTES + LENGTH_AT);
+    return patch != null ? Cursor.lengthOf(patch) : Packed.length(packed.entry(slot));
   }
 
   void setVerified(long number) {
     verified = number;
   }
 
+  /** The slots whose heads may be of no use at this snapshot: withheld, or perhaps too new. */
+  long doubtfulSlots(long snapshot) {
+    return newest > snapshot ? Ids.ALL_SLOTS : withheldSlots;
+  }
+
   void setHead(int slot, Copy head) {
-    @Nullable Copy[] all = patches;
-    if (all == null) {
-      all = new Copy[Ids.SLOTS];
-      patches = all;
-    }
-    Copy old = all[slot];
-    looseBytes += head.weight() - (old == null ? 0 : old.weight());
-    patchedSlots |= 1L << slot;
-    PATCH.setRelease(all, slot, head);
+    setPatch(slot, head);
+    packed.markLoose(slot);
+    noteWithheld(slot, head);
     newest = Math.max(newest, head.number());
     saved = false;
     setDecoded(slot, null);
@@ -188,20 +175,19 @@ final class Page {
     setDecoded(slot, new Decoded(decoder, number(slot), value, guess, other));
   }
 
-  /** Packs again if enough patches would go. */
+  /** Packs the patches that have nothing more to tell. */
   void tidy(long clock) {
-    if (Long.bitCount(patchedSlots) < PATCHES_WORTH_PACKING) {
-      return;
-    }
-    int packable = 0;
-    for (int slot = 0; slot < Ids.SLOTS; slot++) {
-      Copy patch = patch(slot);
-      packable += patch != null && patch.isPackable(clock) ? 1 : 0;
-    }
-    if (packable >= PATCHES_WORTH_PACKING) {
-      Copy[] heads = new Copy[Ids.SLOTS];
-      Arrays.setAll(heads, this::head);
-      pack(heads, clock);
+    boolean crowded = Long.bitCount(patchedSlots) > MOST_RECENT_PATCHES;
+    for (long rest = patchedSlots; rest != 0; rest &= rest - 1) {
+      int slot = Long.numberOfTrailingZeros(rest);
+      Copy patch = Objects.requireNonNull(patch(slot));
+      if (patch.isPackable(clock) && (crowded || !patch.isRecent(clock))) {
+        if (packed.room() < Packed.sizeOf(patch)) {
+          packed = packed.compact(Packed.sizeOf(patch), SPARE_SHARE);
+        }
+        packed.append(slot, patch);
+        setPatch(slot, null);
+      }
     }
   }
 
@@ -213,12 +199,15 @@ final class Page {
       setDecoded(slot, null);
     }
     decoded = null;
-    pack(heads, 0);
+    packed = pack(heads);
+    patches = null;
+    patchedSlots = 0;
+    looseBytes = 0;
   }
 
   long weight() {
     int arrays = (patches == null ? 0 : 1) + (decoded == null ? 0 : 1);
-    return OVERHEAD_BYTES + packed.length + looseBytes + (long) arrays * SLOT_ARRAY_BYTES;
+    return OVERHEAD_BYTES + packed.weight() + looseBytes + (long) arrays * SLOT_ARRAY_BYTES;
   }
 
   private @Nullable Copy patch(int slot) {
@@ -243,37 +232,38 @@ final class Page {
     return value == null ? 0 : value.weight + weightOf(value.other);
   }
 
-  private void pack(Copy[] heads, long clock) {
-    int end = Ids.SLOTS * ENTRY_BYTES;
-    int size = end;
+  private void setPatch(int slot, @Nullable Copy patch) {
+    @Nullable Copy[] all = patches;
+    if (all == null) {
+      all = new Copy[Ids.SLOTS];
+      patches = all;
+    }
+    Copy old = all[slot];
+    looseBytes += (patch == null ? 0 : patch.weight()) - (old == null ? 0 : old.weight());
+    patchedSlots = patch == null ? patchedSlots & ~(1L << slot) : patchedSlots | 1L << slot;
+    PATCH.setRelease(all, slot, patch);
+  }
+
+  private void noteWithheld(int slot, Copy head) {
+    withheldSlots = head.isWithheld() ? withheldSlots | 1L << slot : withheldSlots & ~(1L << slot);
+  }
+
+  /** Packs these heads with no room to spare, and makes patches of those that cannot be. */
+  private Packed pack(Copy[] heads) {
+    int size = 0;
     for (Copy head : heads) {
-      size += head.isPackable(clock) ? Math.max(0, Cursor.lengthOf(head)) : 0;
+      size += head.isPackable(0) ? Packed.sizeOf(head) : 0;
     }
-    byte[] array = new byte[size];
-    @Nullable Copy[] loose = new Copy[Ids.SLOTS];
-    patchedSlots = 0;
+    Packed fresh = new Packed(size);
     for (int slot = 0; slot < Ids.SLOTS; slot++) {
-      Copy head = heads[slot];
-      Copy old = patch(slot);
-      looseBytes -= old == null ? 0 : old.weight();
-      int entry = slot * ENTRY_BYTES;
-      if (!head.isPackable(clock)) {
-        LONG.set(array, entry, -1L);
-        loose[slot] = head;
-        looseBytes += head.weight();
-        patchedSlots |= 1L << slot;
-        continue;
-      }
-      LONG.set(array, entry, head.number());
-      INT.set(array, entry + OFFSET_AT, end);
-      INT.set(array, entry + LENGTH_AT, Cursor.lengthOf(head));
-      byte[] value = head.value();
-      if (value != null) {
-        System.arraycopy(value, 0, array, end, value.length);
-        end += value.length;
+      noteWithheld(slot, heads[slot]);
+      if (heads[slot].isPackable(0)) {
+        fresh.append(slot, heads[slot]);
+      } else {
+        setPatch(slot, heads[slot]);
+        fresh.markLoose(slot);
       }
     }
-    packed = array;
-    patches = patchedSlots == 0 ? null : loose;
+    return fresh;
   }
 }
