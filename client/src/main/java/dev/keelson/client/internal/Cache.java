@@ -35,6 +35,7 @@ final class Cache {
   private static final int COLD_CHANGES = 3;
 
   private static final int COLD_TRANSACTIONS = 128;
+  private static final int FAVOURITE_TRANSACTIONS = 16;
   private static final int OLD_COPIES_SHARE = 8;
   private static final int MOST_TO_REFRESH = 1024;
 
@@ -66,6 +67,8 @@ final class Cache {
 
   private ObjectSet watched = ObjectSet.EMPTY;
   private boolean watchedChanged;
+  private long lastHotRead;
+  private long lastHotReadAt;
   private long identity;
   private long epoch;
   private volatile long through;
@@ -123,6 +126,17 @@ final class Cache {
         .sorted(Comparator.comparingLong(Used::at).reversed())
         .map(Used::page)
         .toList();
+  }
+
+  /** Notes a read of a hot object. Like {@link #favourite}, a hint that needs no lock. */
+  void noteHotRead(long id, long readAt) {
+    lastHotRead = id;
+    lastHotReadAt = readAt;
+  }
+
+  /** A hot object that the next transaction may well read, or 0. */
+  long favourite() {
+    return clock - lastHotReadAt <= FAVOURITE_TRANSACTIONS ? lastHotRead : 0;
   }
 
   // Views.

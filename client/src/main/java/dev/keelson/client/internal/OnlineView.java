@@ -22,6 +22,7 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
   private volatile long snapshot;
   private long pageId = NO_PAGE;
   private boolean ended;
+
   private long endedNanos;
   private long hits;
   private long misses;
@@ -55,6 +56,7 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
     }
     checkOpen();
     pageId = Ids.page(id);
+
     page = cache.page(pageId);
     if (page != null) {
       page.touch(clock);

@@ -239,6 +239,9 @@ class Run extends OnlineView {
         load(id, need);
       }
     }
+    if (hot && at.length <= Limits.SMALL_OBJECT_BYTES) {
+      cache.noteHotRead(id, clock);
+    }
     waitedNanos += session.platform.nanoTime() - start;
   }
 

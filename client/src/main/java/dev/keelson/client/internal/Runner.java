@@ -19,8 +19,8 @@ final class Runner {
   private final Client client;
   private final Session session;
   private final long timeoutNanos;
-  private final StartPolicy reads = new StartPolicy();
-  private final StartPolicy updates = new StartPolicy();
+  private final StartPolicy reads = StartPolicy.forReads();
+  private final StartPolicy updates = StartPolicy.forUpdates();
 
   Runner(Client client, Session session, long timeoutNanos) {
     this.client = client;
@@ -132,7 +132,11 @@ final class Runner {
   }
 
   private long start(Cache cache, StartPolicy policy) {
-    return policy.syncsFirst() || !session.isRecent() ? client.fetcher.sync(cache) : Run.NOT_SYNCED;
+    if (!policy.syncsFirst() && session.isRecent()) {
+      return Run.NOT_SYNCED;
+    }
+    long favourite = cache.favourite();
+    return favourite == 0 ? client.fetcher.sync(cache) : client.fetcher.sync(cache, favourite);
   }
 
   private @Nullable Reservation reserve(Cache cache, Needs needs) {
