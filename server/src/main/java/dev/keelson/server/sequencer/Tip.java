@@ -5,7 +5,6 @@ import dev.keelson.server.ledger.ChangeLog;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.support.Context;
-import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage.Verdict;
@@ -19,8 +18,6 @@ import java.util.List;
  * before it is committed, and not at all if the term ends first.
  */
 final class Tip {
-  /** The least time between entries. Each costs every node an fsync, however much it holds. */
-  private static final long PACE_MICROS = Long.getLong("keelson.proposePace", 1000);
 
   private static final long IDLE_ENTRY_MICROS = 500_000;
   private static final long LONGEST_TIME_STEP_MICROS = 1_000_000;
@@ -36,7 +33,7 @@ final class Tip {
   private final long term;
   private final Ledger ledger;
   private final ChangeLog changes;
-  private final Period pace = new Period(PACE_MICROS);
+
   private final ArrayDeque<Proposed> proposed = new ArrayDeque<>();
   private final List<Command> commands = new ArrayList<>();
   private List<Held> verdicts = new ArrayList<>();
@@ -105,14 +102,11 @@ final class Tip {
   }
 
   void step() {
-    long now = context.now();
-    if (now >= clockMicros + IDLE_ENTRY_MICROS) {
+    if (context.now() >= clockMicros + IDLE_ENTRY_MICROS) {
       open();
     }
-    if (open ? pace.isDue(now) : !verdicts.isEmpty()) {
+    if (open || !verdicts.isEmpty()) {
       propose();
-    } else if (open) {
-      context.wakeBy(pace.nextMicros());
     }
     while (!proposed.isEmpty() && proposed.getFirst().index <= raft.appliedIndex()) {
       Proposed committed = proposed.removeFirst();
