@@ -28,6 +28,7 @@ final class Generation {
   private static final int VALUE = 28;
 
   private static final long NOWHERE = -1;
+  private static final int ARRAY_HEADER_BYTES = 32;
   private static final int FIRST_CHUNK_BYTES = 1 << 10;
   private static final int LARGEST_CHUNK_BYTES = 8 << 20;
 
@@ -73,9 +74,7 @@ final class Generation {
     byte[] chunk = chunks[chunks.length - 1];
     if (size > chunk.length - used) {
       bytes += chunk.length - used;
-      chunk =
-          new byte
-              [Math.max(size, (int) Math.clamp(bytes / 4, FIRST_CHUNK_BYTES, LARGEST_CHUNK_BYTES))];
+      chunk = new byte[Math.max(size, nextChunkBytes())];
       chunks = Arrays.copyOf(chunks, chunks.length + 1);
       chunks[chunks.length - 1] = chunk;
       used = 0;
@@ -88,6 +87,12 @@ final class Generation {
     System.arraycopy(value, 0, chunk, used + VALUE, value.length);
     used += size;
     bytes += size;
+  }
+
+  /** Just under a power of two, so that the array and its header fill whole regions of the heap. */
+  private int nextChunkBytes() {
+    return Integer.highestOneBit(Math.clamp(bytes / 2, FIRST_CHUNK_BYTES, LARGEST_CHUNK_BYTES))
+        - ARRAY_HEADER_BYTES;
   }
 
   Chain chain(long page) {
