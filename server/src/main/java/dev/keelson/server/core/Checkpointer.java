@@ -25,27 +25,37 @@ final class Checkpointer {
   private long lastMicros;
   private long lastLoggedBytes;
 
+  /** A shard's replicas fill up together. Each goes a little early, so that they take turns. */
+  private double share;
+
   Checkpointer(Context context, Raft raft, Shards shards) {
     this.context = context;
     this.raft = raft;
     this.shards = shards;
     this.lastMicros = context.now();
+    this.share = drawShare();
   }
 
   void tick() {
     Tuning tuning = context.tuning();
-    long period = tuning.checkpointMicros() * (shards.hasUnsavedVersions() ? 1 : IDLE_PERIODS);
+    long period = tuning.checkpointMicros() * (shards.unsavedBytes() > 0 ? 1 : IDLE_PERIODS);
     boolean due =
         shards.needsCheckpoint()
-            || context.now() - lastMicros > period
+            || shards.unsavedBytes() >= tuning.checkpointBytes() * share
+            || context.now() - lastMicros > period * share
             || context.loggedBytes() - lastLoggedBytes > 2 * tuning.checkpointBytes();
     if (due && !running && raft.appliedIndex() > 0) {
       start();
     }
   }
 
+  private double drawShare() {
+    return context.host().random().nextDouble(0.6, 1);
+  }
+
   private void start() {
     running = true;
+    share = drawShare();
     lastMicros = context.now();
     lastLoggedBytes = context.loggedBytes();
     context.count(Counter.CHECKPOINTS);

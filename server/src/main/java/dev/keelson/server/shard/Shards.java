@@ -175,11 +175,9 @@ public final class Shards implements Feed.Listener {
     }
   }
 
-  /** Whether enough has been applied for a checkpoint, or something waits for one. */
+  /** Whether something waits for a checkpoint. */
   public boolean needsCheckpoint() {
-    if (history.unsavedBytes() >= context.tuning().checkpointBytes()
-        || !leaving.isEmpty()
-        || !abandoned.isEmpty()) {
+    if (!leaving.isEmpty() || !abandoned.isEmpty()) {
       return true;
     }
     for (Replica replica : replicas.values()) {
@@ -194,8 +192,9 @@ public final class Shards implements Feed.Listener {
     return false;
   }
 
-  public boolean hasUnsavedVersions() {
-    return history.unsavedBytes() > 0;
+  /** The size of what the next checkpoint would store. */
+  public long unsavedBytes() {
+    return history.unsavedBytes();
   }
 
   /** Ends the current generation for a checkpoint. */

@@ -6,6 +6,7 @@ import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.StoredObjects;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +39,9 @@ final class ObjectStore implements AutoCloseable {
   /** Checkpoints wait for compaction at this many sorted runs. */
   private static final int MAX_RUNS = 3 * StoreOptions.COMPACT_AT_RUNS;
 
+  /** A checkpoint that comes this soon after the last has more behind it. */
+  private static final long SOON_NANOS = 500_000_000;
+
   private static final String INCOMING = "incoming-";
 
   private final Path folder;
@@ -46,6 +50,8 @@ final class ObjectStore implements AutoCloseable {
   private final Set<Picture> pictures = ConcurrentHashMap.newKeySet();
   private final Queue<Picture> released = new ConcurrentLinkedQueue<>();
   private CheckpointRecord last;
+  private Leisure leisure = new Leisure(false);
+  private long storedNanos = System.nanoTime() - SOON_NANOS;
 
   private ObjectStore(Path folder, StoreOptions options, RocksDB db, CheckpointRecord last) {
     this.folder = folder;
@@ -96,6 +102,7 @@ final class ObjectStore implements AutoCloseable {
 
   /** Stores a checkpoint durably, however long the disk is full or compaction is behind. */
   void store(Checkpoint checkpoint, LogPosition cut) throws IOException, InterruptedException {
+    leisure = new Leisure(System.nanoTime() - storedNanos < SOON_NANOS);
     FullDisk.outlast("a checkpoint", () -> drop(checkpoint.droppedShards()));
     while (sortedRuns() >= MAX_RUNS && property("rocksdb.num-running-compactions") > 0) {
       Thread.sleep(50);
@@ -103,6 +110,8 @@ final class ObjectStore implements AutoCloseable {
     commit(checkpoint, cut);
     preload(tableOf(last.number()));
     FullDisk.outlast("a checkpoint", this::takeIn);
+    options.paceCompaction(sortedRuns());
+    storedNanos = System.nanoTime();
   }
 
   /** The steps of {@link #store} after which a crash no longer undoes the checkpoint. */
@@ -196,7 +205,7 @@ final class ObjectStore implements AutoCloseable {
     try (EnvOptions smooth = new EnvOptions().setBytesPerSync(StoreOptions.SYNC_BYTES);
         SstFileWriter table = new SstFileWriter(smooth, options.options())) {
       table.open(file.toString());
-      Rows.Writer rows = new Rows.Writer(table);
+      Rows.Writer rows = new Rows.Writer(table, leisure);
       contents.forEach(rows);
       written = rows.finish();
     } catch (RocksDBException e) {
@@ -210,11 +219,15 @@ final class ObjectStore implements AutoCloseable {
   }
 
   /** RocksDB drops a table from the page cache as it writes it, but scans will soon want it. */
-  private static void preload(Path table) throws IOException {
+  private void preload(Path table) throws IOException {
     if (Files.exists(table)) {
       try (FileChannel file = FileChannel.open(table);
           Arena mapping = Arena.ofConfined()) {
-        file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), mapping).load();
+        MemorySegment whole = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), mapping);
+        for (long at = 0; at < whole.byteSize(); at += Leisure.STEP_BYTES) {
+          whole.asSlice(at, Math.min(Leisure.STEP_BYTES, whole.byteSize() - at)).load();
+          leisure.after(Leisure.STEP_BYTES / 4); // Reading is easier on the device than writing.
+        }
       }
     }
   }

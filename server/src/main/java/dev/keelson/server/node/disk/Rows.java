@@ -47,10 +47,12 @@ final class Rows {
     private final ByteBuffer key = ByteBuffer.allocateDirect(Long.BYTES);
     private final ByteBuffer value = ByteBuffer.allocateDirect(32 << 10);
     private final SstFileWriter table;
+    private final Leisure leisure;
     private long count;
     private @Nullable RocksDBException failure;
 
-    Writer(SstFileWriter table) {
+    Writer(SstFileWriter table, Leisure leisure) {
+      this.leisure = leisure;
       this.table = table;
     }
 
@@ -73,6 +75,7 @@ final class Rows {
           table.put(key(id), row.array());
         }
         count++;
+        leisure.after(Long.BYTES + objectBytes);
         return true;
       } catch (RocksDBException e) {
         failure = e;

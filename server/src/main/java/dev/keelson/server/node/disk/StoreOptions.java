@@ -18,15 +18,19 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 
 /** How RocksDB is set up: for large sorted files in, and page scans out. */
 final class StoreOptions implements AutoCloseable {
   /** Files are synced in steps of this size, so that the log's syncs never queue behind much. */
-  static final long SYNC_BYTES = 1 << 20;
+  static final long SYNC_BYTES = 512 << 10;
 
   /** Compaction starts at this many sorted runs. A page scan looks into each. */
   static final int COMPACT_AT_RUNS = 8;
+
+  private static final long CALM_BYTES_PER_SECOND = 64 << 20;
+  private static final long REFILL_MICROS = 5_000;
 
   static {
     loadLibrary();
@@ -34,6 +38,7 @@ final class StoreOptions implements AutoCloseable {
   }
 
   private final Filter filter = new BloomFilter(10);
+  private final RateLimiter compactionRate = new RateLimiter(CALM_BYTES_PER_SECOND, REFILL_MICROS);
   private final Cache cache;
   private final Options options;
 
@@ -59,6 +64,7 @@ final class StoreOptions implements AutoCloseable {
             .setHardPendingCompactionBytesLimit(0)
             .setTargetFileSizeBase(256 << 20)
             .setMaxBackgroundJobs(4)
+            .setRateLimiter(compactionRate)
             .setBytesPerSync(SYNC_BYTES)
             .setAllowFAllocate(false)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
@@ -71,6 +77,12 @@ final class StoreOptions implements AutoCloseable {
     }
   }
 
+  /** Keeps compaction out of the log's way, and half as fast again for each run that it lags. */
+  void paceCompaction(int sortedRuns) {
+    int behind = Math.clamp(sortedRuns - COMPACT_AT_RUNS - 1, 0, 16);
+    compactionRate.setBytesPerSecond((long) (CALM_BYTES_PER_SECOND * Math.pow(1.5, behind)));
+  }
+
   Options options() {
     return options;
   }
@@ -80,6 +92,7 @@ final class StoreOptions implements AutoCloseable {
     options.close();
     cache.close();
     filter.close();
+    compactionRate.close();
   }
 
   /** Left to itself, RocksDB leaves a copy of its library behind whenever a process is killed. */
