@@ -61,6 +61,10 @@ public sealed interface Reply {
   @Tag(14)
   record Refused(Reason reason, String message) implements Reply {}
 
+  /** Sent unasked: the gateway at this address is nearer to what the client writes. */
+  @Tag(15)
+  record Nearer(String address) implements Reply {}
+
   /** Why a request was refused. */
   enum Reason {
     /** A leader changed or a shard did not answer. Try again soon, through the same gateway. */

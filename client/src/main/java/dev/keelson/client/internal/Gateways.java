@@ -41,6 +41,17 @@ final class Gateways {
     return !order.getFirst().equals(address);
   }
 
+  /** Makes this gateway the next to be tried, unless the client was given its choice. */
+  boolean follow(String address) {
+    if (given.size() == 1) {
+      return false;
+    }
+    order.remove(address);
+    order.addFirst(address);
+    next = 0;
+    return true;
+  }
+
   /** Notes a session's start. Its gateway will be the last to be tried again. */
   void onOpened(String address, List<String> learned) {
     failures = 0;

@@ -189,6 +189,9 @@ final class Session {
     final Link link;
     boolean open;
 
+    /** Where its gateway has referred the client, which goes once no call would be lost. */
+    @Nullable String nearer;
+
     Connection(String address) {
       this.address = address;
       this.link = platform.connect(address, hello, this);
@@ -266,6 +269,12 @@ final class Session {
     tenants.forEach(Tenant::onAnswer);
     sent.remove(answer.id());
     sendQueued();
+    if (reply instanceof Reply.Nearer nearer) {
+      from.nearer = nearer.address();
+    }
+    if (from.nearer != null && sent.isEmpty() && gateways.follow(from.nearer)) {
+      drop(from, "it referred the client to " + from.nearer, false);
+    }
     return exchange;
   }
 

@@ -68,6 +68,7 @@ final class Commits {
   private final Forwarder forwarder;
   private final Contention contention;
   private final Stager stager;
+  private final Affinity affinity;
   private final Set<Commit> queued = new LinkedHashSet<>();
   private final Long2ObjectLinkedOpenHashMap<Commit> inFlight =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -93,6 +94,7 @@ final class Commits {
     this.forwarder = forwarder;
     this.contention = contention;
     this.stager = new Stager(context);
+    this.affinity = new Affinity(context, raft, feed, sessions);
   }
 
   int inFlight() {
@@ -375,6 +377,7 @@ final class Commits {
     private void conclude(Reply reply) {
       if (reply instanceof Reply.Committed) {
         limit.onCommitted(context.now() - startMicros);
+        affinity.onCommitted(session, parts);
         context.count(Counter.COMMITS);
         context.count(Counter.COMMIT_MICROS, context.now() - startMicros);
       } else if (!(reply instanceof Reply.Unknown) && phase != Phase.QUEUED) {

@@ -31,6 +31,12 @@ final class Session {
   /** By object, the newest change that it has not been told of; null for none. */
   @Nullable Long2LongOpenHashMap pending;
 
+  /** The shard that it seems to work in, how strongly so, and whether it has been sent there. */
+  int homeShard;
+
+  int homeEvidence;
+  boolean referred;
+
   ObjectSet watched = ObjectSet.EMPTY;
   boolean pushDue;
   long nextPushMicros = Long.MIN_VALUE;

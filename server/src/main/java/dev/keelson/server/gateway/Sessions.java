@@ -121,6 +121,11 @@ final class Sessions {
     send(session, call, reply, PUSHED_BYTES_PER_ANSWER, wanted);
   }
 
+  /** Says something that was not asked for. */
+  void tell(Session session, Reply news) {
+    send(session, 0, news, PUSHED_BYTES_PER_ANSWER, _ -> false);
+  }
+
   void refuse(Session session, long call, Reason reason, String message) {
     answer(session, call, new Reply.Refused(reason, message));
   }

@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,17 @@ final class Stager {
 
     int placementVersion() {
       return placement.version();
+    }
+
+    boolean isOn(int node) {
+      return placement.isOn(node);
+    }
+
+    /** The replicas that have said that they hold it. */
+    IntStream holders() {
+      return IntStream.range(0, statuses.length)
+          .filter(place -> statuses[place] == Status.OK)
+          .map(placement.replicas()::get);
     }
 
     boolean isDurable() {

@@ -1,0 +1,83 @@
+package dev.keelson.server.gateway;
+
+import dev.keelson.protocol.Reply;
+import dev.keelson.server.gateway.Stager.Part;
+import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.replication.Raft;
+import dev.keelson.server.support.Context;
+import dev.keelson.server.support.Counter;
+import dev.keelson.server.wire.Topology;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Refers a workstation that keeps writing to a shard elsewhere to one of its replicas. There its
+ * neighbours' values are at hand, and its writes share their messages with the others'. Without
+ * this every gateway talks to every node, and the larger the cluster, the less a message carries.
+ *
+ * <p>No node is referred more than an even share, so a shard that everyone writes draws no crowd.
+ */
+final class Affinity {
+  /** A commit to the shard adds one, and any other costs three, so it needs most of them. */
+  private static final int CONVINCING = 8;
+
+  private static final int AGAINST = 3;
+
+  private final Context context;
+  private final Raft raft;
+  private final Feed feed;
+  private final Sessions sessions;
+  private final Int2IntOpenHashMap referredTo = new Int2IntOpenHashMap();
+  private int referred;
+
+  Affinity(Context context, Raft raft, Feed feed, Sessions sessions) {
+    this.context = context;
+    this.raft = raft;
+    this.feed = feed;
+    this.sessions = sessions;
+  }
+
+  void onCommitted(Session session, List<Part> parts) {
+    if (session.referred) {
+      return;
+    }
+    if (session.homeEvidence == 0) {
+      session.homeShard = parts.getFirst().shard();
+    }
+    Part home = null;
+    for (Part part : parts) {
+      if (part.isOn(context.node())) {
+        home = null;
+        break;
+      } else if (part.shard() == session.homeShard) {
+        home = part;
+      }
+    }
+    session.homeEvidence =
+        Math.clamp(session.homeEvidence + (home == null ? -AGAINST : 1), 0, CONVINCING);
+    if (home != null && session.homeEvidence == CONVINCING) {
+      refer(session, home);
+    }
+  }
+
+  /** Only to a replica that has just answered, and not to the leader, which has enough to do. */
+  private void refer(Session session, Part home) {
+    Topology topology = feed.ledger().topology();
+    int share = 1 + (sessions.all().size() + referred) / topology.nodes().size();
+    home.holders()
+        .filter(node -> node != raft.leader() && referredTo.get(node) < share)
+        .boxed()
+        .flatMap(node -> topology.node(node).stream())
+        .filter(node -> !node.draining())
+        .min(Comparator.comparingInt(node -> referredTo.get(node.id())))
+        .ifPresent(
+            node -> {
+              session.referred = true;
+              referred++;
+              referredTo.addTo(node.id(), 1);
+              context.count(Counter.SESSIONS_REFERRED);
+              sessions.tell(session, new Reply.Nearer(node.address()));
+            });
+  }
+}
