@@ -230,6 +230,7 @@ public final class Report {
     add(
         "server_bytes_per_tx",
         perTransaction(result.count(BYTES_SENT) + result.count(BYTES_RECEIVED)));
+    add("received_bytes_per_tx", perTransaction(result.count(BYTES_RECEIVED)));
     add("node_bytes_per_tx", perTransaction(nodes.getOrDefault("bytes_sent", 0L)));
     add("client_cpu_us_per_tx", perTransaction(result.count(CLIENT_CPU_MICROS)));
     add("client_cores_used", perSecond(result.count(CLIENT_CPU_MICROS)) / 1e6);
