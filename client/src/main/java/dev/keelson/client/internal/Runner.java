@@ -11,8 +11,6 @@ final class Runner {
   /** However long its body takes, an update gets this many attempts before the timeout counts. */
   private static final int SURE_ATTEMPTS = 4;
 
-  private static final boolean RESERVES = false;
-
   /** A body's result, and the number of the commit that it led to. */
   record Result<T extends @Nullable Object>(T value, long commitNumber) {}
 
@@ -77,7 +75,7 @@ final class Runner {
           if (returned != null) {
             // Of the commits that wait for a hot object only one can win. The rest would come back
             // too late for the turn that they had waited for.
-            if (RESERVES && reservation == null && tx.writesHotObject()) {
+            if (reservation == null && tx.writesHotObject()) {
               needs.learnFrom(tx);
               reservation = reserve(cache, needs);
             }
@@ -99,9 +97,7 @@ final class Runner {
         present = retry(tx);
         lastReads = tx.reads;
         needs.onLost(tx);
-        if (!RESERVES) {
-          present = Math.min(present, backOff(cache, attempt));
-        } else if (reservation == null || reservation.id() == 0 || tx.ranReserved()) {
+        if (reservation == null || reservation.id() == 0 || tx.ranReserved()) {
           release(reservation);
           reservation = needs.wantsTurn() ? reserve(cache, needs) : null;
         }
@@ -127,17 +123,6 @@ final class Runner {
     tx.checkOpen();
     tx.endReading();
     return new Returned<T>(value);
-  }
-
-  /** The first retry is at once. Later ones wait up to 2, 4 ... 64 ms, at random, and then sync. */
-  private long backOff(Cache cache, int losses) {
-    if (losses == 1) {
-      return Run.NOT_SYNCED;
-    }
-    Platform platform = session.platform;
-    long pause = Math.floorMod(platform.randomLong(), 1_000_000L << Math.min(losses - 1, 6));
-    platform.newSignal().await(platform.nanoTime() + pause);
-    return client.fetcher.sync(cache);
   }
 
   private static void release(@Nullable Reservation reservation) {
