@@ -65,13 +65,6 @@ public sealed interface Reply {
   @Tag(15)
   record Nearer(String address) implements Reply {}
 
-  /** Calls read locks back. A leaf writer reads only what it writes, so it blocks nobody else. */
-  @Tag(20)
-  record Callback(long key, ObjectSet objects, boolean leaf) implements Reply {}
-
-  @Tag(21)
-  record Regained(ObjectSet objects) implements Reply {}
-
   /** Why a request was refused. */
   enum Reason {
     /** A leader changed or a shard did not answer. Try again soon, through the same gateway. */

@@ -74,14 +74,6 @@ public sealed interface Request {
   @Tag(9)
   record Release(long reservation) implements Request {}
 
-  /** Gives up the read locks that a callback named. Not answered. */
-  @Tag(20)
-  record Acknowledge(long key) implements Request {}
-
-  /** Waits for a read lock that was called back. Answered {@link Reply.Synced}. */
-  @Tag(21)
-  record Acquire(Held object) implements Request {}
-
   /** A request that the gateway passes to the sequencer. Each may safely be sent again. */
   sealed interface Sequenced extends Request
       permits Register, Allocate, Resolve, Reserve, Lock, Unlock, Inspect, Admin.Change {}

@@ -21,8 +21,6 @@ final class Exchange {
   /** Whether it may have reached a gateway. */
   boolean sent;
 
-  long sentNanos;
-
   /** Whether the session ended with the call unanswered. */
   boolean lost;
 

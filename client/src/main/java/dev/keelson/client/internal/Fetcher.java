@@ -46,8 +46,8 @@ final class Fetcher {
     return sync(cache, new Request.Sync(List.of()), null);
   }
 
-  /** Waits for the read lock on an object, whose value comes with it. */
-  long acquire(Cache cache, long id, Runnable onGranted) {
+  /** Also asks for the newest value of one object. */
+  long sync(Cache cache, long id) {
     Copy base;
     synchronized (session) {
       Page page = cache.page(Ids.page(id));
@@ -56,10 +56,9 @@ final class Fetcher {
     Request.Held held = new Request.Held(id, base == null ? 0 : base.number());
     return sync(
         cache,
-        new Request.Acquire(held),
+        new Request.Sync(List.of(held)),
         reply -> {
           if (reply instanceof Reply.Synced synced) {
-            onGranted.run();
             synced.wanted().forEach(v -> cache.offer(v.id(), Copy.of(v, base), cache.through()));
           }
         });
@@ -138,7 +137,7 @@ final class Fetcher {
     fetchAll(cache, through, asks, Limits.FETCH_PAGES, image -> image.versions().forEach(told));
   }
 
-  private long sync(Cache cache, Request request, @Nullable Consumer<Reply> onReply) {
+  private long sync(Cache cache, Request.Sync request, @Nullable Consumer<Reply> onReply) {
     Caller caller = new Caller(session, timeoutNanos);
     Caller.expect(caller.finish(session.submit(cache, request, onReply)), Reply.Synced.class);
     return cache.through();

@@ -16,6 +16,7 @@ final class Needs {
   private final PageMasks shared = new PageMasks();
   private final PageMasks exclusive = new PageMasks();
   private long bodyNanos;
+  private int losses;
   private boolean wantsTurn;
 
   /** Learns from a run whose body has ended. */
@@ -33,12 +34,7 @@ final class Needs {
   /** Learns from a run that did not commit. */
   void onLost(Tx tx) {
     learnFrom(tx);
-    wantsTurn = isLeaf(tx);
-  }
-
-  /** Only a transaction that reads nothing but what it writes takes its write locks first. */
-  static boolean isLeaf(Tx tx) {
-    return tx.reads.without(tx.writes.ids()).pageCount() == 0;
+    wantsTurn = ++losses > 1 || isLong() || tx.lostARaceToWrite() || tx.writesHotObject();
   }
 
   /** Whether the next run should reserve first. */

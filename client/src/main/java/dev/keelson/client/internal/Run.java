@@ -39,36 +39,25 @@ class Run extends OnlineView {
   /** A number that covers every commit acknowledged before the caller's call began (I3). */
   private long present;
 
+  private long syncedAtNanos;
   private long waitedNanos;
   private int pageIndex;
   private int pagesAtLastCheck;
   private boolean numberShown;
-  private long recalled;
-  private boolean leftFastPath;
-  private boolean readWithoutLock;
-  volatile boolean acquiring;
-  volatile long acquired;
 
   Run(Session session, Fetcher fetcher, Cache cache, long present) {
     super(session, fetcher, cache);
     this.present = present;
+    this.syncedAtNanos = beganNanos;
   }
 
   @Override
   void locate(long id, Need need) {
     if (turnTo(id)) {
       pageIndex = reads.indexOf(Ids.page(id));
-      recalled = session.readLocks.recalled(Ids.page(id));
-      readWithoutLock |= page != null && !page.isTracked() && page.verified() >= snapshot();
     }
     boolean first = (reads.mask(pageIndex) & Ids.bit(id)) == 0 && need != Need.EXISTENCE;
-    if (first && (recalled & Ids.bit(id)) != 0 && needsReadLock(id)) {
-      acquire(id);
-    }
-    if (isCached(id, need)) {
-      if (first && at.hot) {
-        hotReads.add(id);
-      }
+    if (isCached(id, need) && !(first && at.hot)) {
       countHit();
     } else {
       locateSlowly(id, need, first);
@@ -138,36 +127,14 @@ class Run extends OnlineView {
     return !conflicts.isEmpty();
   }
 
-  /** Ends a read-only run, and tells whether it stands. */
+  /** Ends a read-only run, and tells whether it stands. Either way a server has answered. */
   final boolean commitReadOnly() {
     endReading();
-    return isConfirmed()
-        || (!readWithoutLock && session.readLocks.hasLease() && (!leftFastPath || advance(false)))
-        || confirm();
-  }
-
-  boolean needsReadLock(long id) {
-    return !isConfirmed();
-  }
-
-  /** Is told that the run is about to wait for others. */
-  void onWaiting() {}
-
-  private void acquire(long id) {
-    long start = session.platform.nanoTime();
-    leftFastPath = true;
-    acquiring = true;
-    onWaiting();
-    fetcher.acquire(
-        cache,
-        id,
-        () -> {
-          acquired = id;
-          acquiring = false;
-        });
-    advance(true);
-    recalled = session.readLocks.recalled(Ids.page(id));
-    waitedNanos += session.platform.nanoTime() - start;
+    if (!isConfirmed()) {
+      return confirm();
+    }
+    fetcher.sync(cache);
+    return true;
   }
 
   /** Tells whether the run is confirmed, after a sync if that can still make it so. */
@@ -236,6 +203,11 @@ class Run extends OnlineView {
     return !isConfirmed();
   }
 
+  /** Whether to sync before reading a hot object for the first time. */
+  boolean syncsForHotObject(long nanosSinceSync) {
+    return !isConfirmed();
+  }
+
   /** What to throw when the snapshot's versions are gone and it cannot advance. */
   KeelsonException stuck(SnapshotTooOldException cause) {
     return cause;
@@ -250,9 +222,13 @@ class Run extends OnlineView {
       hotReads.add(id);
     }
     if (gainsByAdvancing() && !isKnownStale()) {
-      advanceIfCheap(newer && first);
+      if (hot && syncsForHotObject(start - syncedAtNanos)) {
+        onSynced(fetcher.sync(cache, id));
+        advance(true);
+      } else {
+        advanceIfCheap(newer && first);
+      }
     }
-    leftFastPath = true;
     if (isCached(id, need)) {
       countHit();
     } else {
@@ -262,9 +238,6 @@ class Run extends OnlineView {
         escape(e);
         load(id, need);
       }
-      recalled = session.readLocks.recalled(Ids.page(id));
-      readWithoutLock |=
-          page == null || !page.isTracked() || (id != acquired && (recalled & Ids.bit(id)) != 0);
     }
     if (hot && at.length <= Limits.SMALL_OBJECT_BYTES) {
       cache.noteHotRead(id, clock);
@@ -288,6 +261,7 @@ class Run extends OnlineView {
 
   private void onSynced(long number) {
     present = Math.min(present, number);
+    syncedAtNanos = session.platform.nanoTime();
   }
 
   private void onNewer(Version version) {

@@ -75,7 +75,7 @@ final class Runner {
           if (returned != null) {
             // Of the commits that wait for a hot object only one can win. The rest would come back
             // too late for the turn that they had waited for.
-            if (reservation == null && tx.writesHotObject() && Needs.isLeaf(tx)) {
+            if (reservation == null && tx.writesHotObject()) {
               needs.learnFrom(tx);
               reservation = reserve(cache, needs);
             }
@@ -122,7 +122,6 @@ final class Runner {
     }
     tx.checkOpen();
     tx.endReading();
-    tx.onBodyEnded();
     return new Returned<T>(value);
   }
 
@@ -133,7 +132,11 @@ final class Runner {
   }
 
   private long start(Cache cache, StartPolicy policy) {
-    return !session.isOpen() ? client.fetcher.sync(cache) : Run.NOT_SYNCED;
+    if (!policy.syncsFirst() && session.isRecent()) {
+      return Run.NOT_SYNCED;
+    }
+    long favourite = cache.favourite();
+    return favourite == 0 ? client.fetcher.sync(cache) : client.fetcher.sync(cache, favourite);
   }
 
   private @Nullable Reservation reserve(Cache cache, Needs needs) {

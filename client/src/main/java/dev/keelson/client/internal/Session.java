@@ -52,7 +52,6 @@ final class Session {
 
   final Platform platform;
   final Leases leases = new Leases();
-  final ReadLocks readLocks = new ReadLocks(this);
   final Counters counters = new Counters();
 
   private final Hello.Client hello;
@@ -251,11 +250,7 @@ final class Session {
     }
     // It stays among the sent until all is done, so that it is lost if anything here throws.
     Exchange exchange = sent.get(answer.id());
-    if (exchange != null) {
-      readLocks.onAnswered(exchange.sentNanos);
-    }
     if (exchange != null && exchange.request instanceof Request.Open) {
-      readLocks.onOpened();
       sent.remove(answer.id());
       open(from, reply, changes);
       return null;
@@ -270,7 +265,6 @@ final class Session {
       }
       exchange.reply = reply;
     }
-    readLocks.onPush(reply);
     cache.trim();
     tenants.forEach(Tenant::onAnswer);
     sent.remove(answer.id());
@@ -369,17 +363,12 @@ final class Session {
     }
     Request request = exchange.request;
     exchange.sent = true;
-    exchange.sentNanos = platform.nanoTime();
     lastCallId++;
-    if (!(request instanceof Request.Forget
-        || request instanceof Request.Release
-        || request instanceof Request.Acknowledge)) {
+    if (!(request instanceof Request.Forget || request instanceof Request.Release)) {
       sent.put(lastCallId, exchange);
     }
     counters.requests += request instanceof Request.Heartbeat ? 0 : 1;
-    if (sent.containsKey(lastCallId)) {
-      leases.onCall();
-    }
+    leases.onCall();
     current.link.send(new Call(lastCallId, request));
     unflushed = true;
   }

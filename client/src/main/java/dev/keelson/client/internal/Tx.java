@@ -7,8 +7,6 @@ import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.protocol.Limits;
-import dev.keelson.protocol.ObjectSet;
-import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import java.util.Arrays;
@@ -22,6 +20,7 @@ final class Tx extends Run implements OpenTransaction {
   /** What {@link #tryCommit} returns after a conflict. */
   static final long CONFLICT = -1;
 
+  private static final long RESYNC_NANOS = 5_000_000;
   private static final byte[] NO_VALUE = {};
 
   final WriteSet writes = new WriteSet();
@@ -35,7 +34,6 @@ final class Tx extends Run implements OpenTransaction {
   private int readCount;
   private boolean interrupted;
   private boolean over;
-  private volatile boolean bodyEnded;
 
   /** If conflicts are explained: the id and then the version of each object looked at. */
   private long[] seen = {};
@@ -53,9 +51,6 @@ final class Tx extends Run implements OpenTransaction {
     this.client = client;
     this.reserved = reserved;
     this.explainsConflicts = explainsConflicts;
-    synchronized (session) {
-      session.readLocks.open.add(this);
-    }
   }
 
   @Override
@@ -169,7 +164,6 @@ final class Tx extends Run implements OpenTransaction {
   /** Ends the transaction. Returns its commit number or {@link #CONFLICT}. */
   long tryCommit(@Nullable Reservation reservation) {
     endReading();
-    onBodyEnded();
     long number = CONFLICT;
     try {
       if (writes.isEmpty()) {
@@ -191,7 +185,7 @@ final class Tx extends Run implements OpenTransaction {
 
   /** Whether it met another writer of something that it writes, and not just a stale cache. */
   boolean lostARaceToWrite() {
-    return conflicts.stream().anyMatch(newer -> writes.get(newer.id()) != null);
+    return isConfirmed() && conflicts.stream().anyMatch(newer -> writes.get(newer.id()) != null);
   }
 
   boolean writesHotObject() {
@@ -250,37 +244,8 @@ final class Tx extends Run implements OpenTransaction {
   }
 
   @Override
-  boolean needsReadLock(long id) {
-    return !reserved;
-  }
-
-  @Override
-  void onWaiting() {
-    boolean acknowledged;
-    synchronized (session) {
-      acknowledged = session.readLocks.acknowledge();
-    }
-    if (acknowledged) {
-      session.flush();
-    }
-  }
-
-  void onBodyEnded() {
-    bodyEnded = true;
-    onWaiting();
-  }
-
-  /** One that waits for others gives its read locks up wherever that might be a deadlock. */
-  boolean defers(Reply.Callback callback) {
-    ObjectSet objects = callback.objects();
-    if (acquiring || (bodyEnded && (!callback.leaf() || writes.ids().intersects(objects)))) {
-      return false;
-    }
-    try {
-      return objects.contains(acquired) || reads.intersects(objects);
-    } catch (ArrayIndexOutOfBoundsException growing) {
-      return true;
-    }
+  boolean syncsForHotObject(long nanosSinceSync) {
+    return !reserved && (!isConfirmed() || nanosSinceSync > RESYNC_NANOS);
   }
 
   @Override
@@ -340,10 +305,6 @@ final class Tx extends Run implements OpenTransaction {
       return;
     }
     over = true;
-    synchronized (session) {
-      session.readLocks.open.remove(this);
-    }
-    onWaiting();
     if (placement != null) {
       placement.end(committed);
     }

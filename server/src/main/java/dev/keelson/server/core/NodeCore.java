@@ -100,7 +100,6 @@ public final class NodeCore implements NodeLogic {
     switch (message) {
       case PeerMessage.ToLog toLog -> raft.onMessage(from, toLog);
       case PeerMessage.ToQuorumRead toRead -> quorumRead.onMessage(from, toRead);
-      case PeerMessage.ToCallbacks callback -> gateway.onCallback(from, callback);
       case PeerMessage.ToShards toShards -> shards.onMessage(from, toShards);
       case PeerMessage.StageResult staged -> gateway.onStaged(from, staged);
       case PeerMessage.Result result -> context.onResult(from, result);

@@ -372,7 +372,6 @@ final class Fetches {
                 && sessions.interest().track(session, query.page());
         List<Version> later = new ArrayList<>(0);
         if (tracked) {
-          sessions.onTracked.accept(session, query.page());
           feed.changes().newest(query.page(), Ids.ALL_SLOTS, snapshot, Long.MAX_VALUE, later);
         } else if (query.track()) {
           context.count(Counter.PAGES_NOT_TRACKED);

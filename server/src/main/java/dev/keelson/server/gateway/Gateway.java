@@ -11,7 +11,6 @@ import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Request.Admin;
 import dev.keelson.protocol.Version;
-import dev.keelson.protocol.Write;
 import dev.keelson.server.host.ClientLink;
 import dev.keelson.server.host.Principal.Role;
 import dev.keelson.server.ledger.Decision;
@@ -57,7 +56,6 @@ public final class Gateway implements Feed.Listener {
   private final Fetches fetches;
   private final Contention contention = new Contention();
   private final Commits commits;
-  private final Callbacks callbacks;
   private final Period probing = new Period(PROBE_MICROS);
   private final Period housekeeping = new Period(1_000_000);
   private final Period fading = new Period(10_000_000);
@@ -86,7 +84,6 @@ public final class Gateway implements Feed.Listener {
     this.forwarder = new Forwarder(context, raft);
     this.remotePages = new RemotePages(feed, shards, context.tuning().valueCacheBytes());
     this.fetches = new Fetches(context, feed, sessions, values, reader, remotePages);
-    this.callbacks = new Callbacks(context, raft, feed, sessions);
     this.commits = new Commits(context, raft, feed, sessions, forwarder, contention);
   }
 
@@ -134,10 +131,6 @@ public final class Gateway implements Feed.Listener {
     if (draining && !wasDraining) {
       sessions.closeAll(session -> session.open, Counter.SESSIONS_DROPPED);
     }
-  }
-
-  public void onCallback(int from, PeerMessage.ToCallbacks message) {
-    callbacks.onMessage(from, message);
   }
 
   public void onLinkDown(int node) {
@@ -194,11 +187,7 @@ public final class Gateway implements Feed.Listener {
       case Request.Heartbeat heartbeat -> heartbeat(session, call, heartbeat);
       case Request.Forget forget ->
           Arrays.stream(forget.pages()).forEach(page -> sessions.interest().forget(session, page));
-      case Request.Release release -> {
-        forwarder.release(session, release.reservation());
-        callbacks.unlock(session, release.reservation());
-      }
-      case Request.Acknowledge(long key) -> callbacks.onAcknowledged(session, key);
+      case Request.Release release -> forwarder.release(session, release.reservation());
       default -> {
         session.activeMicros = session.heardMicros;
         if (++session.callsInFlight > Limits.CALLS_IN_FLIGHT) {
@@ -242,22 +231,7 @@ public final class Gateway implements Feed.Listener {
       case Request.Sync sync when session.open -> sync(session, call, sync);
       case Request.Fetch fetch when session.open -> fetches.fetch(session, call, fetch);
       case Request.Scan scan when session.open -> fetches.scan(session, call, scan);
-      case Request.Commit commit when session.open -> commit(session, call, commit);
-      case Request.Acquire(Request.Held held) when session.open ->
-          callbacks.acquire(
-              session,
-              held.id(),
-              () -> sessions.answer(session, call, new Reply.Synced(atHand(List.of(held)))));
-      case Request.Reserve reserve when session.open -> {
-        Runnable then =
-            () ->
-                forwarder.forward(
-                    session,
-                    reserve,
-                    reply -> sessions.answer(session, call, reply, id -> isReserved(reserve, id)));
-        session.writeLocks.put(
-            reserve.reservation(), callbacks.lock(session, reserve.exclusive(), true, then));
-      }
+      case Request.Commit commit when session.open -> commits.commit(session, call, commit);
       case Request.Watch watch when session.open -> watch(session, call, watch.objects());
       case Request.Sequenced sequenced when session.open -> {
         if (forwarder.isFull()) {
@@ -273,24 +247,6 @@ public final class Gateway implements Feed.Listener {
       default ->
           sessions.refuse(
               session, call, Reason.INVALID, "A session must be opened first, and only once");
-    }
-  }
-
-  private void commit(Session session, long call, Request.Commit commit) {
-    ObjectSet writes = ObjectSet.of(commit.writes().stream().mapToLong(Write::id).toArray());
-    Runnable then = () -> commits.commit(session, call, commit);
-    Callbacks.Lock held = session.writeLocks.get(commit.reservation());
-    if (held != null && commit.writes().stream().allMatch(w -> held.objects.contains(w.id()))) {
-      session.writeLocks.put(-call, session.writeLocks.remove(commit.reservation()));
-      then.run();
-      return;
-    }
-    callbacks.unlock(session, commit.reservation());
-    if (feed.changes().conflicts(commit.reads(), ObjectSet.EMPTY, commit.snapshot()).isEmpty()) {
-      boolean leaf = commit.reads().size() <= writes.size();
-      session.writeLocks.put(-call, callbacks.lock(session, writes, leaf, then));
-    } else {
-      then.run(); // It is turned away.
     }
   }
 

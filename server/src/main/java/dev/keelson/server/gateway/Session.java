@@ -2,10 +2,7 @@ package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.server.host.ClientLink;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,14 +41,6 @@ final class Session {
   boolean pushDue;
   long nextPushMicros = Long.MIN_VALUE;
   long[] pins = {};
-
-  /** How often each object that it has no read lock on has been written since. */
-  final Long2IntOpenHashMap recalled = new Long2IntOpenHashMap();
-
-  final Map<Long, Callbacks.Sent> callbacks = new HashMap<>();
-
-  /** By reservation, or by the negated call of their commit. */
-  final Map<Long, Callbacks.Lock> writeLocks = new HashMap<>();
 
   Session(int number, ClientLink link, long now) {
     this.number = number;

@@ -17,8 +17,6 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +46,6 @@ final class Sessions {
   private final List<Session> watchesDue = new ArrayList<>();
   private final List<Session> overflowing = new ArrayList<>();
   private int lastNumber;
-  Consumer<Session> onClosed = _ -> {};
-  BiConsumer<Session, Long> onTracked = (_, _) -> {};
-  BiConsumer<Session, Long> onAnswered = (_, _) -> {};
 
   Sessions(Context context, Feed feed, Values values) {
     this.context = context;
@@ -81,7 +76,6 @@ final class Sessions {
       byNumber.remove(session.number);
       interest.onSessionClosed(session);
       session.link.close();
-      onClosed.accept(session);
     }
   }
 
@@ -121,21 +115,15 @@ final class Sessions {
   /** The same, with the values of the objects that the client is about to read, if not large. */
   void answer(Session session, long call, Reply reply, LongPredicate wanted) {
     session.callsInFlight--;
-    onAnswered.accept(session, call);
     if (reply instanceof Reply.Refused) {
       context.count(Counter.REFUSALS);
     }
     send(session, call, reply, PUSHED_BYTES_PER_ANSWER, wanted);
   }
 
-  /** Speaks first. Only a regained lock needs the changes. */
-  void tell(Session session, Reply reply) {
-    context.count(Counter.PUSHES);
-    if (reply instanceof Reply.Regained) {
-      send(session, 0, reply, PUSHED_BYTES_PER_ANSWER, _ -> false);
-    } else if (!session.closed) {
-      session.link.send(new Answer(0, null, reply));
-    }
+  /** Says something that was not asked for. */
+  void tell(Session session, Reply news) {
+    send(session, 0, news, PUSHED_BYTES_PER_ANSWER, _ -> false);
   }
 
   void refuse(Session session, long call, Reason reason, String message) {

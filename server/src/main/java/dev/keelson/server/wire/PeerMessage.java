@@ -100,18 +100,6 @@ public sealed interface PeerMessage {
       long identity, long round, long term, boolean counts, long commitIndex, List<Integer> voters)
       implements ToQuorumRead {}
 
-  /** For a gateway's callback locking. */
-  sealed interface ToCallbacks extends PeerMessage {}
-
-  @Tag(40)
-  record Recall(long key, int session, ObjectSet objects, boolean leaf) implements ToCallbacks {}
-
-  @Tag(41)
-  record Recalled(long key) implements ToCallbacks {}
-
-  @Tag(42)
-  record Lifted(long key, long index) implements ToCallbacks {}
-
   /** For the sequencer's leader. */
   sealed interface ToSequencer extends PeerMessage {}
 
