@@ -13,8 +13,6 @@ import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.syntax.ArchRuleDefinition;
-import dev.keelson.server.host.Principal;
-import dev.keelson.server.wire.PeerMessage;
 import java.util.Random;
 import java.util.Timer;
 import java.util.stream.Stream;
@@ -63,13 +61,7 @@ class ArchitectureTest {
 
   @Test
   void noServerPackagesFormACycle() {
-    slices()
-        .matching("dev.keelson.server.(**)")
-        .should()
-        .beFreeOfCycles()
-        // The one step back: a forwarded request names its sender in the host's terms.
-        .ignoreDependency(PeerMessage.Forward.class, Principal.class)
-        .check(PRODUCT);
+    slices().matching("dev.keelson.server.(**)").should().beFreeOfCycles().check(PRODUCT);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.keelson.server.host;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
+import dev.keelson.server.wire.Principal;
 
 /** A client's connection. Answers arrive in order, or the connection ends. */
 public interface ClientLink {

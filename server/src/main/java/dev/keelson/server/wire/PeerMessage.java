@@ -7,7 +7,6 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Tag;
 import dev.keelson.protocol.Version;
-import dev.keelson.server.host.Principal;
 import java.util.List;
 
 /** A message from one node to another. */

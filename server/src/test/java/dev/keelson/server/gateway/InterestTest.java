@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.server.host.ClientLink;
-import dev.keelson.server.host.Principal;
+import dev.keelson.server.wire.Principal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

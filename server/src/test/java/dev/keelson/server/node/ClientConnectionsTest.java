@@ -12,7 +12,7 @@ import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.host.ClientLink;
 import dev.keelson.server.host.Host;
-import dev.keelson.server.host.Principal;
+import dev.keelson.server.wire.Principal;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;

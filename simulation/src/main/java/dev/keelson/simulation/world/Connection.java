@@ -7,7 +7,7 @@ import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.host.ClientLink;
-import dev.keelson.server.host.Principal;
+import dev.keelson.server.wire.Principal;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 

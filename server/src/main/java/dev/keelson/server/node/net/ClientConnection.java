@@ -6,7 +6,7 @@ import dev.keelson.protocol.Output;
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.host.ClientLink;
 import dev.keelson.server.host.NodeLogic;
-import dev.keelson.server.host.Principal;
+import dev.keelson.server.wire.Principal;
 import io.netty.channel.Channel;
 import java.util.Objects;
 import java.util.function.Consumer;

@@ -2,7 +2,7 @@ package dev.keelson.server.node.net;
 
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Limits;
-import dev.keelson.server.host.Principal;
+import dev.keelson.server.wire.Principal;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;

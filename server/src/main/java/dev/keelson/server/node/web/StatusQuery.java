@@ -6,7 +6,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.host.ClientLink;
 import dev.keelson.server.host.NodeLogic;
-import dev.keelson.server.host.Principal;
+import dev.keelson.server.wire.Principal;
 
 /**
  * Asks the logic for its status as a client would, so that a web request is refused for the same

@@ -1,4 +1,4 @@
-package dev.keelson.server.host;
+package dev.keelson.server.wire;
 
 /** Who a client is, and what it may do. Without TLS, every client is an admin. */
 public record Principal(String name, Role role) {
