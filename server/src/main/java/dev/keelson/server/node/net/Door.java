@@ -15,6 +15,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -114,11 +116,13 @@ final class Door implements AutoCloseable {
     Thread.startVirtualThread(
         () -> {
           try {
-            connect(address, greeting)
-                .closeFuture()
-                .addListener(_ -> onClosed.accept("it did not answer the hello as that node"));
+            InetSocketAddress target = resolve(address);
+            EventLoop thread = threads.next();
+            thread.execute(() -> connect(thread, target, greeting, onClosed));
           } catch (IOException | IllegalArgumentException e) {
             onClosed.accept(String.valueOf(e.getMessage()));
+          } catch (RejectedExecutionException stopped) {
+            // The node has stopped, so nobody waits for the attempt.
           }
         });
   }
@@ -128,27 +132,40 @@ final class Door implements AutoCloseable {
     threads.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private Channel connect(String address, Dialing greeting) throws IOException {
+  private InetSocketAddress resolve(String address) throws IOException {
     InetSocketAddress target = Addresses.resolve(address);
     if (target.isUnresolved()) {
       throw new IOException("the host is unknown");
     } else if (settings.tls() == null && !target.getAddress().isLoopbackAddress()) {
       throw new IOException("without `credentials`, a node calls only loopback addresses");
-    } else if (threads.isShuttingDown()) {
-      throw new IOException("this node is stopping");
+    }
+    return target;
+  }
+
+  /** Runs on the thread that will own the channel, which thus cannot stop half way through. */
+  private void connect(
+      EventLoop thread, InetSocketAddress target, Dialing greeting, Consumer<String> onClosed) {
+    if (thread.isShuttingDown()) {
+      return;
     }
     ChannelFuture connecting =
         new Bootstrap()
-            .group(threads)
+            .group(thread)
             .channelFactory(Transport.sockets())
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
             .handler(initializer(true, () -> greeting))
-            .connect(target)
-            .awaitUninterruptibly();
-    if (!connecting.isSuccess()) {
-      throw new IOException(connecting.cause().getMessage(), connecting.cause());
-    }
-    return connecting.channel();
+            .connect(target);
+    connecting.addListener(
+        _ -> {
+          if (connecting.isSuccess()) {
+            connecting
+                .channel()
+                .closeFuture()
+                .addListener(_ -> onClosed.accept("it did not answer the hello as that node"));
+          } else {
+            onClosed.accept(String.valueOf(connecting.cause().getMessage()));
+          }
+        });
   }
 
   private ChannelInitializer<Channel> initializer(boolean dialing, Supplier<Greeting> greeting) {
