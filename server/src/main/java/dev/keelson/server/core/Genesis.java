@@ -12,6 +12,8 @@ import java.util.Objects;
 
 /** The first entry of a new database's log. Nothing else ever creates one. */
 public final class Genesis {
+  static final long INDEX = 1;
+
   private Genesis() {}
 
   public static int defaultShards(int nodes) {
@@ -42,6 +44,6 @@ public final class Genesis {
     }
     byte[] state =
         Feed.CODEC.encode(new Feed.Image(Ledger.Image.founded(identity, topology), List.of()));
-    return new WalRecord.Snapshot(new LogSnapshot(1, 1, voters, state));
+    return new WalRecord.Snapshot(new LogSnapshot(INDEX, 1, voters, state));
   }
 }

@@ -203,6 +203,9 @@ public final class NodeCore implements NodeLogic {
       waiting.add("has an empty disk, and waits for the database from the other nodes");
     } else if (raft.leader() == 0 && raft.foreignNode() != 0) {
       waiting.add("belongs to another database than node " + raft.foreignNode());
+    } else if (raft.leader() == 0 && raft.lastIndex() == Genesis.INDEX) {
+      waiting.add(
+          "holds a new database, and waits for all of nodes " + raft.voters() + " to start");
     } else if (raft.leader() == 0 && raft.isRejoining()) {
       waiting.add(
           "has restarted, and waits for a majority that did not, or for all of nodes "
@@ -211,7 +214,7 @@ public final class NodeCore implements NodeLogic {
     } else if (raft.leader() == 0) {
       waiting.add("waits for nodes " + raft.voters() + " to elect the sequencer's leader");
     } else if (raft.isRejoining()) {
-      waiting.add("has restarted, and is catching up with the sequencer's log");
+      waiting.add("is catching up with the sequencer's log");
     }
     if (context.host().diskIsFull()) {
       waiting.add("is out of disk space, and refuses writes");
