@@ -2,36 +2,58 @@ package dev.keelson.client.internal;
 
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Gets the client an incarnation when it first needs one, and another when that one is spent. */
+/**
+ * Gets the client an incarnation when it first needs one, and another when that one is spent. One
+ * thread asks and the others wait, since each incarnation pushes an older one out of the ledger.
+ */
 final class Registrar {
   private final Session session;
+  private final List<Platform.Signal> waiting = new ArrayList<>();
   private @Nullable Incarnation current;
+  private boolean asking;
 
   Registrar(Session session) {
     this.session = session;
   }
 
   Incarnation incarnation(Cache cache, Caller caller) {
-    Incarnation known = usable(cache);
-    if (known != null) {
-      return known;
-    }
-    long id = caller.call(cache, new Request.Register(), Reply.Registered.class).client();
-    synchronized (session) {
-      Incarnation winner = usable(cache);
-      current = winner != null ? winner : new Incarnation(id, cache);
-      return current;
+    while (true) {
+      Platform.Signal answered = null;
+      synchronized (session) {
+        if (cache.isVoid()) {
+          throw new HistoryChangedException();
+        } else if (current != null && current.isUsable()) {
+          return current;
+        } else if (asking) {
+          answered = session.platform.newSignal();
+          waiting.add(answered);
+        }
+        asking = true;
+      }
+      if (answered == null) {
+        ask(cache, caller);
+      } else if (!answered.await(caller.deadlineNanos())) {
+        caller.checkTime();
+      }
     }
   }
 
-  private @Nullable Incarnation usable(Cache cache) {
-    synchronized (session) {
-      if (cache.isVoid()) {
-        throw new HistoryChangedException();
+  private void ask(Cache cache, Caller caller) {
+    try {
+      long id = caller.call(cache, new Request.Register(), Reply.Registered.class).client();
+      synchronized (session) {
+        current = new Incarnation(id, cache);
       }
-      return current != null && current.isUsable() ? current : null;
+    } finally {
+      synchronized (session) {
+        asking = false;
+        waiting.forEach(Platform.Signal::raise);
+        waiting.clear();
+      }
     }
   }
 }
