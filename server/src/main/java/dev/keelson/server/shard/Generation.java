@@ -38,12 +38,7 @@ final class Generation {
       for (long place = head; place != NOWHERE; ) {
         byte[] chunk = chunks[(int) (place >>> 32)];
         int at = (int) place;
-        if (!visitor.visit(
-            (long) LONG.get(chunk, at),
-            (long) LONG.get(chunk, at + NUMBER),
-            chunk,
-            at + VALUE,
-            (int) INT.get(chunk, at + LENGTH))) {
+        if (!visit(chunk, at, visitor)) {
           return;
         }
         place = (long) LONG.get(chunk, at + PREVIOUS);
@@ -120,17 +115,19 @@ final class Generation {
       }
       for (; found != 0; found &= found - 1) {
         long place = places[Long.numberOfTrailingZeros(found)];
-        byte[] chunk = chunks[(int) (place >>> 32)];
-        int at = (int) place;
-        if (!visitor.visit(
-            (long) LONG.get(chunk, at),
-            (long) LONG.get(chunk, at + NUMBER),
-            chunk,
-            at + VALUE,
-            (int) INT.get(chunk, at + LENGTH))) {
+        if (!visit(chunks[(int) (place >>> 32)], (int) place, visitor)) {
           return;
         }
       }
     }
+  }
+
+  private static boolean visit(byte[] chunk, int at, ObjectVisitor visitor) {
+    return visitor.visit(
+        (long) LONG.get(chunk, at),
+        (long) LONG.get(chunk, at + NUMBER),
+        chunk,
+        at + VALUE,
+        (int) INT.get(chunk, at + LENGTH));
   }
 }
