@@ -22,7 +22,7 @@ final class DrainNodeCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     Membership membership = new Membership(connection, folder, this);
-    membership.drain(node);
+    membership.drain(membership.member(node).node());
     if (!noWait) {
       membership.awaitGone(node);
       membership.awaitBalance();

@@ -27,7 +27,10 @@ public interface Admin extends AutoCloseable {
   /** Adds a node, or changes its address or zone and ends its draining. */
   void addNode(int node, String address, String zone);
 
-  /** Starts moving everything off a node, alive or dead. It then leaves the cluster. */
+  /**
+   * Starts moving everything off a node, alive or dead. It then leaves the cluster. Does nothing if
+   * there is no such node, so it may be repeated.
+   */
   void drainNode(int node);
 
   /** Shuts out every certificate with this name. */

@@ -64,6 +64,10 @@ public final class Ids {
     return id > 0 && id < firstOf(MAX_SHARDS);
   }
 
+  public static boolean isValidPageNumber(long number) {
+    return number == pageNumber(number);
+  }
+
   public static boolean isValidPage(long page) {
     return page >= 0 && page < pageOf(MAX_SHARDS, 0);
   }

@@ -77,7 +77,7 @@ public sealed interface Reply {
     UNKNOWN_CLIENT,
     /** Another client has locked an object. */
     LOCKED,
-    /** A lock that the commit relied on has lapsed. */
+    /** A lock that the commit relied on has lapsed, or one is asked for under a spent number. */
     LOCK_LOST,
     LIMIT,
     DENIED,

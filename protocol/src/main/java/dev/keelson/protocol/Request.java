@@ -106,9 +106,16 @@ public sealed interface Request {
    */
   @Tag(13)
   record Reserve(long reservation, ObjectSet shared, ObjectSet exclusive, long holdMillis)
-      implements Sequenced {}
+      implements Sequenced {
+    public int pageCount() {
+      return shared.pageCount() + exclusive.pageCount();
+    }
+  }
 
-  /** Takes a lock, numbered by its client. Answered {@link Reply.Done}. */
+  /**
+   * Takes a lock, numbered by its client from 1 upwards. Answered {@link Reply.Done}. Once it or a
+   * later one has ended it is refused as lost, so that a late copy cannot take it again.
+   */
   @Tag(14)
   record Lock(long client, long lock, ObjectSet objects) implements Sequenced {}
 

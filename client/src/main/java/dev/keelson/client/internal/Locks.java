@@ -98,6 +98,9 @@ final class Locks implements Session.Tenant {
         synchronized (session) {
           incarnation.onForgotten();
         }
+      } else if (reply instanceof Reply.Refused refused
+          && refused.reason() == Reply.Reason.LOCK_LOST) {
+        caller.checkTime(); // Another thread's later lock overtook it, so it needs a new number.
       } else {
         Caller.expect(reply, Reply.Done.class);
         return held;

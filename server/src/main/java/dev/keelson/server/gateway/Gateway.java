@@ -233,20 +233,24 @@ public final class Gateway implements Feed.Listener {
       case Request.Scan scan when session.open -> fetches.scan(session, call, scan);
       case Request.Commit commit when session.open -> commits.commit(session, call, commit);
       case Request.Watch watch when session.open -> watch(session, call, watch.objects());
-      case Request.Sequenced sequenced when session.open -> {
-        if (forwarder.isFull()) {
-          sessions.refuse(
-              session, call, Reason.OVERLOADED, "Too many requests are waiting for the sequencer");
-        } else {
-          forwarder.forward(
-              session,
-              sequenced,
-              reply -> sessions.answer(session, call, reply, id -> isReserved(sequenced, id)));
-        }
-      }
+      case Request.Sequenced sequenced when session.open -> forward(session, call, sequenced);
       default ->
           sessions.refuse(
               session, call, Reason.INVALID, "A session must be opened first, and only once");
+    }
+  }
+
+  private void forward(Session session, long call, Request.Sequenced request) {
+    if (ForwardChecks.check(request) instanceof Reply.Refused refusal) {
+      sessions.answer(session, call, refusal);
+    } else if (forwarder.isFull()) {
+      sessions.refuse(
+          session, call, Reason.OVERLOADED, "Too many requests are waiting for the sequencer");
+    } else {
+      forwarder.forward(
+          session,
+          request,
+          reply -> sessions.answer(session, call, reply, id -> isReserved(request, id)));
     }
   }
 

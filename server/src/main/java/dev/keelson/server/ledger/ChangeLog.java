@@ -96,7 +96,7 @@ public final class ChangeLog {
   /** Some of the known versions after a number that replace a read or delete a blind write. */
   public List<Version> conflicts(ObjectSet reads, ObjectSet blind, long after) {
     List<Version> conflicts = new ArrayList<>();
-    for (int i = 0; i < blind.pageCount(); i++) {
+    for (int i = 0; i < blind.pageCount() && conflicts.size() < MOST_CONFLICTS; i++) {
       int start = conflicts.size();
       newest(blind.page(i), blind.mask(i), after, Long.MAX_VALUE, conflicts);
       conflicts

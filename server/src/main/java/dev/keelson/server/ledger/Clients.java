@@ -13,16 +13,22 @@ import org.jspecify.annotations.Nullable;
 
 /** The client incarnations that the sequencer has issued, each with its lanes' last outcomes. */
 public final class Clients {
-  /** Past this many, the one that has gone longest without a commit is forgotten. */
+  // Past either bound, the client that has gone longest without a commit is forgotten.
   private static final int MOST_CLIENTS = 50_000;
+  private static final int MOST_LANES = 1 << 21;
 
-  /** By lane, the last sequence number and its commit number, or 0 if it was fenced. */
-  public record Image(long client, String name, long[] sequences, long[] numbers) {}
+  /**
+   * By lane, the last sequence number and its commit number, or 0 if it was fenced.
+   *
+   * @param endedLock the highest number among its locks that were released or have lapsed
+   */
+  public record Image(long client, String name, long[] sequences, long[] numbers, long endedLock) {}
 
   private static final class Client {
     final String name;
     long[] sequences = {};
     long[] numbers = {};
+    long endedLock;
 
     Client(String name) {
       this.name = name;
@@ -31,12 +37,15 @@ public final class Clients {
 
   private final Long2ObjectLinkedOpenHashMap<Client> byRecentUse =
       new Long2ObjectLinkedOpenHashMap<>();
+  private int lanes;
 
   Clients(List<Image> images) {
     for (Image image : images) {
       Client client = new Client(image.name);
       client.sequences = image.sequences.clone();
       client.numbers = image.numbers.clone();
+      client.endedLock = image.endedLock;
+      lanes += client.sequences.length;
       byRecentUse.put(image.client, client);
     }
   }
@@ -60,14 +69,23 @@ public final class Clients {
     return number == 0 ? new Reply.Fenced() : new Reply.Committed(number);
   }
 
+  /** Whether a request for this lock may be a late copy, from before the lock ended. */
+  public boolean mayHaveEnded(long client, long lock) {
+    return byRecentUse.get(client) instanceof Client known && lock <= known.endedLock;
+  }
+
   public static boolean isWellFormed(TxId id) {
     return id.lane() >= 0 && id.lane() < Limits.LANES && id.sequence() > 0;
   }
 
   void register(long client, String name) {
     byRecentUse.put(client, new Client(name));
-    if (byRecentUse.size() > MOST_CLIENTS) {
-      byRecentUse.removeFirst();
+    forgetOldest();
+  }
+
+  void onLockEnded(long client, long lock) {
+    if (byRecentUse.get(client) instanceof Client known) {
+      known.endedLock = Math.max(known.endedLock, lock);
     }
   }
 
@@ -75,6 +93,8 @@ public final class Clients {
   void settle(TxId id, long number) {
     Client client = Objects.requireNonNull(byRecentUse.getAndMoveToLast(id.client()));
     if (id.lane() >= client.sequences.length) {
+      lanes += id.lane() + 1 - client.sequences.length;
+      forgetOldest();
       client.sequences = Arrays.copyOf(client.sequences, id.lane() + 1);
       client.numbers = Arrays.copyOf(client.numbers, id.lane() + 1);
     }
@@ -88,7 +108,18 @@ public final class Clients {
     byRecentUse.forEach(
         (id, client) ->
             images.add(
-                new Image(id, client.name, client.sequences.clone(), client.numbers.clone())));
+                new Image(
+                    id,
+                    client.name,
+                    client.sequences.clone(),
+                    client.numbers.clone(),
+                    client.endedLock)));
     return images;
+  }
+
+  private void forgetOldest() {
+    while (byRecentUse.size() > MOST_CLIENTS || lanes > MOST_LANES) {
+      lanes -= byRecentUse.removeFirst().sequences.length;
+    }
   }
 }

@@ -75,7 +75,7 @@ public final class Ledger {
     topology = image.topology;
     shards = new ArrayList<>(image.shards);
     clients = new Clients(image.clients);
-    locks = new Locks(image.locks);
+    locks = new Locks(image.locks, clients);
     revoked = new TreeSet<>(image.revoked);
   }
 

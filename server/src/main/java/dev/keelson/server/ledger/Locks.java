@@ -25,8 +25,11 @@ public final class Locks {
 
   private final Map<Long, Holder> holders = new TreeMap<>();
   private final Long2ObjectOpenHashMap<List<Command.Lock>> byPage = new Long2ObjectOpenHashMap<>();
+  private final Clients clients;
+  private int lockedPages;
 
-  Locks(List<Image> images) {
+  Locks(List<Image> images, Clients clients) {
+    this.clients = clients;
     images.forEach(image -> image.locks.forEach(lock -> add(lock, image.heardMillis)));
   }
 
@@ -51,8 +54,9 @@ public final class Locks {
     return holders.get(client) instanceof Holder holder ? holder.objects : 0;
   }
 
+  /** A page counts once for each lock on it. */
   public int lockedPages() {
-    return byPage.size();
+    return lockedPages;
   }
 
   void add(Command.Lock lock, long timeMillis) {
@@ -60,15 +64,18 @@ public final class Locks {
     holder.heardMillis = timeMillis;
     holder.locks.put(lock.lock(), lock);
     holder.objects += lock.objects().size();
+    lockedPages += lock.objects().pageCount();
     for (int i = 0; i < lock.objects().pageCount(); i++) {
       byPage.computeIfAbsent(lock.objects().page(i), _ -> new ArrayList<>(1)).add(lock);
     }
   }
 
   void remove(long client, long number) {
+    clients.onLockEnded(client, number);
     if (holders.get(client) instanceof Holder holder
         && holder.locks.remove(number) instanceof Command.Lock lock) {
       holder.objects -= lock.objects().size();
+      lockedPages -= lock.objects().pageCount();
       if (holder.locks.isEmpty()) {
         holders.remove(client);
       }

@@ -31,6 +31,7 @@ import java.util.stream.Stream;
 final class Placer {
   private static final long FRESH_REPORT_MICROS = 1_500_000;
   private static final long ABANDON_MOVE_MICROS = 30_000_000;
+  private static final int MOST_OPENED_AT_ONCE = 64;
 
   private record Heard(Report report, long micros) {}
 
@@ -56,13 +57,12 @@ final class Placer {
   }
 
   Reply allocate(Request.Allocate request) {
-    if (request.pages() < 1 || request.pages() > Limits.ALLOCATION_PAGES) {
-      return new Refused(
-          Reason.LIMIT, "Ask for 1 to " + Limits.ALLOCATION_PAGES + " pages at a time");
-    }
     int shard = Ids.shard(request.near());
     if (request.near() == 0 || !ledger.topology().hasShard(shard) || !hasRoom(shard)) {
       shard = nextShardWithRoom();
+    }
+    if (!hasPagesLeft(shard)) {
+      return new Refused(Reason.UNAVAILABLE, "No shard has pages left until another is opened");
     }
     long first = ledger.shard(shard).nextPage();
     tip.log(new Command.Allocate(shard, first + request.pages()));
@@ -70,12 +70,6 @@ final class Placer {
   }
 
   Reply addNode(Admin.AddNode add) {
-    if (add.node() < 1
-        || add.address().isEmpty()
-        || Math.max(add.address().length(), add.zone().length()) > Limits.NAME_CHARS) {
-      return new Refused(
-          Reason.INVALID, "A node needs a number from 1, an address and a short zone name");
-    }
     if (ledger.topology().nodes().stream()
         .anyMatch(node -> node.id() != add.node() && node.address().equals(add.address()))) {
       return new Refused(Reason.INVALID, "Another node has the address " + add.address());
@@ -88,7 +82,7 @@ final class Placer {
     Topology topology = ledger.topology();
     Node node = topology.node(id).orElse(null);
     if (node == null) {
-      return new Refused(Reason.INVALID, "There is no node " + id);
+      return Reply.DONE; // An empty node may leave before the first answer reaches the operator.
     }
     if (topology.nodes().stream().filter(other -> other.id() != id && !other.draining()).count()
         < topology.replication()) {
@@ -103,12 +97,11 @@ final class Placer {
   }
 
   Reply provision(Admin.Provision request) {
-    if (request.shard() < 0
-        || request.shard() >= Ids.MAX_SHARDS
-        || request.nextPage() != Ids.pageNumber(request.nextPage())) {
-      return new Refused(Reason.INVALID, "There can be no such shard or page");
-    }
     Topology topology = ledger.topology();
+    if (request.shard() >= shardCount() + MOST_OPENED_AT_ONCE) {
+      return new Refused(
+          Reason.LIMIT, "At most " + MOST_OPENED_AT_ONCE + " shards can be opened at once");
+    }
     while (!topology.hasShard(request.shard())) {
       Placement placement = new Layout(topology, this::isUsable).newShard();
       if (placement == null) {
@@ -278,7 +271,11 @@ final class Placer {
   }
 
   private boolean isBelowCap(int shard) {
-    return ledger.shard(shard).bytes() < context.tuning().shardBytes();
+    return ledger.shard(shard).bytes() < context.tuning().shardBytes() && hasPagesLeft(shard);
+  }
+
+  private boolean hasPagesLeft(int shard) {
+    return Ids.isValidPageNumber(ledger.shard(shard).nextPage() + Limits.ALLOCATION_PAGES);
   }
 
   private Stream<ReplicaReport> reports(int shard) {

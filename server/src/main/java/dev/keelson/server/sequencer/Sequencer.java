@@ -8,7 +8,6 @@ import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Request.Admin;
 import dev.keelson.protocol.TxId;
-import dev.keelson.server.ledger.Clients;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.replication.Raft;
@@ -176,9 +175,6 @@ public final class Sequencer {
   }
 
   private Reply resolve(Principal principal, TxId id) {
-    if (!Clients.isWellFormed(id)) {
-      return new Refused(Reason.INVALID, "That is not a transaction id");
-    }
     Refused refusal = Validator.checkOwner(tip.ledger(), id.client(), principal.name());
     if (refusal != null
         && refusal.reason() == Reason.DENIED
@@ -198,8 +194,8 @@ public final class Sequencer {
       return refusal;
     } else if (ledger.locks().stands(request.client(), request.lock())) {
       return Reply.DONE;
-    } else if (request.objects().size() == 0) {
-      return new Refused(Reason.INVALID, "A lock needs at least one object");
+    } else if (ledger.clients().mayHaveEnded(request.client(), request.lock())) {
+      return new Refused(Reason.LOCK_LOST, "That lock, or a later one, has already ended");
     } else if (ledger.locks().objectsHeldBy(request.client()) + request.objects().size()
         > Limits.LOCKED_OBJECTS) {
       return new Refused(

@@ -13,6 +13,9 @@ import java.util.List;
 public sealed interface PeerMessage {
   Codec<PeerMessage> CODEC = Codec.of(PeerMessage.class);
 
+  /** A message that names more pages than this is bulk. */
+  int BULK_PAGES = 20_000;
+
   /** Whether it may be large, and so must not hold up heartbeats and commits. */
   default boolean bulk() {
     return false;
@@ -124,13 +127,21 @@ public sealed interface PeerMessage {
       implements ToSequencer {
     @Override
     public boolean bulk() {
-      return reads.pageCount() > 20_000;
+      return reads.pageCount() > BULK_PAGES;
     }
   }
 
   @Tag(11)
-  record Forward(long call, Principal principal, Request.Sequenced request)
-      implements ToSequencer {}
+  record Forward(long call, Principal principal, Request.Sequenced request) implements ToSequencer {
+    @Override
+    public boolean bulk() {
+      return switch (request) {
+        case Request.Reserve reserve -> reserve.pageCount() > BULK_PAGES;
+        case Request.Lock lock -> lock.objects().pageCount() > BULK_PAGES;
+        default -> false;
+      };
+    }
+  }
 
   /** Passes on a client's heartbeat. */
   @Tag(12)

@@ -2,6 +2,7 @@ package dev.keelson.server.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.TxId;
@@ -52,6 +53,19 @@ class LedgerTest {
     assertThat(ledger.locks().heldAgainst(9, 128)).isNull();
     assertThat(ledger.locks().heldAgainst(9, 129).client()).isEqualTo(2);
     assertThat(ledger.locks().heldAgainst(2, 129)).isNull();
+  }
+
+  @Test
+  void clientsWithManyLanesAreForgottenSoonerOldestFirst() {
+    for (long client = 1; client <= 2100; client++) {
+      ledger.apply(new Command.Register(client, "ann"));
+      commit(new TxId(client, Limits.LANES - 1, 1));
+    }
+    assertThat(ledger.image().clients()).hasSize(2048);
+    assertThat(ledger.clients().outcome(new TxId(52, Limits.LANES - 1, 1)))
+        .isEqualTo(new Reply.Unknown());
+    assertThat(ledger.clients().outcome(new TxId(53, Limits.LANES - 1, 1)))
+        .isEqualTo(new Reply.Committed(53));
   }
 
   private void commit(TxId id) {

@@ -1,0 +1,57 @@
+package dev.keelson.server.gateway;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.Reply.Refused;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Request.Admin;
+import dev.keelson.server.ledger.Clients;
+import org.jspecify.annotations.Nullable;
+
+/** Turns away a request that is malformed or past a limit, before it travels to the sequencer. */
+final class ForwardChecks {
+  private static final int MOST_RESERVED_PAGES =
+      Limits.TRANSACTION_READS + Limits.TRANSACTION_WRITES;
+
+  private ForwardChecks() {}
+
+  /** What is wrong with the request whatever the ledger holds, or null. */
+  static @Nullable Refused check(Request.Sequenced request) {
+    return switch (request) {
+      case Request.Allocate(long _, int pages) when pages < 1 || pages > Limits.ALLOCATION_PAGES ->
+          limit("Ask for 1 to " + Limits.ALLOCATION_PAGES + " pages at a time");
+      case Request.Resolve resolve when !Clients.isWellFormed(resolve.id()) ->
+          invalid("That is not a transaction id");
+      case Request.Reserve reserve when reserve.reservation() < 1 ->
+          invalid("A reservation needs a positive number");
+      case Request.Reserve reserve when reserve.pageCount() > MOST_RESERVED_PAGES ->
+          limit("A reservation may cover " + MOST_RESERVED_PAGES + " pages at most");
+      case Request.Lock lock when lock.lock() < 1 || lock.objects().pageCount() == 0 ->
+          invalid("A lock needs a positive number and at least one object");
+      case Request.Lock lock when lock.objects().size() > Limits.LOCKED_OBJECTS ->
+          limit("A lock may cover " + Limits.LOCKED_OBJECTS + " objects at most");
+      case Admin.AddNode(int node, String address, String zone)
+          when node < 1 || address.isEmpty() || isLong(address) || isLong(zone) ->
+          invalid("A node needs a number from 1, an address and a short zone name");
+      case Admin.Revoke(String name) when isLong(name) ->
+          limit("A name may have " + Limits.NAME_CHARS + " characters at most");
+      case Admin.Provision(int shard, long nextPage)
+          when shard < 0 || shard >= Ids.MAX_SHARDS || !Ids.isValidPageNumber(nextPage) ->
+          invalid("There can be no such shard or page");
+      default -> null;
+    };
+  }
+
+  private static boolean isLong(String name) {
+    return name.length() > Limits.NAME_CHARS;
+  }
+
+  private static Refused invalid(String message) {
+    return new Refused(Reason.INVALID, message);
+  }
+
+  private static Refused limit(String message) {
+    return new Refused(Reason.LIMIT, message);
+  }
+}
