@@ -221,9 +221,7 @@ final class Seat {
       case READ -> read(catalogue.some(6));
       case UPDATE -> update(catalogue.some(4), catalogue.some(3));
       case BULK -> {
-        // Without a cache, its thousands of round trips would outlast any patience.
-        long[] ids =
-            options.cacheBytes() < Workload.ROOMY_CACHE_BYTES ? new long[0] : catalogue.takeBulk();
+        long[] ids = catalogue.takeBulk();
         transact(Kind.UPDATE, operation -> database().write(tx -> body(operation).load(tx, ids)));
         read(ids);
       }

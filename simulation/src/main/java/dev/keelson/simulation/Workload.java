@@ -22,7 +22,7 @@ final class Workload implements AutoCloseable {
   /** A commit whose outcome its caller never learned. */
   record Doubt(Operation operation, String transactionId) {}
 
-  static final long ROOMY_CACHE_BYTES = 16 << 20;
+  private static final long ROOMY_CACHE_BYTES = 4 << 20;
 
   private final World world;
   private final Cluster cluster;

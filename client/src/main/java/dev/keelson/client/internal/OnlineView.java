@@ -21,6 +21,7 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
 
   private volatile long snapshot;
   private long pageId = NO_PAGE;
+  private @Nullable FetchedPages fetched;
   private boolean ended;
 
   private long endedNanos;
@@ -60,6 +61,8 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
     page = cache.page(pageId);
     if (page != null) {
       page.touch(clock);
+    } else if (fetched != null) {
+      page = fetched.get(pageId);
     }
     return true;
   }
@@ -80,6 +83,10 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
   final void load(long id, Need need) {
     Fetcher.Found found = fetcher.load(cache, snapshot, id, need == Need.VALUE);
     page = found.page();
+    if (page != null && found.waited()) {
+      fetched = fetched == null ? new FetchedPages() : fetched;
+      fetched.add(page);
+    }
     at.pointAt(found.copy());
     hits += found.waited() ? 0 : 1;
     misses += found.waited() ? 1 : 0;
@@ -124,6 +131,7 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
       endedNanos = session.platform.nanoTime();
       pageId = NO_PAGE;
       page = null;
+      fetched = null;
       synchronized (session) {
         cache.close(this);
         session.counters.hits += hits;
