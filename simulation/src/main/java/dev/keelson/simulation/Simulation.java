@@ -92,6 +92,7 @@ public final class Simulation {
     workload.startResting(holdTransactionsOpen);
     nemesis.heal();
     cluster.network().setConditions(setup.conditions().calmed());
+    audit.awaitHealth();
     nemesis.awaitOrders();
     audit.awaitHealth();
     workload.redirect(audit.members());
