@@ -103,6 +103,8 @@ public final class Nemesis {
           kind.target == Target.CLIENT ? random.nextInt(scene.fleet().size()) : nodes.removeFirst();
       strikes.add(new Strike(scene, kind, victim, random.split()));
     }
+    boolean diskToSpare = hasDiskToSpare(strikes);
+    strikes.forEach(strike -> strike.mayKillForGood = diskToSpare);
     return strikes;
   }
 
@@ -110,19 +112,16 @@ public final class Nemesis {
   private boolean fits(FaultKind kind, List<Strike> others) {
     long alike = others.stream().filter(other -> other.kind.target == kind.target).count();
     boolean sharesBystanders = others.stream().anyMatch(other -> touchesBystanders(other.kind));
-    long disksLost = others.stream().filter(other -> losesDisk(other.kind)).count();
-    if (losesDisk(kind) && disksLost >= (rig.replication - 1) / 2) {
-      return false;
-    }
     return switch (kind.target) {
+      case DISK -> hasDiskToSpare(others);
       case CLIENT -> alike == 0;
-      case NODE, DISK, CLUSTER, MEMBERSHIP -> !(touchesBystanders(kind) && sharesBystanders);
+      case NODE, CLUSTER, MEMBERSHIP -> !(touchesBystanders(kind) && sharesBystanders);
     };
   }
 
-  /** A drained node that is killed never comes back. */
-  private static boolean losesDisk(FaultKind kind) {
-    return kind.target == Target.DISK || kind.target == Target.MEMBERSHIP;
+  private boolean hasDiskToSpare(List<Strike> strikes) {
+    long lost = strikes.stream().filter(strike -> strike.kind.target == Target.DISK).count();
+    return lost < (rig.replication - 1) / 2;
   }
 
   private static boolean touchesBystanders(FaultKind kind) {

@@ -42,6 +42,9 @@ final class Strike {
   /** Whether callers are promised no error, if no other fault overlaps. */
   boolean tolerated = true;
 
+  /** Whether a node may be killed while it drains, which loses one more disk. */
+  boolean mayKillForGood;
+
   String client = "";
   final List<String> notes = new ArrayList<>();
 
@@ -315,9 +318,9 @@ final class Strike {
   private void drainNode() throws InterruptedException {
     insist(() -> rig.admin.drainNode(victim));
     Thread.sleep(random.nextLong(300));
-    if (bystanders.isEmpty() || choose("killing it")) {
+    if (mayKillForGood && (bystanders.isEmpty() || choose("killing it"))) {
       cluster.kill(victim);
-    } else {
+    } else if (!bystanders.isEmpty()) {
       crash(bystanders.get(random.nextInt(bystanders.size())));
     }
     rig.members.remove(victim);
