@@ -105,11 +105,9 @@ class ScenarioTest {
     List<Machine> others = scene.followers();
     User writer = scene.connect(others.getFirst());
     long id = writer.create(1)[0];
-    Probe probe = new Probe(scene.cluster.addWorkstation(), old, "probe");
+    Probe probe = scene.open(old);
+    long client = ((Reply.Registered) scene.ask(probe, new Request.Register())).client();
     List<Reply> replies = new ArrayList<>();
-    probe.send(new Request.Open(0, 0, 0), _ -> probe.send(new Request.Register(), replies::add));
-    scene.await("registration", () -> !replies.isEmpty());
-    long client = ((Reply.Registered) replies.removeFirst()).client();
 
     old.setDiskStuck(true);
     scene.strandLeader();
@@ -374,6 +372,24 @@ class ScenarioTest {
     assertThatThrownBy(() -> user.call(db -> db.write(tx -> tx.put(id, value))))
         .isInstanceOf(OverloadedException.class);
     assertThat(leader.measure("staged_bytes")).isBetween(bound, bound + value.length);
+  }
+
+  @Test
+  void aTransactionFetchesEachPageOnceEvenWithoutACache() {
+    Scene scene = new Scene();
+    long[] ids = scene.connect(scene.leader()).create(10);
+    User user = scene.connect(scene.leader(), options -> options.withCacheBytes(0));
+    List<Reply> fetches = scene.repliesTo(Request.Fetch.class);
+    user.call(
+        db ->
+            db.write(
+                tx -> {
+                  for (int i = 0; i < 1000; i++) {
+                    long id = ids[i % ids.length];
+                    tx.create(tx.get(id), id);
+                  }
+                }));
+    assertThat(fetches).hasSize(ids.length);
   }
 
   @Test

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 
 /** A calm cluster of three nodes, for scripts in which one thing goes wrong at one moment. */
@@ -34,9 +35,9 @@ final class Scene {
     final Workstation workstation = cluster.addWorkstation();
     private final Database database;
 
-    private User(Machine gateway, Duration timeout) {
+    private User(Machine gateway, UnaryOperator<ClientOptions> settings) {
       ClientOptions options =
-          ClientOptions.of(gateway.address()).withCacheBytes(1 << 22).withTimeout(timeout);
+          settings.apply(ClientOptions.of(gateway.address()).withCacheBytes(1 << 22));
       database = workstation.call(() -> Client.connect(options, workstation));
     }
 
@@ -103,7 +104,11 @@ final class Scene {
   }
 
   User connect(Machine gateway, Duration timeout) {
-    return new User(gateway, timeout);
+    return connect(gateway, options -> options.withTimeout(timeout));
+  }
+
+  User connect(Machine gateway, UnaryOperator<ClientOptions> settings) {
+    return new User(gateway, settings);
   }
 
   Machine leader() {
@@ -121,6 +126,20 @@ final class Scene {
 
   void await(String what, BooleanSupplier condition) {
     world.await(Cluster.PATIENCE_MICROS, condition, () -> "no " + what + cluster.describe());
+  }
+
+  /** Opens a bare session. */
+  Probe open(Machine gateway) {
+    Probe probe = new Probe(cluster.addWorkstation(), gateway, "probe");
+    ask(probe, new Request.Open(0, 0, 0));
+    return probe;
+  }
+
+  Reply ask(Probe probe, Request request) {
+    List<Reply> replies = new ArrayList<>();
+    probe.send(request, replies::add);
+    await("reply to " + request, () -> !replies.isEmpty());
+    return replies.getFirst();
   }
 
   /** Has an operator make a change through one gateway. */

@@ -1,0 +1,67 @@
+package dev.keelson.simulation;
+
+import static dev.keelson.simulation.world.World.MILLIS;
+import static dev.keelson.simulation.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.client.Watch;
+import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Network.Cut;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** How long a link that fails in silence holds a client up, on the simulation's clock. */
+class PausesTest {
+  private final Scene scene = new Scene();
+
+  @Test
+  void aLeaderThatIsHeardButCannotHearStepsDown() {
+    Machine deaf = scene.leader();
+    scene.world.run(SECONDS);
+    scene
+        .followers()
+        .forEach(other -> scene.cluster.network().cut(other.id(), deaf.id(), Cut.DROPS));
+    scene.world.run(450 * MILLIS);
+    assertThat(deaf.status().leader()).isZero();
+    scene.world.run(500 * MILLIS);
+    assertThat(scene.cluster.leader()).isPresent().get().isNotEqualTo(deaf);
+  }
+
+  @Test
+  void aGatewayThatHasLostOnlyTheLeaderSendsItsClientsAway() {
+    Machine gateway = scene.followers().getFirst();
+    User user = scene.connect(gateway);
+    long id = user.create(1)[0];
+    scene.cut(gateway, scene.leader());
+    assertThat(microsToWrite(user, id)).isLessThan(1400 * MILLIS);
+    assertThat(gateway.measure("sessions_dropped")).isPositive();
+  }
+
+  @Test
+  void pushedChangesDoNotKeepAClientWithAGatewayThatCannotHearIt() {
+    Machine gateway = scene.followers().getFirst();
+    User watcher = scene.connect(gateway);
+    User writer = scene.connect(scene.leader());
+    long[] ids = writer.create(2);
+    List<Watch.Change> told = new ArrayList<>();
+    watcher.call(db -> db.watch(new long[] {ids[0]}, told::addAll));
+    for (long i = 0; i < 100; i++) {
+      scene.world.after(i * MILLIS * 50, () -> writer.startIncrement(ids[0]));
+    }
+    scene.cluster.network().cut(watcher.workstation.site(), gateway.id(), Cut.STALLS);
+    assertThat(microsToWrite(watcher, ids[1])).isLessThan(1200 * MILLIS);
+    assertThat(told).hasSizeGreaterThan(3);
+  }
+
+  private long microsToWrite(User user, long id) {
+    long start = scene.world.nowMicros();
+    return user.call(
+            db -> {
+              db.write(tx -> tx.put(id, new byte[] {1}));
+              return scene.world.nowMicros();
+            })
+        - start;
+  }
+}
