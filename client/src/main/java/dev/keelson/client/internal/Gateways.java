@@ -1,7 +1,9 @@
 package dev.keelson.client.internal;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,7 @@ final class Gateways {
   private final Platform platform;
   private final List<String> given;
   private final List<String> order = new ArrayList<>();
+  private final Set<String> unreached = new HashSet<>();
   private int next;
   private int failures;
   private boolean drawn;
@@ -41,9 +44,12 @@ final class Gateways {
     return !order.getFirst().equals(address);
   }
 
-  /** Makes this gateway the next to be tried, unless the client was given its choice. */
+  /**
+   * Makes this gateway the next to be tried, unless the client was given its choice, or was sent
+   * there before and did not get in.
+   */
   boolean follow(String address) {
-    if (given.size() == 1) {
+    if (given.size() == 1 || !unreached.add(address)) {
       return false;
     }
     order.remove(address);
@@ -55,6 +61,7 @@ final class Gateways {
   /** Notes a session's start. Its gateway will be the last to be tried again. */
   void onOpened(String address, List<String> learned) {
     failures = 0;
+    unreached.remove(address);
     drawn = true;
     arrange(learned, address);
   }
