@@ -1,6 +1,5 @@
 package dev.keelson.server.gateway;
 
-import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
@@ -25,7 +24,6 @@ import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Principal.Role;
 import dev.keelson.server.wire.Topology;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,18 +33,9 @@ import java.util.function.Supplier;
 public final class Gateway implements Feed.Listener {
   private static final int MOST_SESSIONS = 20_000;
   private static final int MOST_WANTED = 64;
-  private static final int MOST_PINS = 4096;
-  private static final long PROBE_MICROS = 100_000;
-
-  /** How long the gateway may fail to see the present before it sends its workstations away. */
-  private static final long CUT_OFF_MICROS = 500_000;
-
-  /** The same while it hears the voters, who may just be holding an election. */
-  private static final long STALLED_MICROS = 1_000_000;
 
   private final Context context;
   private final Raft raft;
-  private final QuorumRead quorumRead;
   private final Feed feed;
   private final Supplier<NodeStatus> status;
   private final Values values;
@@ -56,14 +45,10 @@ public final class Gateway implements Feed.Listener {
   private final Fetches fetches;
   private final Contention contention = new Contention();
   private final Commits commits;
-  private final Period probing = new Period(PROBE_MICROS);
+  private final Presence presence;
+  private final Heartbeats heartbeats;
   private final Period housekeeping = new Period(1_000_000);
   private final Period fading = new Period(10_000_000);
-  private final LongOpenHashSet announcedPins = new LongOpenHashSet();
-
-  /** When the unanswered probe was sent, or never. */
-  private long probeMicros = Long.MAX_VALUE;
-
   private boolean draining;
 
   public Gateway(
@@ -76,7 +61,6 @@ public final class Gateway implements Feed.Listener {
       Supplier<NodeStatus> status) {
     this.context = context;
     this.raft = raft;
-    this.quorumRead = quorumRead;
     this.feed = feed;
     this.status = status;
     this.values = new Values(context, shards, reader);
@@ -85,6 +69,8 @@ public final class Gateway implements Feed.Listener {
     this.remotePages = new RemotePages(feed, shards, context.tuning().valueCacheBytes());
     this.fetches = new Fetches(context, feed, sessions, values, reader, remotePages);
     this.commits = new Commits(context, raft, feed, sessions, forwarder, contention);
+    this.presence = new Presence(context, quorumRead, sessions);
+    this.heartbeats = new Heartbeats(context, feed, sessions, forwarder);
   }
 
   public ClientLink.Listener onConnect(ClientLink link) {
@@ -153,12 +139,10 @@ public final class Gateway implements Feed.Listener {
     sessions.tick();
     forwarder.tick();
     commits.tick();
-    watchOwnHealth(now);
+    presence.tick(now);
     if (housekeeping.isDue(now)) {
       sessions.lapseSilent();
-      announcedPins.clear();
-      announce(
-          sessions.all().stream().flatMapToLong(session -> Arrays.stream(session.pins)).toArray());
+      heartbeats.renewPins();
     }
     if (fading.isDue(now)) {
       contention.fade();
@@ -184,7 +168,7 @@ public final class Gateway implements Feed.Listener {
       return;
     }
     switch (request) {
-      case Request.Heartbeat heartbeat -> heartbeat(session, call, heartbeat);
+      case Request.Heartbeat heartbeat -> heartbeats.onHeartbeat(session, call, heartbeat);
       case Request.Forget forget ->
           Arrays.stream(forget.pages()).forEach(page -> sessions.interest().forget(session, page));
       case Request.Release release -> forwarder.release(session, release.reservation());
@@ -272,7 +256,7 @@ public final class Gateway implements Feed.Listener {
       sessions.close(session);
       return;
     }
-    whenPresent(
+    presence.whenPresent(
         session,
         () -> {
           Ledger ledger = feed.ledger();
@@ -296,7 +280,7 @@ public final class Gateway implements Feed.Listener {
 
   private void sync(Session session, long call, Request.Sync request) {
     long arrivedMicros = session.heardMicros;
-    whenPresent(
+    presence.whenPresent(
         session,
         () -> {
           context.count(Counter.SYNCS);
@@ -306,16 +290,6 @@ public final class Gateway implements Feed.Listener {
               call,
               new Reply.Synced(request.wanted().isEmpty() ? List.of() : atHand(request.wanted())));
         });
-  }
-
-  /** A gateway that cannot see the present takes on no more waiting than it has. */
-  private void whenPresent(Session session, Runnable task) {
-    if (isStalled(context.now())) {
-      context.count(Counter.SESSIONS_DROPPED);
-      sessions.close(session);
-    } else {
-      quorumRead.whenPresent(task);
-    }
   }
 
   private List<Version> atHand(List<Request.Held> wanted) {
@@ -356,59 +330,9 @@ public final class Gateway implements Feed.Listener {
     }
   }
 
-  private void heartbeat(Session session, long call, Request.Heartbeat heartbeat) {
-    if (Math.max(heartbeat.reservations().length, heartbeat.pins().length)
-        > Limits.HEARTBEAT_ITEMS) {
-      session.link.send(
-          new Answer(
-              call,
-              null,
-              new Reply.Refused(Reason.LIMIT, "Too many reservations or pinned snapshots")));
-      return;
-    }
-    if (session.open) {
-      if (heartbeat.lockingClient() != 0 || heartbeat.reservations().length > 0) {
-        forwarder.hint(
-            new PeerMessage.Renew(
-                session.name, heartbeat.lockingClient(), heartbeat.reservations()));
-      }
-      session.pins = heartbeat.pins();
-      announce(session.pins);
-    }
-    session.link.send(new Answer(call, null, Reply.DONE));
-  }
-
-  /** Tells every node of the pins that it has not heard of in this second. */
-  private void announce(long[] pins) {
-    long[] fresh =
-        pins.length == 0
-            ? pins
-            : Arrays.stream(pins)
-                .filter(pin -> announcedPins.size() < MOST_PINS && announcedPins.add(pin))
-                .toArray();
-    if (fresh.length > 0) {
-      feed.members().forEach(node -> context.send(node, new PeerMessage.Pins(fresh)));
-    }
-  }
-
   private void turnAway(Session session, long call) {
     sessions.refuse(
         session, call, Reason.DENIED, "The credentials of " + session.name + " have been revoked");
     sessions.close(session);
-  }
-
-  private void watchOwnHealth(long now) {
-    if (isStalled(now)) {
-      sessions.closeAll(
-          session -> session.open || session.callsInFlight > 0, Counter.SESSIONS_DROPPED);
-    } else if (probeMicros == Long.MAX_VALUE && !sessions.all().isEmpty() && probing.isDue(now)) {
-      probeMicros = now;
-      quorumRead.whenPresent(() -> probeMicros = Long.MAX_VALUE);
-    }
-  }
-
-  private boolean isStalled(long now) {
-    return probeMicros < now - CUT_OFF_MICROS
-        && (probeMicros < now - STALLED_MICROS || quorumRead.isCutOff());
   }
 }

@@ -1,0 +1,72 @@
+package dev.keelson.server.gateway;
+
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.support.Context;
+import dev.keelson.server.wire.PeerMessage;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+
+/** Passes on what heartbeats keep alive: leases to the sequencer, and pins to every node. */
+final class Heartbeats {
+  private static final int MOST_PINS = 4096;
+
+  private final Context context;
+  private final Feed feed;
+  private final Sessions sessions;
+  private final Forwarder forwarder;
+  private final LongOpenHashSet announcedPins = new LongOpenHashSet();
+
+  Heartbeats(Context context, Feed feed, Sessions sessions, Forwarder forwarder) {
+    this.context = context;
+    this.feed = feed;
+    this.sessions = sessions;
+    this.forwarder = forwarder;
+  }
+
+  void onHeartbeat(Session session, long call, Request.Heartbeat heartbeat) {
+    if (Math.max(heartbeat.reservations().length, heartbeat.pins().length)
+        > Limits.HEARTBEAT_ITEMS) {
+      session.link.send(
+          new Answer(
+              call,
+              null,
+              new Reply.Refused(Reason.LIMIT, "Too many reservations or pinned snapshots")));
+      return;
+    }
+    if (session.open) {
+      if (heartbeat.lockingClient() != 0 || heartbeat.reservations().length > 0) {
+        forwarder.hint(
+            new PeerMessage.Renew(
+                session.name, heartbeat.lockingClient(), heartbeat.reservations()));
+      }
+      session.pins = heartbeat.pins();
+      announce(session.pins);
+    }
+    session.link.send(new Answer(call, null, Reply.DONE));
+  }
+
+  /** Called once a second. */
+  void renewPins() {
+    announcedPins.clear();
+    announce(
+        sessions.all().stream().flatMapToLong(session -> Arrays.stream(session.pins)).toArray());
+  }
+
+  /** Tells every node of the pins that it has not heard of in this second. */
+  private void announce(long[] pins) {
+    long[] fresh =
+        pins.length == 0
+            ? pins
+            : Arrays.stream(pins)
+                .filter(pin -> announcedPins.size() < MOST_PINS && announcedPins.add(pin))
+                .toArray();
+    if (fresh.length > 0) {
+      feed.members().forEach(node -> context.send(node, new PeerMessage.Pins(fresh)));
+    }
+  }
+}
