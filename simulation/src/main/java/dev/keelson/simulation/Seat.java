@@ -11,6 +11,7 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.Snapshot;
+import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.Watch;
 import dev.keelson.client.internal.Client;
@@ -24,6 +25,7 @@ import dev.keelson.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -142,34 +144,24 @@ final class Seat {
 
   /** Creates the hot objects. */
   Optional<KeelsonException> populate() {
-    return transact(
-        Kind.UPDATE,
-        operation ->
-            database()
-                .write(
-                    tx -> {
-                      Body body = body(operation);
-                      catalogue.clear();
-                      long last = 0;
-                      for (int i = 0; i < catalogue.hot(); i++) {
-                        last = body.create(tx, world.chance(0.6) ? 0 : last);
-                      }
-                    }));
+    return write(
+        (body, tx) -> {
+          catalogue.clear();
+          long last = 0;
+          for (int i = 0; i < catalogue.hot(); i++) {
+            last = body.create(tx, world.chance(0.6) ? 0 : last);
+          }
+        });
   }
 
   /** Reads some objects and changes others. Returns the library's complaint, if any. */
   Optional<KeelsonException> update(long[] reads, long[] writes) {
-    return transact(
-        Kind.UPDATE,
-        operation ->
-            database()
-                .write(
-                    tx -> {
-                      Body body = body(operation);
-                      body.read(tx, reads);
-                      body.write(tx, writes);
-                      body.finish(tx);
-                    }));
+    return write(
+        (body, tx) -> {
+          body.read(tx, reads);
+          body.write(tx, writes);
+          body.finish(tx);
+        });
   }
 
   Optional<KeelsonException> read(long[] ids) {
@@ -222,7 +214,7 @@ final class Seat {
       case UPDATE -> update(catalogue.some(4), catalogue.some(3));
       case BULK -> {
         long[] ids = catalogue.takeBulk();
-        transact(Kind.UPDATE, operation -> database().write(tx -> body(operation).load(tx, ids)));
+        write((body, tx) -> body.load(tx, ids));
         read(ids);
       }
       case EXPLICIT -> transact(Kind.UPDATE, this::explicit);
@@ -319,6 +311,11 @@ final class Seat {
       }
       busyThreads++;
     }
+  }
+
+  private Optional<KeelsonException> write(BiConsumer<Body, Transaction> work) {
+    return transact(
+        Kind.UPDATE, operation -> database().write(tx -> work.accept(body(operation), tx)));
   }
 
   private Body body(Operation operation) {
