@@ -38,15 +38,25 @@ for cycles, and a wrong number fails the replay. The torture run's checker uses 
 |---|---|---|
 | After a whole-cluster restart, a voter added since the last checkpoint had no address. If its disk was empty too, the group never re-formed | one seed in 6,000 | d9dcca0 |
 | A client that stayed on one gateway while all nodes were replaced knew no address once that one left | one seed in 4,000 | 605a6ff |
+| A client with a tiny cache fetched a page each time that a bulk transaction turned back to it: thousands of round trips | a call that outlasted the audit's patience | see below |
 
-Both stopped progress. No seed has shown a wrong answer from the product. The two ways to lose a
+All stopped progress. No seed has shown a wrong answer from the product. The two ways to lose a
 commit were found by the [model](rejoining-model.md), before the simulation ran.
 
 The other failing seeds were the simulation's own mistakes: founding on a node that does not vote, a
-read into too small a buffer, a checkpoint slowed to hours, a staging limit below one transaction, a
-bulk load through a client with no cache, and a drain that landed after the audit had begun.
+read into too small a buffer, a checkpoint slowed to hours, a staging limit below one transaction, and
+a drain that landed after the audit had begun.
 
 [broken-invariants.md](broken-invariants.md) shows that the checks can fail.
+
+## Changes to the simulation after it failed
+
+Each was read again later, to see whether the test or the product had been wrong.
+
+| commit | change | verdict |
+|---|---|---|
+| f9fb128 | Gave bulk loads only to clients with a large cache, and made that cache four times larger | The product was at fault. Both are undone, and a transaction now keeps the last 4 MiB of pages that it fetched. Keeping them in the cache instead was rejected: eviction under an open transaction would no longer have been tested |
+| e2624d7 | Waits for the operator's changes before the audit | The test was wrong: it gave the clients their addresses while its own drain was still to land. But the wait added up to 12 s to the 90 s allowed for recovery, so recovery is now demanded before it as well |
 
 ## Results
 

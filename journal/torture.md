@@ -62,7 +62,8 @@ elections and drop their sessions; a run on cores that other programs saturated 
 
 The first run's counters did not add up to the known commits. That audit took a forgotten outcome for an abort,
 and the likely cause is that thousands of threads each registered a new incarnation when their client's lanes
-were spent, which pushed old ones out of the sequencer's 50,000. This was not confirmed. The audit now counts
+were spent, which pushed old ones out of the sequencer's 50,000. This was not confirmed, but the threads now share
+one registration. The audit now counts
 forgotten outcomes; later runs had none and added up exactly.
 
 ## Other checks
@@ -78,7 +79,12 @@ forgotten outcomes; later runs had none and added up exactly.
 
 - The run with four violations wiped one node while it drained another and killed that one for good. Both held
   shard 6, so two of its three disks were gone, which is outside the promise. The third replica lacked a write and
-  waited, saying why, rather than serve. The schedule now counts such a node as a lost disk (36bac59).
+  waited, saying why, rather than serve. The test was wrong, but its first repair (36bac59) went too far: with
+  three replicas it kept every disk fault apart from adding or draining a node, which is within the promise.
+  They overlap again, and only the killing of the draining node is left out when no disk can be spared.
+- The time between making the dataset and the first update counted as a pause, although the workstations had not
+  started. 0bdc5ce leaves out commits that only create. Read again, it is as strict: no fault is dealt before every
+  workstation has committed, and leaving a commit out after that can only lengthen a gap.
 - Two outages of over 30 s came from keeping a killed node down until a backup returned, while another node had
   restarted. The backup was waiting for that very node.
 
