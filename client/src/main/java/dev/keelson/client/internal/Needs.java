@@ -5,7 +5,10 @@ import dev.keelson.protocol.Request;
 /** What an update's runs have shown it to need, and so whether and what it reserves. */
 final class Needs {
   /** A body this short that lost to a passing writer is likely to win next time, unaided. */
-  private static final long SHORT_BODY_NANOS = 4_000_000;
+  private static final long SHORT_BODY_NANOS = 8_000_000;
+
+  /** Each reservation makes a hot object's writers wait, so a short body tries twice without. */
+  private static final int UNAIDED_RETRIES = 2;
 
   /** More pages than this are not reserved just in case. */
   private static final int MODEST_PAGES = 1024;
@@ -34,7 +37,8 @@ final class Needs {
   /** Learns from a run that did not commit. */
   void onLost(Tx tx) {
     learnFrom(tx);
-    wantsTurn = ++losses > 1 || isLong() || tx.lostARaceToWrite() || tx.writesHotObject();
+    wantsTurn =
+        ++losses > UNAIDED_RETRIES || isLong() || tx.lostARaceToWrite() || tx.writesHotObject();
   }
 
   /** Whether the next run should reserve first. */

@@ -38,7 +38,7 @@ final class WriteAheadLog implements Closeable {
   private static final int OVERRUN_BYTES = 256 << 20;
 
   /** Under load, syncs start at least this far apart. Each costs as much as a few commits. */
-  private static final long PACE_MICROS = Long.getLong("keelson.logPace", 1000);
+  private static final long PACE_MICROS = 1000;
 
   /** A lone commit's stage and decision are not held up. */
   private static final int UNPACED_SYNCS = 4;
