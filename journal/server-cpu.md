@@ -1,0 +1,72 @@
+# Where the server's time goes
+
+Unless a line says otherwise, figures are single runs on an otherwise idle 32-vCPU virtual machine whose host had other tenants, with 400
+workstations. Runs of one build differed by 10% or more, so only the large steps mean much. The final figures are in
+`docs/performance.md`.
+
+## The profile is flat, and mostly wake-ups
+
+On this machine a loopback round trip between two processes costs 33 µs of CPU on one side, and an fsync 75 to 190 µs. A `peak-a` profile
+at 13,000 transactions a second (shared machine):
+
+| | share |
+|---|---|
+| sending, most of it the kernel waking the receiver | 21% |
+| the log's thread | 17% |
+| receiving, polling and sleeping | about 15% |
+| page reads from RocksDB (2% of transactions) | 7% |
+| checkpoints | 6% |
+| encoding and decoding | 8% |
+| validation, ordering, the feed, interest | under 10% |
+
+So the cost is a fixed part for each turn of the loop and each fsync, and a part for each request. The logic hardly matters. We had
+expected validation and invalidation to lead.
+
+## Pacing
+
+A node's loop and its log each leave a least interval between turns under load, with a burst allowance so that a lone commit is not held.
+
+| turn / sync interval | `peak-a` offered | server cores | per core-second | read p50 | hot write p50 |
+|---|---|---|---|---|---|
+| 400 / 1,000 µs (kept) | 30,000 | 2.42 | 12,421 | 3.1 ms | 10 ms |
+| 800 / 2,000 µs | 30,000 | 2.04 | 14,743 | 4.3 ms | 32 ms |
+| 400 / 1,000 µs, later build | 26,000 | 2.39 | 10,899 | 2.6 ms | 11 ms |
+| 500 / 2,000 µs, quorum reads 900 µs apart | 26,000 | 2.25 | 11,551 | 3.0 ms | 15 ms |
+
+Both runs at 30,000 missed the latency limits, because the workstations had used up their cores. Slower paces are cheaper, but a
+commit crosses about ten turns, and the deck plan's changes go one after another at 50 a second. We guessed that the 50 ms limit on
+updates left room for a 2 to 4 ms pace. It does not: the hot object's queue decides. A third pace, on the sequencer's proposals, only added
+latency and went in `64d7f15`.
+
+## The collector
+
+ZGC's heap is shared memory, which gets no huge pages on a stock kernel. At 30,000 a second it used 3.10 cores against 2.42 for G1 with huge
+pages (the ZGC run, `3676696`, was also the first in its sandbox, which flatters G1). G1 pauses a node for 4 to 10 ms every few seconds.
+
+## The workstations set the ceiling
+
+A `peak-a` transaction reads about 1,100 objects of 400 bytes from a cache far larger than the processor's, and costs its workstation about
+650 µs. So 28 cores offer at most some 30,000 transactions a second, and the servers' fixed costs are spread over no more than that.
+
+- Packing changes in place (`c9ddaa9`) removed two dependent cache misses for a changed object, which were 10 to 16% of a worker's profile.
+  The gain in CPU per transaction was within the noise (660 µs before, 634 to 674 after).
+- Touching a whole page on its third read, so that the misses overlap, made it worse: 690 against 674 µs on `peak-a`, and 1,131 against
+  1,079 on `peak-b`. It is `SWEEP`.
+
+## The tail of `peak-b` is a convoy
+
+A fifth of the transactions read the deck plan, and about a fifth of those lose to one of its changes. When every loser reserved, some
+reader always held the plan, its writers waited, and a 200 ms stall took seconds to clear.
+
+| a short body reserves | at 11,000 a second: update p99 | hot write p50 | hot write p99 |
+|---|---|---|---|
+| after its second loss | 1,499 ms | 489 ms | 2,933 ms |
+| after its third loss (kept, `706369e`) | 76 ms | 18 ms | 313 ms |
+
+The second row also counts a body as short up to 10 ms instead of 4; 8 was kept. Once a queue had formed, scanning every waiting turn
+after each release took 10% of server time. A waiting turn is now looked at only when its blocker ends.
+
+## Not tried
+
+io_uring, letting one replica of three sync lazily, connections between nodes that carry both directions, and client sockets on more than
+one thread. From the profile, none is worth more than about a tenth.
