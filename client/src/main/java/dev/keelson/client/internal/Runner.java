@@ -30,7 +30,7 @@ final class Runner {
 
   /** The second run starts from a sync sent after the call began, so there is no third. */
   <T extends @Nullable Object> T read(Cache cache, Function<View, T> body) {
-    long present = client.fetcher.sync(cache);
+    long present = start(cache, reads);
     for (boolean first = true; ; first = false) {
       Run run = new Run(session, client.fetcher, cache, present);
       T value;
