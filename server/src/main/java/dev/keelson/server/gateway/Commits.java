@@ -249,7 +249,6 @@ final class Commits {
       phase = Phase.STAGING;
       resendMicros = context.now() + RESEND_MICROS + Staged.transferMicros(bytes);
       deadlineMicros = context.now() + STAGING_MICROS + Staged.transferMicros(bytes);
-      ask(); // Unsafe: it breaks I1, to show the most that overlapping could gain.
       return true;
     }
 
