@@ -23,8 +23,6 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
   private long pageId = NO_PAGE;
   private @Nullable FetchedPages fetched;
   private boolean ended;
-  private int readsOfPage;
-  int swept;
 
   private long endedNanos;
   private long hits;
@@ -54,15 +52,11 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
   /** Makes this the page at hand, and tells whether it was not already. */
   final boolean turnTo(long id) {
     if (Ids.page(id) == pageId) {
-      if (++readsOfPage == 3 && page != null) {
-        swept += page.sweep();
-      }
 
       return false;
     }
     checkOpen();
     pageId = Ids.page(id);
-    readsOfPage = 1;
 
     page = cache.page(pageId);
     if (page != null) {

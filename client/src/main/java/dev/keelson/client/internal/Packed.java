@@ -105,14 +105,6 @@ final class Packed {
     return next;
   }
 
-  int sweep() {
-    int sum = 0;
-    for (int at = 0; at < Math.min(end, 40 << 10); at += 64) {
-      sum += bytes[at];
-    }
-    return sum;
-  }
-
   private static int sizeOf(int length) {
     return Long.BYTES + Math.max(0, length);
   }

@@ -114,10 +114,6 @@ final class Page {
   }
 
   @SuppressWarnings("ReferenceEquality") // Results are cached by decoder identity.
-  int sweep() {
-    return packed.sweep();
-  }
-
   @Nullable Object decoded(int slot, long number, Object decoder) {
     @Nullable Decoded[] all = decoded;
     for (Decoded one = all == null ? null : all[slot]; one != null; one = one.other) {
