@@ -60,8 +60,9 @@ most. Times are in milliseconds.
 
 - The first run of the hybrid at 200 ms is left out of the table. It met the heaviest interference (56 ms a commit), and starved 139
   transactions at 52 a second. The table has its second run.
-- The optimistic scheme's `spiral` collapsed on a disturbed machine (26 ms a commit, 4 tx/s, 89 attempts). Its `silent` run is the
-  same load on a calm one, since frozen clients do nothing to it. So at 20 ms it works until something slows it, and does not recover.
+- The optimistic scheme's `spiral` collapsed on a disturbed machine (26 ms a commit, 4 tx/s, 89 attempts), and again when
+  repeated (10 ms, 5 tx/s). Its `silent` run is the same load on a calmer one, since frozen clients do nothing to it.
+  So at 20 ms it is on the edge, and neither run that went over came back.
 
 ## Where each wins
 
