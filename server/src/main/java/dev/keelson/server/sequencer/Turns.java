@@ -35,6 +35,10 @@ import org.jspecify.annotations.Nullable;
  * <p>That makes rounds. Readers go together whenever no writer waits, and none of them waits for
  * another meanwhile, so a writer waits for one reader's length and the writers before it. Writers
  * that never let up lose their lead at each boundary, to all the readers that are due.
+ *
+ * <p>Once writers queue, readers would fall between every two of them, and each would add its
+ * length to the queue. So a reader takes the place of one that is overdue and no shorter, if there
+ * is one.
  */
 final class Turns {
   private static final long LEASE_MICROS = Limits.RESERVATION_LEASE_MILLIS * 1000;
@@ -71,6 +75,10 @@ final class Turns {
     long roundMicros;
 
     long placeMicros = NO_PLACE;
+
+    /** Whether its place is another's. It passes that on to nobody, so the place ends in time. */
+    boolean joined;
+
     int timesPassed;
     Waiter waiter;
     boolean granted;
@@ -217,7 +225,9 @@ final class Turns {
         turn.claims.add(new Claim(turn, shared.page(i), shared.mask(i), 0));
       }
     }
-    turn.placeMicros = turn.roundMicros == 0 ? context.now() : NO_PLACE;
+    if (turn.roundMicros == 0) {
+      takePlace(turn, context.now());
+    }
     for (Claim claim : turn.claims) {
       claimsByPage.computeIfAbsent(claim.page, _ -> new ArrayList<>(2)).add(claim);
     }
@@ -261,8 +271,27 @@ final class Turns {
       }
     }
     long round = turn.roundMicros;
-    turn.placeMicros = Math.ceilDiv(context.now() + round / 2, round) * round;
+    takePlace(turn, Math.ceilDiv(context.now() + round / 2, round) * round);
     unexamined.add(turn);
+  }
+
+  /** Its own place, or the earliest of an overdue turn that waits to read the same object. */
+  private void takePlace(Turn turn, long ownMicros) {
+    long place = ownMicros;
+    for (Claim claim : turn.claims) {
+      for (Claim other : claimsOn(claim.page)) {
+        Turn reader = other.turn;
+        if ((claim.shared & other.shared) != 0
+            && !reader.granted
+            && !reader.joined
+            && reader.roundMicros >= turn.roundMicros
+            && reader.placeMicros < context.now()) {
+          place = Math.min(place, reader.placeMicros);
+        }
+      }
+    }
+    turn.placeMicros = place;
+    turn.joined = place != ownMicros;
   }
 
   private void grant(Turn turn) {

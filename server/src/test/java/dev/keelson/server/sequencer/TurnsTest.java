@@ -36,6 +36,21 @@ class TurnsTest {
   }
 
   @Test
+  void quickReadersDoNotFallBetweenEveryTwoQueuedWriters() {
+    write(1, PLAN);
+    for (long reader = 2; reader <= 6; reader += 2) {
+      host.now += 1_000;
+      reserve(new Request.Reserve(reader, ObjectSet.of(PLAN), ObjectSet.EMPTY, 0));
+      host.now += 1_000;
+      write(reader + 1, PLAN);
+    }
+    release(1);
+    assertThat(granted).containsExactly(1L, 2L, 4L, 6L);
+    List.of(2L, 4L, 6L, 3L, 5L).forEach(this::release);
+    assertThat(granted).endsWith(3L, 5L, 7L);
+  }
+
+  @Test
   void aReaderThatWaitsForAnotherHoldsUpNoWriter() {
     reserve(new Request.Reserve(1, ObjectSet.EMPTY, ObjectSet.of(KEEL), 20));
     reserve(new Request.Reserve(2, ObjectSet.of(PLAN), ObjectSet.of(KEEL), 20));
