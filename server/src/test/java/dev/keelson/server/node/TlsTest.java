@@ -10,6 +10,7 @@ import dev.keelson.protocol.Wire;
 import dev.keelson.server.wire.PeerMessage.AskPresent;
 import dev.keelson.server.wire.Principal;
 import java.io.IOException;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -109,8 +111,13 @@ class TlsTest {
     try (Caller known = callWith(authority.issue("ada", "reader"));
         Caller unknown = new Caller(node, withoutCertificate())) {
       assertThat(known.http("GET /", "db.example")).startsWith("HTTP/1.1 200");
-      assertThatThrownBy(() -> unknown.http("GET /", "localhost")).isInstanceOf(IOException.class);
+      try {
+        assertThat(unknown.http("GET /", "localhost")).isEmpty();
+      } catch (SocketException | SSLException reset) {
+        // The node's close is a reset if the request reached it first.
+      }
     }
+    Puppet.await(() -> node.measure("connections_dropped") == 1);
   }
 
   @Test
