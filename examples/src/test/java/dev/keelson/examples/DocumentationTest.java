@@ -1,7 +1,6 @@
 package dev.keelson.examples;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.keelson.testkit.TestDatabase;
 import java.nio.file.Files;
@@ -33,7 +32,6 @@ class DocumentationTest {
   @ValueSource(strings = {"README.md", "docs/guide.md"})
   void everyJavaBlockRuns(String page) throws Exception {
     Path file = Path.of("..", page);
-    assumeTrue(!page.equals("README.md") || Files.exists(file));
     List<String> programs = programs(Files.readString(file));
     assertThat(programs).isNotEmpty();
     try (var database = TestDatabase.start()) {
