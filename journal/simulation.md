@@ -76,6 +76,9 @@ Seeds 1 to 100,000 passed at e2624d7, in 623 s on 8 threads of a busy 32-core ma
 An earlier attempt, at f9fb128, was stopped when seed 61,983 failed, with a client stranded by a late
 drain.
 
+With bulk loads given to every client again, seeds 100,001 to 130,000 passed. The hang had been rare:
+seeds 1 to 12,000 passed without the repair too, so a scenario now counts the fetches.
+
 The tests run 500 seeds a core, on 8 cores at most. On 2 cores the module's tests took 63 s.
 
 ## Not covered

@@ -82,6 +82,7 @@ forgotten outcomes; later runs had none and added up exactly.
   waited, saying why, rather than serve. The test was wrong, but its first repair (36bac59) went too far: with
   three replicas it kept every disk fault apart from adding or draining a node, which is within the promise.
   They overlap again, and only the killing of the draining node is left out when no disk can be spared.
+  Five minutes of just these faults on 5 nodes, under a light load, then had 55 faults, 9 such overlaps and no violation.
 - The time between making the dataset and the first update counted as a pause, although the workstations had not
   started. 0bdc5ce leaves out commits that only create. Read again, it is as strict: no fault is dealt before every
   workstation has committed, and leaving a commit out after that can only lengthen a gap.
