@@ -72,3 +72,8 @@ One object's writers go one at a time, each for a grant and two durable rounds. 
 16 ms, 50 changes a second were all that the plan could take, and both the crowded and the 200 ms runs starved. So did one
 20 ms run, at 45 ms a commit; the same build and command then held a p99 of 118 ms, at 7 ms a commit. With a plan of 1 MB, which its
 writers upload whole, two runs reached 52 and 27 changes a second, and both queued for seconds.
+
+`silent --cache-mb 10 --seconds 20 --kill-node leader` kept every writer's wait to 1.2 s, but there the leader dies after the frozen
+reservations have lapsed. With `--seconds 5` it dies within their lease, and both such runs failed: waits of 8 s and 20 s, at load
+averages of 32 and 77, with syncs of 35 and 350 ms. Whether the machine or the fail-over caused that is not known. On the
+simulation's clock one writer behind one frozen holder waits under 2 s, at each of four moments of the fail-over.
