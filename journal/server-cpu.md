@@ -51,7 +51,7 @@ A `peak-a` transaction reads about 1,100 objects of 400 bytes from a cache far l
 - Packing changes in place (`c9ddaa9`) removed two dependent cache misses for a changed object, which were 10 to 16% of a worker's profile.
   The gain in CPU per transaction was within the noise (660 µs before, 634 to 674 after).
 - Touching a whole page on its third read, so that the misses overlap, made it worse: 690 against 674 µs on `peak-a`, and 1,131 against
-  1,079 on `peak-b`. It is `SWEEP`.
+  1,079 on `peak-b`. It is `9f2ab36`.
 
 ## The tail of `peak-b` is a convoy
 

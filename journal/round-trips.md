@@ -1,0 +1,34 @@
+# Round trips: starting on the cache, and overlapping the two durable rounds
+
+Both were built both ways and run alternately, three times each, with 60 workstations for 8 s. The machine was shared, at load averages
+up to 58, and several runs were swamped, so the counts are sound and the times are rough.
+
+## A read-only transaction: one round trip or two
+
+It must hear from a server after its body ends. It may also sync before the body (`54eee8c`), or start on the cache, sync when it first
+touches a hot object, and run again if something that it read had changed.
+
+| `peak-a` at 4,000 a second | requests per transaction | read p50 | per server core-second |
+|---|---|---|---|
+| start on the cache (kept) | 1.37, 1.34, 1.45 | 2.1, 518, 11.9 ms | 3,349, 2,613, 2,774 |
+| sync first | 2.22, 2.20, 2.22 | 4.4, 228, 23.8 ms | 2,633, 3,257, 2,726 |
+
+At this rate the servers' fixed costs hide the difference in CPU. Requests are what grows with load, and starting on the cache saves 38% of
+them, for about 8% more runs of the body.
+
+For updates we guessed the same and were wrong. In `peak-b` neighbours write all the time, and starting stale gave 1.56 to 1.69 attempts
+in overloaded runs, against 1.18 to 1.37 with a sync first. Each client now measures how often its stale starts fail, and syncs first
+above 40% for reads and 15% for updates (`f49d82a`). One threshold of 15% for both raised `peak-a` to 1.57 requests.
+
+## An update: stage then order, or both at once
+
+`1104f92` asks the sequencer as soon as the stage is sent. That breaks I1, so it only bounds what a safe version could gain.
+
+| `peak-b` at 780 a second | update p50 | hot write p50 | per server core-second |
+|---|---|---|---|
+| in sequence (kept) | 6.9, 6.9, 7.0 ms | 9.3, 9.3, 9.5 ms | 646, 676, 573 |
+| overlapped | 8.7, 5.3, 4.1 ms | 13.6, 7.4, 5.3 ms | 634, 642, 622 |
+
+So it saves 2 to 3 ms of 7 at best, and no CPU. A safe version must hold the feed at each decision until its writes are known to be durable,
+and recover the undetermined ones after a failure. A dead shard would then stall everyone for a while, which I8 forbids. It is the first
+thing to try again if hot objects must change faster: their writers saturate once a commit takes about 16 ms.
