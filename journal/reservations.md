@@ -77,3 +77,7 @@ writers upload whole, two runs reached 52 and 27 changes a second, and both queu
 reservations have lapsed. With `--seconds 5` it dies within their lease, and both such runs failed: waits of 8 s and 20 s, at load
 averages of 32 and 77, with syncs of 35 and 350 ms. Whether the machine or the fail-over caused that is not known. On the
 simulation's clock one writer behind one frozen holder waits under 2 s, at each of four moments of the fail-over.
+
+Two more such runs, at load averages of 35 to 45, had longest waits of 6.1 and 2.9 s. Nothing hung in them: a new leader stood within
+half a second, and the second run's worst wait then fell second by second as the writers' backlog drained, at 40 ms a commit. So the
+2 s aim across a fail-over is missed on a busy machine and untried on a quiet one.
