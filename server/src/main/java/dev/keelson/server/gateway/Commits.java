@@ -70,6 +70,10 @@ final class Commits {
   private final Stager stager;
   private final Affinity affinity;
   private final Set<Commit> queued = new LinkedHashSet<>();
+
+  /** Bulk commits that have started. Their first parts can fill the room that the rest need. */
+  private final Set<Commit> bulk = new LinkedHashSet<>();
+
   private final Long2ObjectLinkedOpenHashMap<Commit> inFlight =
       new Long2ObjectLinkedOpenHashMap<>();
 
@@ -135,8 +139,9 @@ final class Commits {
     }
   }
 
-  /** Starts the queued commits that the replicas now have room for. */
+  /** Gives the replicas' room to the commits that have started, and then to the queued ones. */
   void step() {
+    bulk.forEach(commit -> commit.parts.forEach(Part::sendWhereRoomHasCome));
     int stayed = 0;
     for (Iterator<Commit> each = queued.iterator(); each.hasNext() && stayed < MOST_LOOKED_AT; ) {
       if (each.next().tryToStage()) {
@@ -215,6 +220,7 @@ final class Commits {
     private final long expiryMillis = feed.ledger().timeMillis() + STAGE_LIFE_MILLIS;
     private final long startMicros = context.now();
     private final List<Part> parts;
+    private final long weight;
     private Phase phase = Phase.QUEUED;
     private long resendMicros;
     private long deadlineMicros;
@@ -228,6 +234,7 @@ final class Commits {
       this.blind = blind;
       this.bytes = bytes;
       this.parts = stager.split(key, expiryMillis, request.writes(), feed.ledger());
+      this.weight = parts.stream().mapToLong(Part::weight).sum();
     }
 
     void begin() {
@@ -246,6 +253,9 @@ final class Commits {
         }
       }
       parts.forEach(Part::start);
+      if (Staged.isBulk(weight)) {
+        bulk.add(this);
+      }
       phase = Phase.STAGING;
       resendMicros = context.now() + RESEND_MICROS + Staged.transferMicros(bytes);
       deadlineMicros = context.now() + STAGING_MICROS + Staged.transferMicros(bytes);
@@ -340,7 +350,7 @@ final class Commits {
           new Command.Commit(
               request.id(),
               key,
-              (int) (parts.stream().mapToLong(Part::weight).sum() >> 10),
+              (int) (weight >> 10),
               ids(request, Write.Kind.PUT, Write.Kind.BLIND),
               ids(request, Write.Kind.DELETE, Write.Kind.DELETE));
       context.send(
@@ -396,6 +406,8 @@ final class Commits {
       inFlight.remove(key);
       if (phase == Phase.QUEUED) {
         queued.remove(this);
+      } else if (Staged.isBulk(weight)) {
+        bulk.remove(this);
       }
       account(-1);
     }

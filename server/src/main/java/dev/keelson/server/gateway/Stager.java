@@ -34,6 +34,7 @@ final class Stager {
     private final Topology.Placement placement;
     private final long weight;
     private final boolean[] sent;
+    private final boolean[] passedOver;
     private final @Nullable Status[] statuses;
 
     private Part(PeerMessage.Stage message, Topology.Placement placement) {
@@ -41,6 +42,7 @@ final class Stager {
       this.placement = placement;
       this.weight = message.staged().weight();
       this.sent = new boolean[placement.replicas().size()];
+      this.passedOver = new boolean[sent.length];
       this.statuses = new Status[sent.length];
     }
 
@@ -101,9 +103,17 @@ final class Stager {
     /** Sends to each replica that was passed over, declined, or may have lost the message. */
     void sendToThoseLacking() {
       for (int place = 0; place < sent.length; place++) {
-        if (!sent[place] && send(placement.replicas().get(place))) {
-          sent[place] = true;
-          statuses[place] = null;
+        if (!sent[place]) {
+          offer(place);
+        }
+      }
+    }
+
+    /** Sends to each replica that was passed over and now has room. */
+    void sendWhereRoomHasCome() {
+      for (int place = 0; place < sent.length; place++) {
+        if (passedOver[place] && window(placement.replicas().get(place)).hasRoom()) {
+          offer(place);
         }
       }
     }
@@ -129,6 +139,14 @@ final class Stager {
       for (int node : placement.replicasAnd(placement.joining())) {
         context.send(
             node, new PeerMessage.Unstage(message.identity(), message.staged().key(), shard()));
+      }
+    }
+
+    private void offer(int place) {
+      sent[place] = send(placement.replicas().get(place));
+      passedOver[place] = !sent[place];
+      if (sent[place]) {
+        statuses[place] = null;
       }
     }
 

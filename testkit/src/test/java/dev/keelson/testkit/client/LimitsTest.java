@@ -19,6 +19,21 @@ import org.junit.jupiter.api.Test;
 
 class LimitsTest extends ClusterTest {
   @Test
+  void aLargeTransactionCommitsAcrossManyShards() {
+    long[] ids = new long[12];
+    for (int i = 0; i < ids.length; i++) {
+      try (Database another = Database.connect(at(1 + i % 3))) {
+        ids[i] = another.update(tx -> tx.createApart(bytes(0)));
+      }
+    }
+    assertThat(Arrays.stream(ids).map(id -> Ids.shard(id)).distinct()).hasSizeGreaterThan(2);
+    byte[] large = new byte[5 << 20];
+    ann.write(tx -> Arrays.stream(ids).forEach(id -> tx.put(id, large)));
+    assertThat(bob.<List<byte[]>>read(view -> view.getMany(ids)))
+        .allMatch(value -> value.length == large.length);
+  }
+
+  @Test
   void theLargestObjectsFillTheLargestTransaction() {
     byte[] largest = new byte[Limits.OBJECT_BYTES];
     new Random(1).nextBytes(largest);
