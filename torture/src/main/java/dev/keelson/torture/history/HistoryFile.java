@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * file outlives a kill -9 of its writer, though not a power cut of the writer's machine.
  */
 public final class HistoryFile implements AutoCloseable {
-  private static final int FORMAT = 1;
+  static final int FORMAT = 1;
   private static final String SUFFIX = ".history";
-  private static final Codec<Event> CODEC = Codec.of(Event.class);
+  static final Codec<Event> CODEC = Codec.of(Event.class);
 
   private final FileOutputStream file;
   private final Clock clock;

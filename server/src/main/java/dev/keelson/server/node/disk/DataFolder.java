@@ -29,7 +29,8 @@ final class DataFolder implements Closeable {
     void furnish(DataFolder folder) throws IOException;
   }
 
-  private static final int FORMAT = 1;
+  static final int FORMAT = 1;
+
   private static final Pattern VERSION = Pattern.compile("keelson data folder, format (\\d+)\n");
   private static final Pattern OWNER =
       Pattern.compile("node (\\d{1,10})\ndatabase (\\p{XDigit}{16})\n");

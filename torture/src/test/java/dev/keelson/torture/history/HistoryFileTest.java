@@ -1,0 +1,21 @@
+package dev.keelson.torture.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class HistoryFileTest {
+  @Test
+  void theLayoutChangesOnlyWithTheFormat() {
+    assertThat(HistoryFile.FORMAT + " " + HistoryFile.CODEC.layout())
+        .isEqualToNormalizingWhitespace(
+            """
+            1 {1=(int string long), 2=(long (long long int long)* (long [CREATE, APPEND,
+            OVERWRITE, DELETE] int)*), 3=(long [COMMITTED, AUDITED, THREW, ABORTED, FAILED,
+            IN_DOUBT] long long long long string), 4=(long [COMMITTED, AUDITED, THREW, ABORTED,
+            FAILED, IN_DOUBT] long long), 5=(longs (long long)), 6=(string (long long)),
+            7=(longs longs longs (long long long)*), 8=(string string (long long) boolean
+            string), 9=(string (long long)), 10=(string), 11=()}
+            """);
+  }
+}
