@@ -80,13 +80,14 @@ class BenchTest {
           "bench run --workload peak-b --seconds 1 --start-at "
               + start
               + cluster
-              + SMALL.replace("-seconds 0", "-seconds 12")
+              + SMALL.replace("-seconds 0", "-seconds 30")
               + " --slice";
       String first = folder.resolve("0").toString();
       String second = folder.resolve("1").toString();
       var other = CompletableFuture.supplyAsync(() -> keelson(run, "1/2", "--out", second));
-      assertThat(keelson(run, "0/2", "--out", first).json().has("cold_fill_mb_per_s")).isTrue();
+      Outcome own = keelson(run, "0/2", "--out", first);
       assertThat(other.join().status).isZero();
+      assertThat(own.json().has("cold_fill_mb_per_s")).isTrue();
 
       String merge = "bench merge" + cluster;
       assertThat(keelson(merge, first).err).contains("missing: {1}");
