@@ -184,7 +184,14 @@ final class SocketLink implements Platform.Link {
     }
     write(stream);
     byte[] preamble = new byte[Wire.PREAMBLE_BYTES];
-    in.readFully(preamble);
+    try {
+      in.readFully(preamble);
+    } catch (IOException e) {
+      // A node with TLS just hangs up on a client without, which looks like a node that died.
+      throw credentials == null
+          ? new IOException("it hung up at once. If it uses TLS, the client needs credentials", e)
+          : e;
+    }
     try {
       Wire.checkPreamble(preamble);
     } catch (MalformedException e) {
