@@ -118,6 +118,9 @@ public final class NodeCore implements NodeLogic {
     raft.onLinkDown(node);
     reader.onLinkDown(node);
     gateway.onLinkDown(node);
+    if (sequencer() instanceof Sequencer current) {
+      current.onLinkDown(node);
+    }
   }
 
   @Override

@@ -85,6 +85,10 @@ public final class Sequencer {
     }
   }
 
+  public void onLinkDown(int node) {
+    turns.onGatewayLost(node);
+  }
+
   public void step() {
     turns.step();
     tip.step();
@@ -139,6 +143,7 @@ public final class Sequencer {
       case Request.Reserve reserve -> {
         turns.reserve(
             name,
+            from,
             reserve,
             granted -> tip.answer(from, forward.call(), granted ? Reply.DONE : busy()));
         yield null;

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,9 @@ final class Turns {
     /** Whether its place is another's. It passes that on to nobody, so the place ends in time. */
     boolean joined;
 
+    /** The node through which it was last asked for. */
+    int gateway;
+
     int timesPassed;
     Waiter waiter;
     boolean granted;
@@ -125,11 +129,12 @@ final class Turns {
   }
 
   /** Asks for a reservation. Asking again only replaces the waiter. */
-  void reserve(String owner, Request.Reserve request, Waiter waiter) {
+  void reserve(String owner, int gateway, Request.Reserve request, Waiter waiter) {
     Turn turn = reservations.get(request.reservation());
     if (turn == null) {
       turn = new Turn(request.reservation(), owner, ++arrivals, waiter);
       turn.leaseMicros = context.now() + LEASE_MICROS;
+      turn.gateway = gateway;
       turn.roundMicros = roundMicros(request.holdMillis());
       if (enqueue(turn, request.shared(), request.exclusive())) {
         reservations.put(turn.id, turn);
@@ -138,8 +143,10 @@ final class Turns {
     } else if (!turn.owner.equals(owner)) {
       waiter.onTurn(false);
     } else if (turn.granted) {
+      turn.gateway = gateway;
       waiter.onTurn(true);
     } else {
+      turn.gateway = gateway;
       turn.waiter = waiter;
     }
   }
@@ -198,8 +205,17 @@ final class Turns {
 
   void lapseSilentHolders() {
     long now = context.now();
+    lapse(turn -> now > Math.min(turn.leaseMicros, turn.lifeMicros));
+  }
+
+  /** A commit that was lost with its gateway would otherwise hold its turn for a whole lease. */
+  void onGatewayLost(int gateway) {
+    lapse(turn -> turn.gateway == gateway);
+  }
+
+  private void lapse(Predicate<Turn> which) {
     for (Turn turn : List.copyOf(reservations.values())) {
-      if (now > Math.min(turn.leaseMicros, turn.lifeMicros)) {
+      if (which.test(turn)) {
         end(turn);
         context.count(Counter.RESERVATIONS_LAPSED);
       }

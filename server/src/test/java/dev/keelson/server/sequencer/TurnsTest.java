@@ -162,6 +162,22 @@ class TurnsTest {
     return ObjectSet.of(random.longs(random.nextInt(bound), 4, 10).map(n -> n * 32).toArray());
   }
 
+  @Test
+  void aTurnEndsWithItsGateway() {
+    write(1, PLAN);
+    turns.reserve(
+        "bob",
+        2,
+        new Request.Reserve(2, ObjectSet.EMPTY, ObjectSet.of(PLAN), 0),
+        ok -> granted.add(ok ? 2L : -1L));
+    turns.onGatewayLost(3);
+    turns.step();
+    assertThat(granted).containsExactly(1L);
+    turns.onGatewayLost(1);
+    turns.step();
+    assertThat(granted).containsExactly(1L, 2L);
+  }
+
   private void read(long reservation, long id) {
     reserve(new Request.Reserve(reservation, ObjectSet.of(id), ObjectSet.EMPTY, 20));
   }
@@ -171,7 +187,7 @@ class TurnsTest {
   }
 
   private void reserve(Request.Reserve request) {
-    turns.reserve("ann", request, ok -> granted.add(ok ? request.reservation() : -1));
+    turns.reserve("ann", 1, request, ok -> granted.add(ok ? request.reservation() : -1));
     turns.step();
   }
 
