@@ -66,6 +66,10 @@ reader always held the plan, its writers waited, and a 200 ms stall took seconds
 The second row also counts a body as short up to 10 ms instead of 4; 8 was kept. Once a queue had formed, scanning every waiting turn
 after each release took 10% of server time. A waiting turn is now looked at only when its blocker ends.
 
+When a follower was killed under `peak-b` at 2,600 a second (shared machine), the deck plan's writers waited 983 ms. A commit that was lost
+with its gateway kept its turn until the lease ran out. The sequencer now ends a node's reservations when its link breaks, and the same
+fault cost 294 ms. One run each.
+
 ## Not tried
 
 io_uring, letting one replica of three sync lazily, connections between nodes that carry both directions, and client sockets on more than
