@@ -91,7 +91,7 @@ that holds.
 
 Faults came in one run of `peak-a` at 40,000 tx/s with `--hot-rate 1`. Nothing was lost, refused or
 left in doubt. Since the limits never held, "recovered" means that each second's read p99 was back
-in its usual range, 100 to 220 ms. Without a fault, a second's worst wait was 0.3 to 1.2 s.
+in its usual range, about 100 to 220 ms. Without a fault, a second's worst wait was 0.3 to 1.2 s.
 
 | fault | worst wait | recovered after |
 |---|---|---|
@@ -104,3 +104,28 @@ When all 3,000 started at once with empty caches (`--cold-start`) under the full
 71 GB in 75 s, and the worst wait was 47 s. The backlog was shrinking but not gone when the run ended.
 A restart with saved caches was not run.
 
+## 100 GB
+
+45 servers took 255 million objects of 400 bytes from 60 slices of `keelson bench load` in 273 s:
+934,000 objects or 374 MB a second, and 108 GB as stored, before replication. 360 workstations then
+ran `peak-a` on it with `--stray-share 0.5 --hot-rate 1`, at 4,668 tx/s with p99 of 93 and 146 ms, and
+passed the checks. The audit read only their homes and the catalogue.
+
+A first attempt on 21 servers stopped at 95 GB. Each had 13.7 GB on a disk of 25.7 GB, which is less
+than the doubling that the sizing rule asks for. Writes were refused with that reason and no node
+stopped. But **a full merge that does not fit is tried again and again**: two minutes later, nodes
+were still filling their disks, failing and freeing them, and refusing writes at each peak. That is
+not fixed.
+
+## Wrong guesses
+
+- We expected the feed's fan-out or validation to limit 24 nodes first. It was where the sessions
+  sat, and then the number of messages.
+- We took uneven sessions after a restart for a fault in the draw. They were nearly even once the nodes
+  had run for a while, so clients probably leave a node whose JVM is still cold. Nothing moves them back
+  to a node that restarted, unless they are referred there.
+
+## Not reached
+
+The limits at any size; the deck plan at 50 changes a second; `peak-b` at 40,000 tx/s; the highest
+rate of `peak-a`; a restart with saved caches; the peak load on the 100 GB ship.
