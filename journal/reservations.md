@@ -79,5 +79,6 @@ averages of 32 and 77, with syncs of 35 and 350 ms. Whether the machine or the f
 simulation's clock one writer behind one frozen holder waits under 2 s, at each of four moments of the fail-over.
 
 Two more such runs, at load averages of 35 to 45, had longest waits of 6.1 and 2.9 s. Nothing hung in them: a new leader stood within
-half a second, and the second run's worst wait then fell second by second as the writers' backlog drained, at 40 ms a commit. So the
-2 s aim across a fail-over is missed on a busy machine and untried on a quiet one.
+half a second, and the second run's worst wait then fell second by second as the writers' backlog drained, at 40 ms a commit. A fifth run, with
+1,000 workstations at a load average of 13 to 19, waited 9.0 s, and the plan made only 33 changes a second. So the 2 s aim across a fail-over
+is missed, the machine's load does not explain it, and the cause is still to be found.

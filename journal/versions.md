@@ -35,3 +35,17 @@ In a `peak-b` profile, applying versions took 2% of server time, checkpoints 5% 
 ## What it costs
 
 A restart loses a replica's old versions. History is a share of the heap, so at the full `peak-b` rate an unpinned snapshot lasts seconds.
+
+## Thirty minutes of `peak-b`
+
+At `706369e`, 200 workstations made 2,600 transactions a second on 1,350,401 objects, with 4 GB heaps, on cores that other work sometimes
+shared. The audit of 28.9 million writes passed. Medians of each five minutes:
+
+| minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+|---|---|---|---|---|---|---|
+| each second's update p99, ms | 26 | 21 | 20 | 25 | 25 | 28 |
+| resident memory of the three nodes, MB | 8,000 | 8,214 | 8,254 | 8,322 | 8,329 | 8,338 |
+| their disk, MB | 4,986 | 5,758 | 5,706 | 5,742 | 5,616 | 5,601 |
+
+So versions, staged writes and logs are collected, and nothing drifts much. But the run missed the limits: 262 of its seconds had a p99
+over 50 ms, the worst wait was 15 s, and 1,501 transactions starved. The machine's load average reached 58 meanwhile; we did not establish that this was the whole cause.
