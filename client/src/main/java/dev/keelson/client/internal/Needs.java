@@ -20,7 +20,6 @@ final class Needs {
   private final PageMasks exclusive = new PageMasks();
   private long bodyNanos;
   private int losses;
-  private boolean writesHot;
   private boolean wantsTurn;
 
   /** Learns from a run whose body has ended. */
@@ -28,7 +27,6 @@ final class Needs {
     tx.conflicts.forEach(newer -> contested.add(newer.id()));
     contested.addAll(tx.hotReads);
     shared.addAll(contested);
-    writesHot |= tx.writesHotObject();
     exclusive.addAll(tx.writes.ids().without(tx.created));
     bodyNanos = tx.wasInterrupted() ? Math.max(bodyNanos, tx.computeNanos()) : tx.computeNanos();
     if (tx.ranReserved() || (isLong() && tx.reads.pageCount() <= MODEST_PAGES)) {
@@ -48,17 +46,14 @@ final class Needs {
     return wantsTurn;
   }
 
-  /**
-   * A body that would hold up the writers of something contested gives way to them, unless it is a
-   * short one that writes something hot itself.
-   */
+  /** Only a long body that would hold up the writers of something contested gives way to them. */
   Request.Reserve request(long reservation) {
-    boolean givesWay = (isLong() || !writesHot) && contested.without(exclusive).pageCount() > 0;
+    boolean givesWay = isLong() && contested.without(exclusive).pageCount() > 0;
     return new Request.Reserve(
         reservation,
         shared.without(exclusive),
         exclusive.toSet(),
-        givesWay ? Math.max(bodyNanos, SHORT_BODY_NANOS) / 1_000_000 : 0);
+        givesWay ? bodyNanos / 1_000_000 : 0);
   }
 
   private boolean isLong() {
