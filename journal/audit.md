@@ -61,8 +61,9 @@ no lost commit and no violation.
 - **A large commit across shards failed on a healthy cluster.** 20,000 objects of 1,000 bytes ended after 30 s with "does not
   have a majority". The first shards filled the replicas' windows, and the rest waited for a timer that fired too seldom.
   Fixed in `478a56a`, with a test that fails without it.
-- **The timeout bounds each step of a call, not the call.** In the flood, 1,198 calls with a timeout of 3 s took over 8 s, and
-  the longest 11.6 s. A long body needs a timeout for each step, so the docs were corrected and the client was not. The check
+- **The timeout bounds each step of a call, not the call.** In the flood, 1,197 calls with a timeout of 3 s took over 8 s, and
+  the longest 11.6 s; one with a timeout of 2 s took over 7 s.
+  A long body needs a timeout for each step, so the docs were corrected and the client was not. The check
   was left as written. The flood also commits little: 579 of 5,205 calls on three nodes.
 - **A client without credentials gets `UnavailableException`,** where the guide said `AccessDeniedException`. It cannot tell
   that from a dying node. The message now names the cause, and the guide and the check expect it.
