@@ -66,6 +66,12 @@ reader always held the plan, its writers waited, and a 200 ms stall took seconds
 The second row also counts a body as short up to 10 ms instead of 4; 8 was kept. Once a queue had formed, scanning every waiting turn
 after each release took 10% of server time. A waiting turn is now looked at only when its blocker ends.
 
+That did not cure it. Two of four later runs on the idle machine collapsed into a backlog of seconds, one at only 6,500 a second, and the cause
+is not known. One suspect is that quick turns go in order of arrival, so that short readers and the plan's writers alternate. `72dfd2d` makes
+short readers patient. At 5,000 a second with the leader killed, on a shared machine, hot write p99 was 860 and 766 ms with it and 2,490 and
+913 ms without; the 2,490 was beside other heavy work. Neither build collapsed, so that shows nothing, and the change was taken out. The next step is
+a way to provoke the collapse at will.
+
 When a follower was killed under `peak-b` at 2,600 a second (shared machine), the deck plan's writers waited 983 ms. A commit that was lost
 with its gateway kept its turn until the lease ran out. The sequencer now ends a node's reservations when its link breaks, and the same
 fault cost 294 ms. One run each.

@@ -31,7 +31,7 @@ That left one Raft group. We wrote it (`replication`, about 1,200 lines), becaus
 lack: the rejoining gate, a one-round-trip quorum read, a log shared with the shards, and running inside the seeded simulation.
 
 **Neither library was built into Keelson and measured side by side.** The choice rests on the figures above, and on the result: a
-whole `peak-a` transaction now costs about 90 µs, a tenth of one JRaft quorum read.
+whole `peak-a` transaction now costs about 100 µs, a ninth of one JRaft quorum read.
 
 ## What it cost
 
