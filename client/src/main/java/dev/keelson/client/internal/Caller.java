@@ -25,17 +25,24 @@ final class Caller {
   private final Session session;
   private final long timeoutNanos;
   private final long startNanos;
+  private final long deadlineNanos;
   private int overloads;
   private @Nullable Refused lastRefusal;
 
   Caller(Session session, long timeoutNanos) {
+    this(session, timeoutNanos, 0);
+  }
+
+  /** For a step of an operation that has already waited this much of its timeout. */
+  Caller(Session session, long timeoutNanos, long waitedNanos) {
     this.session = session;
     this.timeoutNanos = timeoutNanos;
     this.startNanos = session.platform.nanoTime();
+    this.deadlineNanos = startNanos + timeoutNanos - waitedNanos;
   }
 
   long deadlineNanos() {
-    return startNanos + timeoutNanos;
+    return deadlineNanos;
   }
 
   long remainingNanos() {
@@ -78,7 +85,8 @@ final class Caller {
     long pause = UNAVAILABLE_PAUSE_NANOS;
     if (refused.reason() == Reason.OVERLOADED) {
       pause = Math.min(FIRST_BACK_OFF_NANOS << Math.min(overloads++, 10), LONGEST_BACK_OFF_NANOS);
-    } else if (timeoutNanos - remainingNanos() > GATEWAY_PATIENCE_NANOS && overloads == 0) {
+    } else if (session.platform.nanoTime() - startNanos > GATEWAY_PATIENCE_NANOS
+        && overloads == 0) {
       session.moveOn(GATEWAY_PATIENCE_NANOS, refused.message());
     }
     Platform platform = session.platform;

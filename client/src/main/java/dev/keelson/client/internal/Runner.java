@@ -60,6 +60,8 @@ final class Runner {
   <T extends @Nullable Object> Result<T> update(Cache cache, Function<? super Tx, T> body) {
     long deadlineNanos = session.platform.nanoTime() + timeoutNanos;
     long present = start(cache, updates);
+    // All turns and commits share one timeout. Time in the body, its fetches included, is free.
+    long waitingSinceNanos = deadlineNanos - timeoutNanos;
     Needs needs = new Needs();
     PageMasks lastReads = new PageMasks();
     Reservation reservation = null;
@@ -71,16 +73,18 @@ final class Runner {
           // While others wait, what has gone stale comes in one round trip instead of many.
           tx.refresh(lastReads);
           boolean syncedFirst = tx.isConfirmed();
+          long bodyStartNanos = session.platform.nanoTime();
           Returned<T> returned = run(tx, body);
+          waitingSinceNanos += since(bodyStartNanos);
           if (returned != null) {
             // Of the commits that wait for a hot object only one can win. The rest would come back
             // too late for the turn that they had waited for.
             if (reservation == null && tx.writesHotObject()) {
               needs.learnFrom(tx);
-              reservation = reserve(cache, needs);
+              reservation = reserve(cache, needs, since(waitingSinceNanos));
             }
             boolean stale = !tx.isConfirmed();
-            long number = tx.tryCommit(reservation);
+            long number = tx.tryCommit(reservation, since(waitingSinceNanos));
             if (attempt == 1) {
               updates.record(tx.computeNanos(), syncedFirst, stale && number == Tx.CONFLICT);
             }
@@ -99,7 +103,7 @@ final class Runner {
         needs.onLost(tx);
         if (reservation == null || reservation.id() == 0 || tx.ranReserved()) {
           release(reservation);
-          reservation = needs.wantsTurn() ? reserve(cache, needs) : null;
+          reservation = needs.wantsTurn() ? reserve(cache, needs, since(waitingSinceNanos)) : null;
         }
       }
     } finally {
@@ -139,13 +143,17 @@ final class Runner {
     return favourite == 0 ? client.fetcher.sync(cache) : client.fetcher.sync(cache, favourite);
   }
 
-  private @Nullable Reservation reserve(Cache cache, Needs needs) {
-    Caller caller = new Caller(session, timeoutNanos);
+  private @Nullable Reservation reserve(Cache cache, Needs needs, long waitedNanos) {
+    Caller caller = new Caller(session, timeoutNanos, waitedNanos);
     Reservation reservation = Reservation.await(session, caller, cache, needs);
     if (reservation == null) {
       client.fetcher.sync(cache);
     }
     return reservation;
+  }
+
+  private long since(long nanos) {
+    return session.platform.nanoTime() - nanos;
   }
 
   private long retry(Run run) {

@@ -133,7 +133,7 @@ final class Tx extends Run implements OpenTransaction {
   @Override
   public long commit() {
     checkOpen();
-    long number = tryCommit(null);
+    long number = tryCommit(null, 0);
     if (number == CONFLICT) {
       throw conflict();
     }
@@ -162,7 +162,7 @@ final class Tx extends Run implements OpenTransaction {
   }
 
   /** Ends the transaction. Returns its commit number or {@link #CONFLICT}. */
-  long tryCommit(@Nullable Reservation reservation) {
+  long tryCommit(@Nullable Reservation reservation, long waitedNanos) {
     endReading();
     long number = CONFLICT;
     try {
@@ -170,7 +170,8 @@ final class Tx extends Run implements OpenTransaction {
         number = !isKnownStale() && catchUp() ? snapshot() : CONFLICT;
       } else {
         advance(false);
-        number = isKnownStale() ? CONFLICT : client.committer.commit(this, reservation);
+        number =
+            isKnownStale() ? CONFLICT : client.committer.commit(this, reservation, waitedNanos);
       }
       return number;
     } finally {
