@@ -3,8 +3,9 @@
 A separate check of the promises, written from the user docs and the public signatures, without the code or the torture
 checker. The code was read only after the first run, to fix what that found. Its programs are not in the repository.
 
-The commit checked is `a6b9316`. No commit was lost, and no read was stale, mixed or wrong. One check failed and still
-fails: under a flood, a call can take about four times its timeout.
+The commit checked is `a6b9316`. No commit was lost, and no read was stale, mixed or wrong. One check failed:
+under a flood, a call took about four times its timeout. `3a5ea98` fixes that, and the unchanged three-node check passed there
+(247,620 calls, 19 faults), as did 45 s of torture. The five-node run and the single checks were not repeated.
 
 ## Method
 
@@ -63,8 +64,8 @@ no lost commit and no violation.
   Fixed in `478a56a`, with a test that fails without it.
 - **The timeout bounds each step of a call, not the call.** In the flood, 1,197 calls with a timeout of 3 s took over 8 s, and
   the longest 11.6 s; one with a timeout of 2 s took over 7 s.
-  A long body needs a timeout for each step, so the docs were corrected and the client was not. The check
-  was left as written. The flood also commits little: 579 of 5,205 calls on three nodes.
+  Since `3a5ea98` an update's turns and commits share one timeout, while each fetch and sync keeps its own. The worst overrun
+  was then 2.7 s, on a less busy machine. The flood commits little: 579 of 5,205 calls before, and 938 of 6,126 after.
 - **A client without credentials gets `UnavailableException`,** where the guide said `AccessDeniedException`. It cannot tell
   that from a dying node. The message now names the cause, and the guide and the check expect it.
 - **The docs left out** that a snapshot does not outlive a restart of all nodes, that a program cannot start offline, that a
