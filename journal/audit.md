@@ -32,7 +32,7 @@ watch out of order, a broken lock and a commit while cut off.
 | 4. A cut-off client reads its cache and cannot commit | All nodes frozen or dead | Held |
 | Locks exclude, outlast a node, and lapse within 10 s | 5,039 recorded locks; a killed, frozen and revoked holder | Held: 7.6 s at most |
 | 5. Overload gives no wrong result, and passes | The flood, in the same record; `disk_limit_bytes` | Held |
-| The timeout bounds a call | No call more than 5 s past its timeout | **Failed** in the flood |
+| The timeout bounds a call | No call more than 5 s past its timeout | Failed in the flood at `a6b9316`; held at `3a5ea98` |
 | Losing a node gives no error | `read` and `update` during each such fault | No error |
 | Watches come in order and miss nothing | 170,405 deliveries, and the last against the final state | Held |
 | A backup, export or salvage is one picture | Checked as a read; the backup with the leader killed, then restored | Held |
