@@ -7,7 +7,6 @@ import dev.keelson.bench.store.Driver;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** The first step of a run on many machines. */
 @Command(
@@ -17,13 +16,7 @@ import picocli.CommandLine.Option;
     abbreviateSynopsis = true)
 final class LoadCommand implements Callable<Integer> {
   @Mixin ClusterOptions cluster = new ClusterOptions();
-
-  @Option(
-      names = "--slice",
-      paramLabel = "I/N",
-      description = "This machine's share, from 0. Default: 0/1.")
-  Slice slice = Slice.WHOLE;
-
+  @Mixin SliceOption machine = new SliceOption();
   @Mixin FleetSize size = new FleetSize();
   @Mixin ShipOptions shipOptions = new ShipOptions();
   @Mixin Console console = new Console();
@@ -43,7 +36,7 @@ final class LoadCommand implements Callable<Integer> {
   public Integer call() {
     Ship ship = shipOptions.ship(size);
     try (Driver driver = new KeelsonStore().open(cluster.endpoint(false), ship)) {
-      console.showFigure("load_objects_per_s", load(driver, ship, slice, console));
+      console.showFigure("load_objects_per_s", load(driver, ship, machine.slice, console));
     }
     return 0;
   }

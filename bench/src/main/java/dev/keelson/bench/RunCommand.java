@@ -8,7 +8,6 @@ import dev.keelson.bench.run.Conductor;
 import dev.keelson.bench.run.Fleet;
 import dev.keelson.bench.run.Roster;
 import dev.keelson.bench.run.ServerMeter;
-import dev.keelson.bench.run.Slice;
 import dev.keelson.bench.run.SliceResult;
 import dev.keelson.bench.ship.Ship;
 import dev.keelson.bench.store.Endpoint;
@@ -30,12 +29,7 @@ import picocli.CommandLine.Option;
     abbreviateSynopsis = true)
 final class RunCommand implements Callable<Integer> {
   @Mixin ClusterOptions cluster = new ClusterOptions();
-
-  @Option(
-      names = "--slice",
-      paramLabel = "I/N",
-      description = "This machine's share, from 0. Default: 0/1.")
-  Slice slice = Slice.WHOLE;
+  @Mixin SliceOption machine = new SliceOption();
 
   @Option(
       names = "--start-at",
@@ -89,7 +83,7 @@ final class RunCommand implements Callable<Integer> {
             runAt(step.startMillis()),
             ship,
             traffic,
-            slice,
+            machine.slice,
             trafficOptions.freezeMillis(size.workload));
     Caches caches = workers.caches(roster, size.coldPages());
     try (var cleanup = new Cleanup(console::progress)) {
