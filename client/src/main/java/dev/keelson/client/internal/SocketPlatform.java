@@ -7,6 +7,7 @@ import dev.keelson.protocol.Hello;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class SocketPlatform implements Platform {
   private static final SecureRandom SEEDS = new SecureRandom();
+  private static final Timers TIMERS = new Timers();
+  private static final String READER = "keelson-reader";
+
+  /** A workstation's few links are read by platform threads, which the kernel wakes directly. */
+  private static final Semaphore OWN_THREADS = new Semaphore(8);
 
   private final @Nullable Credentials credentials;
 
@@ -47,18 +53,29 @@ final class SocketPlatform implements Platform {
   @Override
   public Link connect(String address, Hello.Client hello, Listener listener) {
     SocketLink link = new SocketLink(address, credentials, hello, listener);
-    start("keelson-reader", link::run);
+    if (OWN_THREADS.tryAcquire()) {
+      Runnable reader =
+          () -> {
+            try {
+              link.run();
+            } finally {
+              OWN_THREADS.release();
+            }
+          };
+      Thread.ofPlatform().name(READER).daemon().start(reader);
+    } else {
+      start(READER, link::run);
+    }
     return link;
   }
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    long dueNanos = System.nanoTime() + delayNanos;
-    Thread.startVirtualThread(
-        () -> {
-          newSignal().await(dueNanos);
-          task.run();
-        });
+    if (delayNanos <= 0) {
+      Thread.startVirtualThread(task); // A flush, which a full socket may hold up.
+    } else {
+      TIMERS.schedule(delayNanos, task);
+    }
   }
 
   @Override
@@ -73,17 +90,28 @@ final class SocketPlatform implements Platform {
 
   /** An interrupt ends the wait like a deadline, and stays set. */
   private static final class ParkingSignal implements Signal {
+    private static final long UNTIMED_NANOS = 250_000_000;
+
     private final Thread waiter = Thread.currentThread();
     private volatile boolean raised;
+    private volatile boolean untimed;
 
     @Override
     public boolean await(long deadlineNanos) {
+      // A virtual thread's timed wait wakes the JDK's timer thread twice, and most waits are short.
+      if (!raised && waiter.isVirtual() && deadlineNanos - System.nanoTime() > 2 * UNTIMED_NANOS) {
+        untimed = true;
+        TIMERS.schedule(UNTIMED_NANOS, this::startTiming);
+      }
       while (!raised) {
         long left = deadlineNanos - System.nanoTime();
         if (left <= 0 || waiter.isInterrupted()) {
           return false;
+        } else if (untimed) {
+          LockSupport.park(this);
+        } else {
+          LockSupport.parkNanos(this, left);
         }
-        LockSupport.parkNanos(this, left);
       }
       return true;
     }
@@ -92,6 +120,13 @@ final class SocketPlatform implements Platform {
     public void raise() {
       raised = true;
       LockSupport.unpark(waiter);
+    }
+
+    private void startTiming() {
+      untimed = false;
+      if (!raised) {
+        LockSupport.unpark(waiter);
+      }
     }
   }
 }
