@@ -34,7 +34,9 @@ final class WorkerJvm {
     options.add("-Xmx" + (heapBytes >> 20) + "m");
     options.add("-XX:ActiveProcessorCount=" + (small ? cores : Math.max(2, cores)));
     // Hundreds of small processes cannot each afford the optimizing compiler.
-    options.addAll(small ? List.of("-Xms16m", "-XX:TieredStopAtLevel=1") : hugePages());
+    options.addAll(small ? List.of("-Xms16m", "-XX:TieredStopAtLevel=1") : hugePages(heapBytes));
+    // A socket wakes its reader through one thread of the JDK's instead of two.
+    options.add("-Djdk.pollerMode=SYSTEM_THREADS");
     if (extra.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.addAll(small ? List.of("-XX:+UseSerialGC", "-Xmn4m") : concurrentCollector());
     }
@@ -42,9 +44,11 @@ final class WorkerJvm {
     return options;
   }
 
-  private static List<String> hugePages() {
+  /** Shenandoah asks for huge pages only for the heap that it starts with. */
+  private static List<String> hugePages(long heapBytes) {
     return hasOption("UseTransparentHugePages")
-        ? List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off")
+        ? List.of(
+            "-Xms" + (heapBytes >> 20) + "m", "-XX:+UseTransparentHugePages", "-Xlog:pagesize=off")
         : List.of();
   }
 
