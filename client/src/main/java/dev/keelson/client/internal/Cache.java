@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * page and is frozen when that stops, for whatever reason. So eviction, a cold page, a new session
  * and the cache file are all one case: ask what has changed since the frozen number (I6).
  *
- * <p>{@link #page}, {@link #through} and {@link #isVoid} need no lock. All else needs the client's.
+ * <p>{@link #page}, {@link #through} and {@link #isVoid} need no lock. All else needs the client's,
+ * and so does looking at a page's heads, unless an open view does it.
  */
 final class Cache {
   /** A page goes cold after this many changes, if this many transactions have not read it. */
@@ -38,6 +39,7 @@ final class Cache {
   private static final int FAVOURITE_TRANSACTIONS = 16;
   private static final int OLD_COPIES_SHARE = 8;
   private static final int MOST_TO_REFRESH = 1024;
+  private static final int MOST_TO_TIDY = 256;
 
   /** An open view, for which superseded copies are kept. */
   interface Reader {
@@ -64,6 +66,9 @@ final class Cache {
 
   /** Tracked pages with changes that came without their values, the latest last. */
   private final LinkedHashSet<Long> toRefresh = new LinkedHashSet<>();
+
+  /** Pages that changed under an open view, and are best packed when there is none. */
+  private final ArrayDeque<Long> toTidy = new ArrayDeque<>();
 
   private ObjectSet watched = ObjectSet.EMPTY;
   private boolean watchedChanged;
@@ -311,6 +316,11 @@ final class Cache {
         untrack(page);
       }
     }
+    while (readers.isEmpty() && !toTidy.isEmpty()) {
+      if (pages.get(toTidy.removeFirst()) instanceof Page page) {
+        settle(page);
+      }
+    }
   }
 
   /** Takes in what was fetched at a snapshot, whatever has happened to the page meanwhile. */
@@ -439,7 +449,8 @@ final class Cache {
   private void supersede(Page page, long id, Copy next, long oldUntil) {
     int slot = Ids.slot(id);
     if (next.number() > page.number(slot)) {
-      Copy old = page.head(slot);
+      boolean mayBeBase = next.isWithheld() && page.length(slot) >= Copy.SMALLEST_BASE_BYTES;
+      Copy old = page.head(slot, mayBeBase || !readers.isEmpty());
       keepOld(id, old, oldUntil);
       page.setHead(slot, next.after(old, clock));
       watchedChanged |= watched.contains(id);
@@ -477,7 +488,10 @@ final class Cache {
   }
 
   private void settle(Page page) {
-    page.tidy(clock);
+    page.tidy(clock, readers.isEmpty());
+    if (!readers.isEmpty() && page.hasPatches() && toTidy.size() < MOST_TO_TIDY) {
+      toTidy.add(page.id);
+    }
     eviction.charge(page);
   }
 

@@ -21,6 +21,8 @@ record Copy(
     @Nullable Copy base,
     int streak,
     long changedAt) {
+  static final long LONG_AGO = Long.MIN_VALUE / 2;
+  static final int SMALLEST_BASE_BYTES = 1024;
   static final Copy NEVER_USED = of(0, false, null);
 
   /** Changes are in quick succession if at most this many transactions began between them. */
@@ -28,9 +30,7 @@ record Copy(
 
   private static final int HOT_STREAK = 2;
   private static final int LONGEST_STREAK = 8;
-  private static final int SMALLEST_BASE_BYTES = 1024;
   private static final int OVERHEAD_BYTES = 64;
-  private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
   static Copy of(long number, boolean exists, byte @Nullable [] value) {
     return new Copy(number, exists, value, null, 0, LONG_AGO);
@@ -92,6 +92,10 @@ record Copy(
   }
 
   boolean isRecent(long clock) {
+    return isRecent(changedAt, clock);
+  }
+
+  static boolean isRecent(long changedAt, long clock) {
     return clock - changedAt <= QUICK_TRANSACTIONS;
   }
 }

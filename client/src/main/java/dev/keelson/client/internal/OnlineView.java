@@ -13,6 +13,9 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
   /** {@link #getMany} goes in stretches that would fit in this share of the cache. */
   private static final int STRETCH_SHARE = 16;
 
+  /** After this many reads in a row from one page, the rest of it and the next are read ahead. */
+  private static final int DENSE_READS = 8;
+
   final Fetcher fetcher;
   final long beganNanos;
 
@@ -22,8 +25,13 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
   private volatile long snapshot;
   private long pageId = NO_PAGE;
   private @Nullable FetchedPages fetched;
-  private boolean ended;
+  private int readsInPage;
+  private boolean mayBeCold;
 
+  @SuppressWarnings("UnusedVariable") // Storing it is what makes reading ahead happen.
+  private int loaded;
+
+  private boolean ended;
   private long endedNanos;
   private long hits;
   private long misses;
@@ -52,18 +60,24 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
   /** Makes this the page at hand, and tells whether it was not already. */
   final boolean turnTo(long id) {
     if (Ids.page(id) == pageId) {
-
+      if (++readsInPage == DENSE_READS) {
+        readAhead();
+      }
       return false;
     }
     checkOpen();
     pageId = Ids.page(id);
-
     page = cache.page(pageId);
+    mayBeCold = page != null && page.lastUsed != clock;
     if (page != null) {
       page.touch(clock);
     } else if (fetched != null) {
       page = fetched.get(pageId);
     }
+    if (readsInPage >= DENSE_READS) {
+      readAhead();
+    }
+    readsInPage = 1;
     return true;
   }
 
@@ -148,6 +162,14 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
   final void checkOpen() {
     if (ended) {
       throw new IllegalStateException("This transaction or snapshot has ended");
+    }
+  }
+
+  /** Memory gives a whole page in the time of a few objects that are read one after another. */
+  private void readAhead() {
+    if (mayBeCold && page != null) {
+      mayBeCold = false;
+      loaded += page.readAhead();
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.keelson.client.internal;
 
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -8,12 +9,14 @@ import java.util.Arrays;
 
 /**
  * A page's heads in one array, so that a full cache is few objects and a read touches few cache
- * lines. Each is a commit number and then its value. The array is only appended to, and a slot
- * switches to a new head by one write of its entry, so readers need no lock.
+ * lines. Each is a commit number and then its value. While any view is open the array is only
+ * appended to, and a slot switches to a new head by one write of its entry, so views need no lock.
  */
 final class Packed {
-  /** The entry of a slot whose head is kept elsewhere. */
-  static final long LOOSE = -1;
+  /** Marks the entry of a slot whose head is kept elsewhere. The rest tells where the last lay. */
+  private static final long LOOSE = Long.MIN_VALUE;
+
+  private static final int LINE_BYTES = 64;
 
   private static final VarHandle ENTRY = MethodHandles.arrayElementVarHandle(long[].class);
   private static final VarHandle NUMBER =
@@ -42,6 +45,10 @@ final class Packed {
     return (int) entry;
   }
 
+  static boolean isLoose(long entry) {
+    return entry < 0;
+  }
+
   long entry(int slot) {
     return (long) ENTRY.getAcquire(entries, slot);
   }
@@ -58,6 +65,22 @@ final class Packed {
     at.hot = false;
   }
 
+  /**
+   * Brings the heads into the processor's cache, with loads that do not wait for one another.
+   *
+   * @return a sum that must be stored, or the compiler drops the loads
+   */
+  int readAhead() {
+    int sum = 0;
+    for (int slot = 0; slot < Ids.SLOTS; slot += LINE_BYTES / Long.BYTES) {
+      sum += (int) entries[slot];
+    }
+    for (int at = 0, to = Math.min(end, Limits.PAGE_FILL_BYTES); at < to; at += LINE_BYTES) {
+      sum += bytes[at];
+    }
+    return sum + (int) entries[Ids.SLOTS - 1];
+  }
+
   // The rest is for the one writer.
 
   int room() {
@@ -69,40 +92,54 @@ final class Packed {
   }
 
   void markLoose(int slot) {
-    ENTRY.setRelease(entries, slot, LOOSE);
+    ENTRY.setRelease(entries, slot, entries[slot] | LOOSE);
   }
 
   /** Makes this the slot's head. There must be room. */
   void append(int slot, Copy head) {
-    long entry = UNUSED;
-    if (head.number() != 0) {
-      entry = entry(end, Cursor.lengthOf(head));
-      NUMBER.set(bytes, end, head.number());
-      if (head.value() instanceof byte[] value) {
-        System.arraycopy(value, 0, bytes, end + Long.BYTES, value.length);
-      }
+    if (head.number() == 0) {
+      ENTRY.setRelease(entries, slot, UNUSED);
+    } else {
+      write(slot, head, end);
       end += sizeOf(head);
     }
-    ENTRY.setRelease(entries, slot, entry);
+  }
+
+  /** Writes a head over the slot's last one, if it fits there. No view may be open. */
+  boolean overwrite(int slot, Copy head) {
+    long last = entries[slot] & ~LOOSE;
+    boolean fits = last != UNUSED && sizeOf(head) <= sizeOf(length(last));
+    if (fits) {
+      write(slot, head, offset(last));
+    }
+    return fits;
   }
 
   /** The same heads without those replaced, with this much room and a share to spare. */
   Packed compact(int room, int spareShare) {
     for (long entry : entries) {
-      room += entry == LOOSE || entry == UNUSED ? 0 : sizeOf(length(entry));
+      room += isLoose(entry) || entry == UNUSED ? 0 : sizeOf(length(entry));
     }
     Packed next = new Packed(room + room / spareShare);
     for (int slot = 0; slot < Ids.SLOTS; slot++) {
       long entry = entries[slot];
-      if (entry == LOOSE || entry == UNUSED) {
-        next.entries[slot] = entry;
-      } else {
+      if (isLoose(entry)) {
+        next.markLoose(slot);
+      } else if (entry != UNUSED) {
         System.arraycopy(bytes, offset(entry), next.bytes, next.end, sizeOf(length(entry)));
         next.entries[slot] = entry(next.end, length(entry));
         next.end += sizeOf(length(entry));
       }
     }
     return next;
+  }
+
+  private void write(int slot, Copy head, int offset) {
+    NUMBER.set(bytes, offset, head.number());
+    if (head.value() instanceof byte[] value) {
+      System.arraycopy(value, 0, bytes, offset + Long.BYTES, value.length);
+    }
+    ENTRY.setRelease(entries, slot, entry(offset, Cursor.lengthOf(head)));
   }
 
   private static int sizeOf(int length) {

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * the number that covers them, a patch before it marks the slot loose, and a packed head before it
  * drops the patch. Readers take no lock and look in the opposite order. Heads only move forward, so
  * a reader that races with the writer sees its own version or one that is plainly too new.
+ *
+ * <p>Only an open view may read without the lock. While there is none, a change is written over the
+ * head that it replaces, and the page makes no garbage.
  */
 final class Page {
   /** The verified number of a page whose changes arrive with every answer. */
@@ -43,6 +46,11 @@ final class Page {
   private long patchedSlots;
   private long withheldSlots;
   private long looseBytes;
+
+  /** Slots that were packed soon after a change at about this time, which may yet prove hot. */
+  private long freshSlots;
+
+  private long freshAt = Copy.LONG_AGO;
 
   // Hints, which readers write without the lock. A lost update costs nothing that matters.
   long lastUsed;
@@ -91,7 +99,7 @@ final class Page {
     while (true) {
       Packed current = packed;
       long entry = current.entry(slot);
-      if (entry != Packed.LOOSE) {
+      if (!Packed.isLoose(entry)) {
         current.point(entry, at);
         return at.number;
       }
@@ -102,6 +110,11 @@ final class Page {
         return at.number;
       }
     }
+  }
+
+  /** See {@link Packed#readAhead}. */
+  int readAhead() {
+    return packed.readAhead();
   }
 
   /** Notes that the transaction which began at this tick of the cache's clock reads the page. */
@@ -127,13 +140,20 @@ final class Page {
   // The rest needs the client's lock.
 
   Copy head(int slot) {
+    return head(slot, true);
+  }
+
+  /** The head, whose value may be left out unless it is wanted. */
+  Copy head(int slot, boolean withValue) {
     Copy patch = patch(slot);
     if (patch != null) {
       return patch;
     }
     Cursor at = new Cursor();
     peek(slot, 0, at);
-    return Copy.of(at.number, at.exists(), at.length < 0 ? null : at.copyOfValue());
+    byte[] value = withValue && at.length >= 0 ? at.copyOfValue() : null;
+    long changedAt = (freshSlots & 1L << slot) == 0 ? Copy.LONG_AGO : freshAt;
+    return new Copy(at.number, at.exists(), value, null, 0, changedAt);
   }
 
   long number(int slot) {
@@ -175,19 +195,36 @@ final class Page {
     setDecoded(slot, new Decoded(decoder, number(slot), value, guess, other));
   }
 
-  /** Packs the patches that have nothing more to tell. */
-  void tidy(long clock) {
+  boolean hasPatches() {
+    return patchedSlots != 0;
+  }
+
+  /**
+   * Packs the patches that have nothing more to tell.
+   *
+   * @param unread whether no view is open
+   */
+  void tidy(long clock, boolean unread) {
     boolean crowded = Long.bitCount(patchedSlots) > MOST_RECENT_PATCHES;
     for (long rest = patchedSlots; rest != 0; rest &= rest - 1) {
       int slot = Long.numberOfTrailingZeros(rest);
       Copy patch = Objects.requireNonNull(patch(slot));
-      if (patch.isPackable(clock) && (crowded || !patch.isRecent(clock))) {
+      if (!patch.isPackable(clock)) {
+        continue;
+      }
+      // The mark of a value that is still to come would take the place that the value needs.
+      if (unread && !patch.isWithheld() && packed.overwrite(slot, patch)) {
+        dropPatch(slot, patch, clock);
+      } else if (crowded || (!patch.isRecent(clock) && !patch.isWithheld() && unread)) {
         if (packed.room() < Packed.sizeOf(patch)) {
           packed = packed.compact(Packed.sizeOf(patch), SPARE_SHARE);
         }
         packed.append(slot, patch);
-        setPatch(slot, null);
+        dropPatch(slot, patch, clock);
       }
+    }
+    if (patchedSlots == 0) {
+      patches = null;
     }
   }
 
@@ -213,6 +250,17 @@ final class Page {
   private @Nullable Copy patch(int slot) {
     @Nullable Copy[] all = patches;
     return all == null ? null : (Copy) PATCH.getAcquire(all, slot);
+  }
+
+  private void dropPatch(int slot, Copy patch, long clock) {
+    setPatch(slot, null);
+    if (patch.isRecent(clock)) {
+      if (!Copy.isRecent(freshAt, clock)) {
+        freshSlots = 0;
+        freshAt = patch.changedAt();
+      }
+      freshSlots |= 1L << slot;
+    }
   }
 
   private void setDecoded(int slot, @Nullable Decoded value) {

@@ -163,7 +163,6 @@ class Run extends OnlineView {
     }
     pagesAtLastCheck = reads.pageCount();
     PageMasks unknown = new PageMasks();
-    Cursor head = new Cursor();
     for (int i = 0; i < reads.pageCount(); i++) {
       long pageId = reads.page(i);
       long slots = reads.mask(i) | slotsThatMustExist(pageId);
@@ -171,11 +170,8 @@ class Run extends OnlineView {
       if (slots != 0 && (cached == null || cached.verified() < target)) {
         unknown.addAt(unknown.indexOf(pageId), slots);
       }
-      for (; cached != null && cached.newest() > snapshot() && slots != 0; slots &= slots - 1) {
-        int slot = Long.numberOfTrailingZeros(slots);
-        if (cached.peek(slot, clock, head) > snapshot()) {
-          onNewer(Version.mark(Ids.of(pageId, slot), head.number, !head.exists()));
-        }
+      if (cached != null && cached.newest() > snapshot()) {
+        findNewer(cached, slots);
       }
     }
     if (!isKnownStale() && unknown.pageCount() > 0) {
@@ -262,6 +258,19 @@ class Run extends OnlineView {
   private void onSynced(long number) {
     present = Math.min(present, number);
     syncedAtNanos = session.platform.nanoTime();
+  }
+
+  /** Takes the lock, since the reading may have ended. */
+  private void findNewer(Page cached, long slots) {
+    synchronized (session) {
+      for (; slots != 0; slots &= slots - 1) {
+        int slot = Long.numberOfTrailingZeros(slots);
+        if (cached.number(slot) > snapshot()) {
+          boolean deleted = cached.length(slot) == Cursor.ABSENT;
+          onNewer(Version.mark(Ids.of(cached.id, slot), cached.number(slot), deleted));
+        }
+      }
+    }
   }
 
   private void onNewer(Version version) {

@@ -64,6 +64,9 @@ class CacheModelTest {
   private static final class OpenView implements Cache.Reader {
     final long snapshot;
 
+    /** Where the view has found heads, as if it were yet to copy them. */
+    final Map<Long, Cursor> cursors = new HashMap<>();
+
     OpenView(long snapshot) {
       this.snapshot = snapshot;
     }
@@ -151,7 +154,7 @@ class CacheModelTest {
     }
 
     void openOrCloseView() {
-      if (views.size() < 3) {
+      if (views.isEmpty() || (views.size() < 3 && random.nextBoolean())) {
         views.add(new OpenView(cache.through()));
         cache.open(views.getLast());
       } else {
@@ -213,12 +216,27 @@ class CacheModelTest {
       require(charged <= cache.bytes() && cache.bytes() <= cache.budgetBytes(), when);
       for (OpenView view : views) {
         for (long id = Ids.of(2, 0); id < Ids.of(2 + PAGES, 0); id++) {
+          checkCursor(view, id, when);
           Copy copy = cache.find(id, view.snapshot);
           if (copy != null) {
             requireTrueAt(id, copy, view.snapshot, when);
             boolean old = copy.number() < model.at(id, cache.through()).number();
             oldValuesServed += old && copy.value() != null ? 1 : 0;
           }
+        }
+      }
+    }
+
+    /** What an open view points at is never written over. */
+    void checkCursor(OpenView view, long id, String when) {
+      Page page = cache.page(Ids.page(id));
+      Cursor at = view.cursors.get(id);
+      if (at != null) {
+        requireTrueAt(id, Copy.of(at.number, true, at.copyOfValue()), view.snapshot, when);
+      } else if (page != null) {
+        at = new Cursor();
+        if (page.find(Ids.slot(id), view.snapshot, 0, at) && at.length >= 0) {
+          view.cursors.put(id, at);
         }
       }
     }

@@ -64,6 +64,20 @@ class TrafficTest extends ScriptedTest {
   }
 
   @Test
+  void changesBetweenTransactionsTakeNoMoreRoom() {
+    long[] ids = fill(1);
+    Database db = cluster.connect();
+    db.read(view -> view.getMany(ids));
+    long before = db.stats().cachedBytes();
+    for (long id : ids) {
+      set(1, id);
+      assertThat(read(db, id)).isEqualTo(1);
+    }
+    db.read(_ -> 0);
+    assertThat(db.stats().cachedBytes()).isEqualTo(before);
+  }
+
+  @Test
   void ownWritesAreNotFetchedBack() {
     Database db = cluster.connect();
     increment(db, X);
