@@ -10,6 +10,9 @@ final class Needs {
   /** Each reservation makes a hot object's writers wait, so a short body tries twice without. */
   private static final int UNAIDED_RETRIES = 2;
 
+  /** About how long a turn is held besides the body. */
+  private static final long COMMIT_MILLIS = 5;
+
   /** More pages than this are not reserved just in case. */
   private static final int MODEST_PAGES = 1024;
 
@@ -46,14 +49,14 @@ final class Needs {
     return wantsTurn;
   }
 
-  /** Only a long body that would hold up the writers of something contested gives way to them. */
+  /** A body that would hold up the writers of something contested gives way to them. */
   Request.Reserve request(long reservation) {
-    boolean givesWay = isLong() && contested.without(exclusive).pageCount() > 0;
+    boolean givesWay = contested.without(exclusive).pageCount() > 0;
     return new Request.Reserve(
         reservation,
         shared.without(exclusive),
         exclusive.toSet(),
-        givesWay ? bodyNanos / 1_000_000 : 0);
+        givesWay ? bodyNanos / 1_000_000 + COMMIT_MILLIS : 0);
   }
 
   private boolean isLong() {

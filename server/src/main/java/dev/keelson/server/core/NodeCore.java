@@ -101,6 +101,7 @@ public final class NodeCore implements NodeLogic {
       case PeerMessage.ToLog toLog -> raft.onMessage(from, toLog);
       case PeerMessage.ToQuorumRead toRead -> quorumRead.onMessage(from, toRead);
       case PeerMessage.ToShards toShards -> shards.onMessage(from, toShards);
+      case PeerMessage.Hurry _ -> context.host().hurry();
       case PeerMessage.StageResult staged -> gateway.onStaged(from, staged);
       case PeerMessage.Result result -> context.onResult(from, result);
       case PeerMessage.ToSequencer request -> {

@@ -109,6 +109,19 @@ public final class ChangeLog {
     return conflicts;
   }
 
+  /** A number, no lower than {@code after}, past which none of these objects has changed. */
+  public long lastChange(ObjectSet objects, long after) {
+    long last = Math.max(after, floor);
+    List<Version> later = new ArrayList<>();
+    for (int i = 0; i < objects.pageCount(); i++) {
+      if (newest(objects.page(i), objects.mask(i), last, Long.MAX_VALUE, later) != 0) {
+        last = later.getFirst().number();
+        later.clear();
+      }
+    }
+    return last;
+  }
+
   private void add(long markedId, long page, long number) {
     int at = (int) nextPosition & (ids.length - 1);
     int bucket = bucketOf(page);

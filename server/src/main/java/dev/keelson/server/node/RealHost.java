@@ -109,6 +109,12 @@ final class RealHost implements Host, Closeable {
   }
 
   @Override
+  public void hurry() {
+    loop.hurry();
+    disk.hurry();
+  }
+
+  @Override
   public long logBacklogBytes() {
     return disk.logBacklogBytes();
   }
@@ -143,8 +149,7 @@ final class RealHost implements Host, Closeable {
 
   @Override
   public List<Measure> counters() {
-    List<Measure> own = List.of(new Measure("loop_turns", loop.turns()));
-    return Stream.of(own, network.counters(), disk.counters(), jvm.counters())
+    return Stream.of(loop.counters(), network.counters(), disk.counters(), jvm.counters())
         .flatMap(List::stream)
         .toList();
   }

@@ -25,7 +25,7 @@ public final class QuorumRead {
   private static final long PACE_MICROS = 300;
 
   /** On a slow network, the next round starts after this without waiting for the last. */
-  private static final long OVERLAP_MICROS = 1500;
+  private static final long OVERLAP_MICROS = 900;
 
   private static final long RETRY_MICROS = 20_000;
   private static final int MOST_ROUNDS = 32;

@@ -1,5 +1,6 @@
 package dev.keelson.server.sequencer;
 
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
@@ -12,6 +13,7 @@ import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.support.Context;
+import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
@@ -20,10 +22,14 @@ import dev.keelson.server.wire.PeerMessage.Forward;
 import dev.keelson.server.wire.PeerMessage.ToSequencer;
 import dev.keelson.server.wire.PeerMessage.Verdict;
 import dev.keelson.server.wire.Principal;
+import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +56,7 @@ public final class Sequencer {
     this.raft = raft;
     this.feed = feed;
     this.tip = new Tip(context, raft, feed.ledger());
-    this.turns = new Turns(context);
+    this.turns = new Turns(context, this::hurry);
     this.placer = new Placer(context, raft, tip);
   }
 
@@ -111,7 +117,9 @@ public final class Sequencer {
     Command.Commit commit = request.commit();
     Reply objection =
         raft.backlog() > MOST_BACKLOG_BYTES ? busy() : Validator.objection(request, tip, feed);
-    if (objection != null) {
+    if (objection instanceof Reply.Conflict) {
+      tip.answerAbout(List.of(request.reads(), request.blind()), from, request.call(), objection);
+    } else if (objection != null) {
       tip.answer(from, request.call(), objection);
     } else if (!hasTurn
         && (turns.isReserved(commit.written()) || turns.isReserved(commit.deleted()))) {
@@ -145,7 +153,12 @@ public final class Sequencer {
             name,
             from,
             reserve,
-            granted -> tip.answer(from, forward.call(), granted ? Reply.DONE : busy()));
+            granted ->
+                tip.answerAbout(
+                    List.of(reserve.shared(), reserve.exclusive()),
+                    from,
+                    forward.call(),
+                    granted ? Reply.DONE : busy()));
         yield null;
       }
       case Request.Register _ -> {
@@ -233,6 +246,19 @@ public final class Sequencer {
     if (renew.name().equals(tip.ledger().clients().nameOf(renew.lockingClient()))) {
       heardLockHolders.add(renew.lockingClient());
     }
+  }
+
+  /** Hurries the nodes that a commit from this gateway to these pages will pass through. */
+  private void hurry(int gateway, long[] pages) {
+    Set<Integer> nodes = new TreeSet<>(raft.voters());
+    nodes.add(gateway);
+    Topology topology = feed.ledger().topology();
+    Arrays.stream(pages)
+        .mapToInt(Ids::shardOfPage)
+        .filter(topology::hasShard)
+        .forEach(shard -> nodes.addAll(topology.shards().get(shard).replicas()));
+    nodes.forEach(node -> context.send(node, new PeerMessage.Hurry()));
+    context.count(Counter.HURRIES);
   }
 
   private static Refused busy() {

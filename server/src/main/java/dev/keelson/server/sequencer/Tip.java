@@ -1,5 +1,6 @@
 package dev.keelson.server.sequencer;
 
+import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.ledger.ChangeLog;
 import dev.keelson.server.ledger.Ledger;
@@ -14,8 +15,8 @@ import java.util.List;
 
 /**
  * The end of the log in one leader's term: a ledger that also holds what is proposed and not yet
- * durable, and the batch being filled. A verdict reached against it leaves only once everything
- * before it is committed, and not at all if the term ends first.
+ * durable, and the batch being filled. A verdict reached against it leaves only once what it rests
+ * on is committed, which is usually everything before it, and not at all if the term ends first.
  */
 final class Tip {
 
@@ -26,7 +27,8 @@ final class Tip {
 
   private record Held(int to, long call, Reply reply) {}
 
-  private record Proposed(long index, List<Held> verdicts) {}
+  /** An entry, the commit number that it ends at, and the verdicts that wait for it. */
+  private record Proposed(long index, long number, List<Held> verdicts) {}
 
   private final Context context;
   private final Raft raft;
@@ -37,6 +39,7 @@ final class Tip {
   private final ArrayDeque<Proposed> proposed = new ArrayDeque<>();
   private final List<Command> commands = new ArrayList<>();
   private List<Held> verdicts = new ArrayList<>();
+  private long committedNumber;
   private boolean open;
   private int batchIds;
   private long clockMicros;
@@ -49,6 +52,7 @@ final class Tip {
     this.changes =
         new ChangeLog(
             Math.min(RECENT_CHANGES, context.tuning().rememberedChanges()), applied.commitNumber());
+    this.committedNumber = applied.commitNumber();
     this.clockMicros = context.now();
     log(new Command.Epoch(context.randomId()));
   }
@@ -101,6 +105,28 @@ final class Tip {
     }
   }
 
+  /**
+   * Gives a verdict that rests only on how these objects last changed. Most often that is committed
+   * already, and the verdict is spared a durable round.
+   */
+  void answerAbout(List<ObjectSet> objects, int to, long call, Reply reply) {
+    long number = 0;
+    for (ObjectSet set : objects) {
+      number = Math.max(number, changes.lastChange(set, committedNumber));
+    }
+    if (number <= committedNumber) {
+      context.send(to, new Verdict(call, raft.appliedIndex(), reply));
+      return;
+    }
+    for (Proposed entry : proposed) {
+      if (entry.number >= number) {
+        entry.verdicts.add(new Held(to, call, reply));
+        return;
+      }
+    }
+    answer(to, call, reply);
+  }
+
   void step() {
     if (context.now() >= clockMicros + IDLE_ENTRY_MICROS) {
       open();
@@ -110,6 +136,7 @@ final class Tip {
     }
     while (!proposed.isEmpty() && proposed.getFirst().index <= raft.appliedIndex()) {
       Proposed committed = proposed.removeFirst();
+      committedNumber = committed.number;
       for (Held held : committed.verdicts) {
         context.send(held.to, new Verdict(held.call, committed.index, held.reply));
       }
@@ -120,7 +147,7 @@ final class Tip {
     if (open) {
       raft.propose(term, Batch.CODEC.encode(new Batch(ledger.timeMillis(), commands)));
     }
-    proposed.add(new Proposed(raft.lastIndex(), verdicts));
+    proposed.add(new Proposed(raft.lastIndex(), ledger.commitNumber(), verdicts));
     verdicts = new ArrayList<>();
     commands.clear();
     batchIds = 0;

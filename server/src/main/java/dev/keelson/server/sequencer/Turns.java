@@ -45,6 +45,7 @@ final class Turns {
   private static final long LEASE_MICROS = Limits.RESERVATION_LEASE_MILLIS * 1000;
   private static final long LIFE_MICROS = Limits.RESERVATION_LIFE_MILLIS * 1000;
   private static final long LONGEST_ROUND_MICROS = 1 << 21;
+  private static final long SHORT_ROUND_MICROS = 1 << 16;
   private static final long NO_PLACE = Long.MAX_VALUE;
   private static final int MOST_PASSES = 32;
   private static final int MOST_CLAIMS = 1 << 20;
@@ -53,6 +54,11 @@ final class Turns {
   /** Hears what becomes of a request, once. */
   interface Waiter {
     void onTurn(boolean granted);
+  }
+
+  /** Hears of a short turn that is held while another waits for it. */
+  interface Bottleneck {
+    void onHoldingUp(int gateway, long[] writtenPages);
   }
 
   private record Claim(Turn turn, long page, long shared, long exclusive) {
@@ -113,6 +119,7 @@ final class Turns {
           .thenComparingLong(turn -> turn.arrival);
 
   private final Context context;
+  private final Bottleneck bottleneck;
   private final Long2ObjectLinkedOpenHashMap<Turn> reservations =
       new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectOpenHashMap<List<Claim>> claimsByPage = new Long2ObjectOpenHashMap<>();
@@ -124,8 +131,9 @@ final class Turns {
   private int claimCount;
   private int turnCount;
 
-  Turns(Context context) {
+  Turns(Context context, Bottleneck bottleneck) {
     this.context = context;
+    this.bottleneck = bottleneck;
   }
 
   /** Asks for a reservation. Asking again only replaces the waiter. */
@@ -195,6 +203,9 @@ final class Turns {
       Turn blocker = lastBlockerOf(turn);
       if (blocker != null) {
         blocker.blocked.add(turn);
+        if (blocker.granted && blocker.blocked.size() == 1) {
+          reportHoldingUp(blocker);
+        }
       } else if (turn.placeMicros == NO_PLACE) {
         place(turn);
       } else {
@@ -315,8 +326,21 @@ final class Turns {
     turn.lifeMicros = context.now() + LIFE_MICROS;
     if (turn.id == 0) {
       end(turn);
+    } else if (!turn.blocked.isEmpty()) {
+      reportHoldingUp(turn);
     }
     turn.waiter.onTurn(true);
+  }
+
+  private void reportHoldingUp(Turn turn) {
+    if (turn.roundMicros <= SHORT_ROUND_MICROS) {
+      bottleneck.onHoldingUp(
+          turn.gateway,
+          turn.claims.stream()
+              .filter(claim -> claim.exclusive != 0)
+              .mapToLong(Claim::page)
+              .toArray());
+    }
   }
 
   private void end(Turn turn) {

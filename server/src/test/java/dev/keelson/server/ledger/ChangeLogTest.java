@@ -55,6 +55,18 @@ class ChangeLogTest {
   }
 
   @Test
+  void tellsWhenASetOfObjectsLastChanged() {
+    ChangeLog log = new ChangeLog(64, 2);
+    log.add(commit(new long[] {128, 256}, new long[0]), 3);
+    log.add(commit(new long[] {129}, new long[0]), 4);
+    log.add(commit(new long[] {130}, new long[] {257}), 5);
+    assertThat(log.lastChange(ObjectSet.of(128, 129, 256), 0)).isEqualTo(4);
+    assertThat(log.lastChange(ObjectSet.of(128, 257), 0)).isEqualTo(5);
+    assertThat(log.lastChange(ObjectSet.of(128), 4)).isEqualTo(4);
+    assertThat(log.lastChange(ObjectSet.of(131), 0)).as("the floor").isEqualTo(2);
+  }
+
+  @Test
   void aBlindWriteConflictsOnlyWithADeletion() {
     ChangeLog log = new ChangeLog(64, 0);
     log.add(commit(new long[] {128}, new long[] {129}), 1);

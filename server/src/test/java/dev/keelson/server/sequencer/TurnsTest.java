@@ -18,7 +18,9 @@ class TurnsTest {
   private static final long KEEL = 129;
 
   private final ManualHost host = new ManualHost();
-  private final Turns turns = new Turns(host.context(Tuning.forHeap(1 << 26)));
+  private final List<Integer> hurried = new ArrayList<>();
+  private final Turns turns =
+      new Turns(host.context(Tuning.forHeap(1 << 26)), (_, pages) -> hurried.add(pages.length));
   private final List<Long> granted = new ArrayList<>();
 
   @Test
@@ -90,6 +92,22 @@ class TurnsTest {
     }
     assertThat(granted).endsWith(1L, 2L);
     assertThat(host.now).isBetween(80_000L, 200_000L);
+  }
+
+  @Test
+  void aShortTurnIsHurriedOnlyWhileAnotherWaitsForIt() {
+    write(1, PLAN);
+    assertThat(hurried).isEmpty();
+    write(2, PLAN);
+    write(3, PLAN);
+    assertThat(hurried).hasSize(1);
+    release(1);
+    release(2);
+    release(3);
+    assertThat(hurried).hasSize(2);
+    read(4, PLAN);
+    write(5, PLAN);
+    assertThat(hurried).hasSize(2);
   }
 
   @Test

@@ -143,6 +143,10 @@ public final class Disk implements Closeable {
     return log.append(record);
   }
 
+  public void hurry() {
+    log.hurry();
+  }
+
   public long logBacklogBytes() {
     return log.backlogBytes();
   }
@@ -182,6 +186,7 @@ public final class Disk implements Closeable {
     WriteAheadLog.Totals totals = log.totals();
     return List.of(
         new Measure("wal_syncs", totals.syncs()),
+        new Measure("wal_slow_syncs", totals.slowSyncs()),
         new Measure("wal_bytes", totals.bytes()),
         new Measure("wal_sync_micros", totals.nanos() / 1000),
         new Measure("store_checkpoints", checkpoints.get()),

@@ -37,11 +37,15 @@ final class WriteAheadLog implements Closeable {
   /** How far a segment may outgrow its size while the next is not ready. */
   private static final int OVERRUN_BYTES = 256 << 20;
 
-  /** Under load, syncs start at least this far apart. Each costs as much as a few commits. */
-  private static final long PACE_MICROS = 1000;
+  /** Under load, syncs start at least this far apart. Each costs as much CPU as a few commits. */
+  private static final long PACE_MICROS = 3000;
+
+  private static final long HURRIED_PACE_MICROS = 500;
 
   /** A lone commit's stage and decision are not held up. */
   private static final int UNPACED_SYNCS = 4;
+
+  private static final long SLOW_NANOS = 10_000_000;
 
   private final int segmentBytes;
   private final SegmentSupply supply;
@@ -49,6 +53,7 @@ final class WriteAheadLog implements Closeable {
   private final LongConsumer onDurable;
   private final Worker writing;
   private final Worker supplying;
+  private final Pace pace = new Pace(PACE_MICROS, HURRIED_PACE_MICROS, UNPACED_SYNCS);
 
   /** The logic bounds this, by {@link #backlogBytes}. */
   private final BlockingQueue<Group> submitted = new LinkedBlockingQueue<>();
@@ -61,10 +66,10 @@ final class WriteAheadLog implements Closeable {
 
   // Written by the log's thread.
   private volatile long durableWeight;
-  private volatile Totals totals = new Totals(0, 0, 0);
+  private volatile Totals totals = new Totals(0, 0, 0, 0);
 
   /** What has been written since the start. */
-  record Totals(long syncs, long bytes, long nanos) {}
+  record Totals(long syncs, long slowSyncs, long bytes, long nanos) {}
 
   /** Goes on from the end of a recovered log. {@code onDurable} runs on the log's thread. */
   WriteAheadLog(
@@ -113,6 +118,10 @@ final class WriteAheadLog implements Closeable {
     unsubmitted.clear();
   }
 
+  void hurry() {
+    pace.hurry();
+  }
+
   /** About how many bytes have been appended and are not durable yet. */
   long backlogBytes() {
     return appendedWeight - durableWeight;
@@ -148,7 +157,7 @@ final class WriteAheadLog implements Closeable {
 
   private void writeBatches() throws IOException, InterruptedException {
     Output batch = new Output();
-    Pace pace = new Pace(PACE_MICROS, UNPACED_SYNCS);
+
     while (true) {
       Group last = encodeSubmitted(batch);
       boolean full = batch.size() >= BATCH_BYTES;
@@ -188,7 +197,13 @@ final class WriteAheadLog implements Closeable {
     writer.write(batch.array(), batch.size());
     Totals before = totals;
     long nanos = System.nanoTime() - start;
-    totals = new Totals(before.syncs + 1, before.bytes + batch.size(), before.nanos + nanos);
+
+    totals =
+        new Totals(
+            before.syncs + 1,
+            before.slowSyncs + (nanos > SLOW_NANOS ? 1 : 0),
+            before.bytes + batch.size(),
+            before.nanos + nanos);
   }
 
   private static long weight(WalRecord record) {

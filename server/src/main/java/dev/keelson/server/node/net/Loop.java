@@ -1,9 +1,11 @@
 package dev.keelson.server.node.net;
 
+import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.node.time.Pace;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
@@ -18,15 +20,21 @@ public final class Loop {
    * Under load, turns start at least this far apart. A wake-up or a send costs as much as several
    * transactions, so it pays to let work gather.
    */
-  private static final long PACE_MICROS = 400;
+  private static final long PACE_MICROS = 500;
+
+  private static final long HURRIED_PACE_MICROS = 250;
 
   /** After a quiet spell this many turns run without a pause, which covers a lone commit. */
   private static final int UNPACED_TURNS = 16;
 
+  private static final long SLOW_NANOS = 10_000_000;
+
   private final ManualIoEventLoop io;
   private final ArrayDeque<Runnable> events = new ArrayDeque<>();
-  private final Pace pace = new Pace(PACE_MICROS, UNPACED_TURNS);
+  private final Pace pace = new Pace(PACE_MICROS, HURRIED_PACE_MICROS, UNPACED_TURNS);
+  private long polledNanos = System.nanoTime();
   private long turns;
+  private long slowTurns;
 
   public Loop(Thread owner) {
     io = new ManualIoEventLoop(owner, Transport.handlers());
@@ -50,6 +58,7 @@ public final class Loop {
    * Waits for something to happen, until a {@link System#nanoTime} at most, and runs the events.
    */
   public void turn(long deadlineNanos) {
+    slowTurns += System.nanoTime() - polledNanos > SLOW_NANOS ? 1 : 0;
     pace.await();
     long now = System.nanoTime();
     if (deadlineNanos - now > 0 && events.isEmpty()) {
@@ -57,14 +66,19 @@ public final class Loop {
     } else {
       io.runNow();
     }
+    polledNanos = System.nanoTime();
     for (Runnable event; (event = events.poll()) != null; ) {
       event.run();
     }
     turns++;
   }
 
-  public long turns() {
-    return turns;
+  public void hurry() {
+    pace.hurry();
+  }
+
+  public List<Measure> counters() {
+    return List.of(new Measure("loop_turns", turns), new Measure("loop_slow_turns", slowTurns));
   }
 
   /** Closes the loop's connections and frees it, on its own thread. No more events run. */

@@ -2,8 +2,7 @@ package dev.keelson.server.node.net;
 
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Output;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** What the connections on the logic's thread share: buffers, totals, and the list to flush. */
@@ -15,7 +14,7 @@ final class Traffic {
   long bytesReceived;
   long sends;
 
-  private final List<Connection> unflushed = new ArrayList<>();
+  private final ArrayDeque<Connection> unflushed = new ArrayDeque<>();
   private final Output frame = new Output();
   private @Nullable Object encoded;
 
@@ -35,8 +34,13 @@ final class Traffic {
     return frame;
   }
 
+  /** Nodes go first, since many clients wait for what one of them is sent. */
   void flushLater(Connection connection) {
-    unflushed.add(connection);
+    if (connection instanceof ClientConnection) {
+      unflushed.addLast(connection);
+    } else {
+      unflushed.addFirst(connection);
+    }
   }
 
   void flush() {
