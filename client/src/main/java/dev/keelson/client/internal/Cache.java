@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,7 @@ final class Cache {
   /** Pages that changed under an open view, and are best packed when there is none. */
   private final ArrayDeque<Long> toTidy = new ArrayDeque<>();
 
+  private final AtomicReference<@Nullable PageMasks> spareReadSet = new AtomicReference<>();
   private ObjectSet watched = ObjectSet.EMPTY;
   private boolean watchedChanged;
   private long lastHotRead;
@@ -157,6 +159,20 @@ final class Cache {
     if (readers.isEmpty()) {
       oldCopies.trim(0, 0);
     }
+  }
+
+  boolean hasReaders() {
+    return !readers.isEmpty();
+  }
+
+  /** An empty read set, which allocates nothing as it fills if one was given back. No lock. */
+  PageMasks takeReadSet() {
+    return spareReadSet.getAndSet(null) instanceof PageMasks spare ? spare : new PageMasks();
+  }
+
+  void giveBack(PageMasks readSet) {
+    readSet.clear();
+    spareReadSet.set(readSet);
   }
 
   long[] pins(long nowNanos) {

@@ -19,8 +19,12 @@ final class Leases {
   private int ticksSinceHeartbeat;
   private int ticksSinceCall;
 
+  /** Whether the client has lately sent nothing but heartbeats. */
+  private boolean idle;
+
   /** Any call keeps the session itself alive. */
-  void onCall() {
+  void onCall(Request request) {
+    idle &= request instanceof Request.Heartbeat;
     ticksSinceCall = 0;
   }
 
@@ -28,9 +32,18 @@ final class Leases {
   boolean tick(boolean pinning) {
     ticksSinceCall++;
     ticksSinceHeartbeat++;
+    idle |= ticksSinceCall >= IDLE_TICKS;
     return ticksSinceCall >= IDLE_TICKS
         || (!reservations.isEmpty() && ticksSinceHeartbeat >= RESERVING_TICKS)
         || ((pinning || lockingClient != 0) && ticksSinceHeartbeat >= HOLDING_TICKS);
+  }
+
+  /** Passes over the ticks before an idle client's next heartbeat, and returns how many. */
+  int skipIdleTicks() {
+    int skipped = idle && reservations.isEmpty() ? Math.max(0, IDLE_TICKS - 1 - ticksSinceCall) : 0;
+    ticksSinceCall += skipped;
+    ticksSinceHeartbeat += skipped;
+    return skipped;
   }
 
   Request.Heartbeat heartbeat(long[] pins) {

@@ -10,6 +10,7 @@ final class PageMasks {
   private static final long[] NONE = {};
   private static final int[] NO_CELLS = {0};
   private static final int FIRST_PAGES = 64;
+  private static final int MOST_KEPT_PAGES = 4096;
 
   private long[] pages = NONE;
   private long[] masks = NONE;
@@ -73,6 +74,19 @@ final class PageMasks {
     for (int i = 0; i < objects.pageCount(); i++) {
       addAt(indexOf(objects.page(i)), objects.mask(i));
     }
+  }
+
+  /** Empties the set. It keeps its room, unless that is very large or was hardly used. */
+  void clear() {
+    if (pages.length > Math.min(MOST_KEPT_PAGES, Math.max(2 * FIRST_PAGES, 16 * count))) {
+      pages = NONE;
+      masks = NONE;
+      cells = NO_CELLS;
+    } else if (count > 0) {
+      Arrays.fill(masks, 0, count, 0);
+      Arrays.fill(cells, 0);
+    }
+    count = 0;
   }
 
   boolean intersects(ObjectSet objects) {

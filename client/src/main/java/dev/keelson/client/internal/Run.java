@@ -28,7 +28,7 @@ class Run extends OnlineView {
 
   private static final int MOST_CONFLICTS = 4096;
 
-  final PageMasks reads = new PageMasks();
+  final PageMasks reads = cache.takeReadSet();
 
   /** The newer versions that are known to have replaced what was read. */
   final List<Version> conflicts = new ArrayList<>();
@@ -130,10 +130,12 @@ class Run extends OnlineView {
   /** Ends a read-only run, and tells whether it stands. Either way a server has answered. */
   final boolean commitReadOnly() {
     endReading();
-    if (!isConfirmed()) {
-      return confirm();
+    if (isConfirmed()) {
+      fetcher.sync(cache);
+    } else if (!confirm()) {
+      return false;
     }
-    fetcher.sync(cache);
+    cache.giveBack(reads);
     return true;
   }
 

@@ -66,6 +66,8 @@ final class Session {
   private long movedAtNanos;
   private boolean unflushed;
   private boolean probing;
+  private long lastTick;
+  private boolean resting;
   private boolean started;
   private boolean closed;
   private String trouble = "no node has answered yet";
@@ -111,7 +113,7 @@ final class Session {
       } else if (!started) {
         started = true;
         connect();
-        platform.schedule(Liveness.TICK_NANOS, this::tick);
+        scheduleTick(0);
       }
       queued.add(exchange);
       sendForget();
@@ -368,7 +370,10 @@ final class Session {
       sent.put(lastCallId, exchange);
     }
     counters.requests += request instanceof Request.Heartbeat ? 0 : 1;
-    leases.onCall();
+    leases.onCall(request);
+    if (resting) {
+      scheduleTick(0);
+    }
     current.link.send(new Call(lastCallId, request));
     unflushed = true;
   }
@@ -398,11 +403,32 @@ final class Session {
     }
   }
 
-  private synchronized void tick() {
-    if (closed) {
+  /** Sets the next tick, in place of any other. */
+  private void scheduleTick(int skipped) {
+    long number = ++lastTick;
+    resting = skipped > 0;
+    platform.schedule((1 + skipped) * Liveness.TICK_NANOS, () -> onTimer(number));
+  }
+
+  /** An idle client rests until its next heartbeat or call. */
+  private synchronized void onTimer(long number) {
+    if (closed || number != lastTick) {
       return;
     }
-    platform.schedule(Liveness.TICK_NANOS, this::tick);
+    resting = false;
+    try {
+      tick();
+    } finally {
+      boolean quiet = isOpen() && sent.isEmpty() && !cache.hasReaders() && !isRelying();
+      scheduleTick(quiet ? leases.skipIdleTicks() : 0);
+    }
+  }
+
+  private boolean isRelying() {
+    return tenants.stream().anyMatch(Tenant::isRelying);
+  }
+
+  private void tick() {
     cache.dropUnneededCopies();
     Connection current = connection;
     if (current == null) {
@@ -419,7 +445,7 @@ final class Session {
       postHeartbeat();
     }
     if (current.open) {
-      if (!probing && liveness.wantsProbe(tenants.stream().anyMatch(Tenant::isRelying))) {
+      if (!probing && liveness.wantsProbe(isRelying())) {
         probing = true;
         post(new Request.Sync(List.of()), _ -> probing = false);
       }

@@ -14,11 +14,14 @@ import java.util.concurrent.locks.LockSupport;
 final class Timers {
   private static final int SLACK_SHARE = 8;
 
+  /** More would gather so many tasks that transactions waited behind them. */
+  private static final long MOST_SLACK_NANOS = 10_000_000;
+
   private final Map<Long, List<Runnable>> byDueNanos = new HashMap<>();
 
   /** The time at which a timer fires: the next multiple of a power of two within its slack. */
   static long dueNanos(long nowNanos, long delayNanos) {
-    long grain = Long.highestOneBit(Math.max(1, delayNanos / SLACK_SHARE));
+    long grain = Long.highestOneBit(Math.clamp(delayNanos / SLACK_SHARE, 1, MOST_SLACK_NANOS));
     return (nowNanos + delayNanos + grain - 1) & -grain;
   }
 

@@ -59,8 +59,7 @@ class TrafficTest extends ScriptedTest {
         };
     Database db = cluster.connect();
     db.read(readAll);
-    // The read set takes one allocation for its first 64 pages.
-    assertThat(db.<Long>read(readAll)).isLessThan(ids.length);
+    assertThat(db.<Long>read(readAll)).isZero();
   }
 
   @Test
@@ -75,6 +74,33 @@ class TrafficTest extends ScriptedTest {
     }
     db.read(_ -> 0);
     assertThat(db.stats().cachedBytes()).isEqualTo(before);
+  }
+
+  @Test
+  void aReadIsNotHeldToWhatTheLastOneRead() {
+    Database db = cluster.connect();
+    db.read(view -> view.getMany(X, NEAR_X));
+    set(1, X);
+    read(db, NEAR_X);
+    assertThat(db.stats().retries()).isZero();
+  }
+
+  @Test
+  void anIdleClientTicksTwiceForEachHeartbeat() {
+    Leases leases = new Leases();
+    int ticksRun = 0;
+    for (int heartbeat = 1, now = 0; heartbeat <= 10; ticksRun++) {
+      now++;
+      if (leases.tick(false)) {
+        assertThat(now * Liveness.TICK_NANOS).isEqualTo(heartbeat++ * 2_000_000_000L);
+        leases.onCall(leases.heartbeat(new long[0]));
+      } else {
+        now += leases.skipIdleTicks();
+      }
+    }
+    assertThat(ticksRun).isEqualTo(16 + 9 * 2);
+    leases.onCall(new Request.Sync(List.of()));
+    assertThat(leases.skipIdleTicks()).isZero();
   }
 
   @Test
