@@ -55,7 +55,12 @@ final class WorkerJvm {
   /** ZGC's heap is shared memory, for which Linux gives no huge pages by default. */
   private static List<String> concurrentCollector() {
     return hasOption("ShenandoahGCMode")
-        ? List.of("-XX:+UseShenandoahGC", "-XX:ShenandoahGCMode=generational")
+        ? List.of(
+            "-XX:+UseShenandoahGC",
+            "-XX:ShenandoahGCMode=generational",
+            "-XX:+UnlockExperimentalVMOptions",
+            // Two of its threads would wake every millisecond to see whether to collect.
+            "-XX:ShenandoahControlIntervalMin=10")
         : List.of("-XX:+UseZGC");
   }
 
