@@ -3,9 +3,11 @@ package dev.keelson.microbench;
 import dev.keelson.client.Database;
 import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.Snapshot;
+import dev.keelson.client.View;
 import dev.keelson.protocol.Ids;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
 import org.openjdk.jmh.annotations.Fork;
@@ -21,13 +23,13 @@ import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.TearDown;
 import org.openjdk.jmh.annotations.Warmup;
 
-/** The time to copy one cached 400-byte object out, inside a transaction that keeps a read set. */
+/** The time to copy one cached 400-byte object out, with its share of the transaction around it. */
 @BenchmarkMode(Mode.AverageTime)
 @OutputTimeUnit(TimeUnit.NANOSECONDS)
 @Warmup(iterations = 3, time = 1)
-@Measurement(iterations = 5, time = 1)
+@Measurement(iterations = 10, time = 1)
 @Fork(
-    value = 1,
+    value = 2,
     jvmArgsAppend = {"-Xms4g", "-Xmx4g"})
 @State(Scope.Thread)
 @SuppressWarnings("NullAway.Init") // JMH calls the set-up methods.
@@ -40,10 +42,13 @@ public class CachedRead {
   @Param({"5", "2000"})
   public int megabytes;
 
+  /** The method of {@link Database} that makes the transaction. */
+  @Param({"read", "begin"})
+  public String call;
+
   private final SplittableRandom random = new SplittableRandom(1);
   private final byte[] into = new byte[SyntheticGateway.OBJECT_BYTES];
   private Database db;
-  private OpenTransaction tx;
   private int pages;
 
   @Setup(Level.Trial)
@@ -63,44 +68,50 @@ public class CachedRead {
     db.close();
   }
 
-  /** Beginning and ending wait for the gateway, so they are not timed. */
-  @Setup(Level.Invocation)
-  public void begin() {
-    tx = db.begin();
-  }
-
-  @TearDown(Level.Invocation)
-  public void end() {
-    tx.abort();
-  }
-
   /** Objects from all over the working set. */
   @Benchmark
   @OperationsPerInvocation(READS)
   public int scattered() {
-    int sum = 0;
-    for (int i = 0; i < READS; i++) {
-      sum += read(random.nextInt(pages * Ids.SLOTS));
-    }
-    return sum;
+    return transact(this::readScattered);
   }
 
   /** Half the objects of each page visited, with pages from all over the working set. */
   @Benchmark
   @OperationsPerInvocation(READS)
   public int assemblies() {
+    return transact(this::readAssemblies);
+  }
+
+  private int transact(Function<View, Integer> body) {
+    if (call.equals("read")) {
+      return db.read(body);
+    }
+    try (OpenTransaction tx = db.begin()) {
+      return body.apply(tx);
+    }
+  }
+
+  private int readScattered(View view) {
+    int sum = 0;
+    for (int i = 0; i < READS; i++) {
+      sum += read(view, random.nextInt(pages * Ids.SLOTS));
+    }
+    return sum;
+  }
+
+  private int readAssemblies(View view) {
     int sum = 0;
     for (int visit = 0; visit < READS / READS_AN_ASSEMBLY; visit++) {
       int first = random.nextInt(pages) * Ids.SLOTS;
       long coins = random.nextLong();
       for (int i = 0; i < READS_AN_ASSEMBLY; i++) {
-        sum += read(first + 2 * i + (int) ((coins >>> i) & 1));
+        sum += read(view, first + 2 * i + (int) ((coins >>> i) & 1));
       }
     }
     return sum;
   }
 
-  private int read(int object) {
-    return tx.read(SyntheticGateway.id(object), into) + into[into.length - 1];
+  private int read(View view, int object) {
+    return view.read(SyntheticGateway.id(object), into) + into[into.length - 1];
   }
 }

@@ -15,10 +15,10 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,7 +26,7 @@ import java.util.stream.LongStream;
 
 /**
  * Serves an endless, unchanging ship from no memory at all, so that the heap and the collector's
- * work are the client's alone.
+ * work are the client's alone. It answers on the caller's thread, so nobody waits.
  */
 final class SyntheticGateway implements Platform {
   static final int OBJECT_BYTES = 400;
@@ -34,8 +34,6 @@ final class SyntheticGateway implements Platform {
 
   private static final Answer.Changes NO_CHANGES = new Answer.Changes(1, 1, List.of());
 
-  private final ExecutorService answering =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
   private final byte[] value = new byte[OBJECT_BYTES];
   private final AtomicLong pagesServed = new AtomicLong();
 
@@ -83,10 +81,6 @@ final class SyntheticGateway implements Platform {
     return new Signal() {
       @Override
       public boolean await(long deadlineNanos) {
-        // A thread that sleeps wakes on another core, and would measure that core's cold caches.
-        for (int i = 0; i < 100_000 && raised.getCount() > 0; i++) {
-          Thread.onSpinWait();
-        }
         try {
           return raised.await(deadlineNanos - nanoTime(), TimeUnit.NANOSECONDS);
         } catch (InterruptedException e) {
@@ -105,14 +99,19 @@ final class SyntheticGateway implements Platform {
   @Override
   public Link connect(String address, Hello.Client hello, Listener listener) {
     return new Link() {
+      private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
+
       @Override
       public void send(Call call) {
-        answering.execute(
-            () -> listener.onAnswer(new Answer(call.id(), NO_CHANGES, reply(call.request()))));
+        calls.add(call);
       }
 
       @Override
-      public void flush() {}
+      public synchronized void flush() {
+        for (Call call = calls.poll(); call != null; call = calls.poll()) {
+          listener.onAnswer(new Answer(call.id(), NO_CHANGES, reply(call.request())));
+        }
+      }
 
       @Override
       public void close() {}
