@@ -8,4 +8,13 @@ package dev.keelson.protocol;
  *     one slot wanted, the value may come as a delta from the version with exactly this number.
  * @param track whether to tell the session of the page's changes from now on
  */
-public record PageQuery(long page, long mask, long since, boolean track) {}
+public record PageQuery(long page, long mask, long since, boolean track) {
+  public boolean wantsOneSlot() {
+    return Long.bitCount(mask) == 1;
+  }
+
+  /** The length above which a value is withheld. */
+  public int longestValue() {
+    return wantsOneSlot() ? Integer.MAX_VALUE : Limits.SMALL_OBJECT_BYTES;
+  }
+}

@@ -214,7 +214,7 @@ final class Fetches {
     void begin() {
       // One object that has changed lately may be hot, so everyone shares one read of it.
       if (queries.size() == 1
-          && Long.bitCount(queries.getFirst().mask()) == 1
+          && queries.getFirst().wantsOneSlot()
           && changed(queries.getFirst()) instanceof List<Version> marks
           && !marks.isEmpty()
           && values.filled(marks.getFirst(), Integer.MAX_VALUE).kind() == Version.Kind.WITHHELD) {
@@ -275,11 +275,9 @@ final class Fetches {
       if (marks == null || marks.size() > FROM_MEMORY_OBJECTS) {
         return null;
       }
-      int longest =
-          Long.bitCount(query.mask()) == 1 ? Integer.MAX_VALUE : Limits.SMALL_OBJECT_BYTES;
       List<Version> versions =
           marks.stream()
-              .map(mark -> values.filled(mark, longest))
+              .map(mark -> values.filled(mark, query.longestValue()))
               .sorted(Comparator.comparingLong(Version::id))
               .toList();
       return versions.stream().anyMatch(version -> version.kind() == Version.Kind.WITHHELD)
@@ -361,7 +359,7 @@ final class Fetches {
           Version version = versions.get(at);
           if (bytes >= Limits.FETCH_BYTES && version.kind() == Version.Kind.VALUE) {
             versions.set(at, Version.withheld(version.id(), version.number()));
-          } else if (Long.bitCount(query.mask()) == 1) {
+          } else if (query.wantsOneSlot()) {
             versions.set(at, values.shortened(version, query.since()));
           }
           bytes += versions.get(at).bytes().length;

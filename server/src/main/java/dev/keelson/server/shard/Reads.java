@@ -121,12 +121,15 @@ final class Reads {
           List<Version> versions = new ArrayList<>();
           for (int i = 0; i < sources.size(); i++) {
             PageQuery query = pages.queries().get(i);
-            int longest =
-                Long.bitCount(query.mask()) == 1 ? Integer.MAX_VALUE : Limits.SMALL_OBJECT_BYTES;
             versions.addAll(
                 sources
                     .get(i)
-                    .read(query.mask(), pages.snapshot(), query.since(), longest, budget));
+                    .read(
+                        query.mask(),
+                        pages.snapshot(),
+                        query.since(),
+                        query.longestValue(),
+                        budget));
           }
           return new ReadResult(request.read.call(), Status.OK, versions, 0);
         });
