@@ -90,8 +90,7 @@ class ArchitectureTest {
                     "java.security..",
                     "java.time..",
                     "java.util.concurrent..",
-                    "io.netty..",
-                    "org.rocksdb..")
+                    "io.netty..")
                 .or(belongToAnyOf(Thread.class, Timer.class, Runtime.class, Random.class)))
         .orShould()
         .accessTargetWhere(

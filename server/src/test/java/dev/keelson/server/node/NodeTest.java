@@ -111,8 +111,8 @@ class NodeTest {
     new Puppet(config.withDatabase(0xabc)).close();
 
     Files.writeString(
-        config.data().resolve("keelson-node"), marker().replace("format 1", "format 2"));
-    assertRefused(config, "has format 2");
+        config.data().resolve("keelson-node"), marker().replaceFirst("format \\d+", "format 99"));
+    assertRefused(config, "has format 99");
   }
 
   @Test

@@ -6,22 +6,25 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The file whose replacement commits a checkpoint: a version byte, this record, and a CRC32C.
+ * The file whose replacement commits a checkpoint or a merge: a version byte, this record, and a
+ * CRC32C.
  *
- * @param number counts checkpoints, and names the file with this one's objects
- * @param storeSequence RocksDB's sequence number once it has those objects, at the least
+ * @param runs all that hold objects, the newest of an extent first
  * @param cut where the log that the checkpoint does not cover begins
  * @param state the logic's, or null before the first checkpoint
  */
-public record CheckpointRecord(
-    long number, long storeSequence, LogPosition cut, byte @Nullable [] state) {
-  static final CheckpointRecord NONE = new CheckpointRecord(0, 0, LogPosition.START, null);
+public record CheckpointRecord(List<Place> runs, LogPosition cut, byte @Nullable [] state) {
+  /** Where a run is. Its index says the rest. */
+  public record Place(long extent, long table, long indexOffset, int blocks) {}
 
-  private static final byte VERSION = 1;
+  static final CheckpointRecord NONE = new CheckpointRecord(List.of(), LogPosition.START, null);
+
+  private static final byte VERSION = 2;
   private static final Codec<CheckpointRecord> CODEC = Codec.of(CheckpointRecord.class);
 
   static CheckpointRecord read(Path file) throws IOException {

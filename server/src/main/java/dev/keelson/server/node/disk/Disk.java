@@ -13,22 +13,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * An open data folder, as the logic's thread sees it: no call waits for the disk. Behind it, one
- * thread stores checkpoints and another keeps the figures fresh.
+ * thread stores checkpoints, one merges them, and one keeps the figures fresh.
  */
 public final class Disk implements Closeable {
   /**
@@ -62,9 +61,9 @@ public final class Disk implements Closeable {
   private final RecoveredLog recoveredLog;
   private final WriteAheadLog log;
   private final Worker checkpointing;
+  private final Worker merging;
   private final Worker watching;
   private final BlockingQueue<Submitted> jobs = new LinkedBlockingQueue<>(1);
-  private final Map<Integer, Long> shardBytes = new ConcurrentHashMap<>();
   private final AtomicLong checkpoints = new AtomicLong();
   private final AtomicLong checkpointNanos = new AtomicLong();
   private @Nullable Job unsubmitted;
@@ -83,12 +82,14 @@ public final class Disk implements Closeable {
     this.folder = folder;
     this.store = store;
     device = Files.getFileStore(folder.path());
-    space = Space.measure(folder.path(), device, settings.limitBytes());
+    space = measureSpace();
     recoveredLog = new RecoveredLog(folder.log(), store.last().cut());
     log = new WriteAheadLog(folder.log(), recoveredLog, settings.layout(), onDurable, halt);
     checkpointing = new Worker("keelson-checkpoint", this::storeCheckpoints, halt);
+    merging = new Worker("keelson-merge", this::merge, halt);
     watching = new Worker("keelson-disk-watch", this::watch, halt);
     checkpointing.start();
+    merging.start();
     watching.start();
   }
 
@@ -112,8 +113,7 @@ public final class Disk implements Closeable {
     DataFolder folder = claim(settings, List.of());
     ObjectStore store = null;
     try {
-      long cacheBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 8, 32L << 20, 2L << 30);
-      store = ObjectStore.open(folder.store(), cacheBytes);
+      store = ObjectStore.open(folder.store());
       return new Disk(settings, folder, store, onDurable, halt);
     } catch (IOException | RuntimeException e) {
       if (store != null) {
@@ -172,9 +172,8 @@ public final class Disk implements Closeable {
     return space.isFull();
   }
 
-  /** A recent estimate, which is 0 for a moment when a shard is first asked about. */
   public long storedBytes(int shard) {
-    return shardBytes.computeIfAbsent(shard, _ -> 0L);
+    return store.bytes(shard);
   }
 
   /** Ties the folder to the database that the node has joined, or halts if it has another. */
@@ -184,13 +183,15 @@ public final class Disk implements Closeable {
 
   public List<Measure> counters() {
     WriteAheadLog.Totals totals = log.totals();
-    return List.of(
-        new Measure("wal_syncs", totals.syncs()),
-        new Measure("wal_slow_syncs", totals.slowSyncs()),
-        new Measure("wal_bytes", totals.bytes()),
-        new Measure("wal_sync_micros", totals.nanos() / 1000),
-        new Measure("store_checkpoints", checkpoints.get()),
-        new Measure("store_checkpoint_micros", checkpointNanos.get() / 1000));
+    List<Measure> own =
+        List.of(
+            new Measure("wal_syncs", totals.syncs()),
+            new Measure("wal_slow_syncs", totals.slowSyncs()),
+            new Measure("wal_bytes", totals.bytes()),
+            new Measure("wal_sync_micros", totals.nanos() / 1000),
+            new Measure("store_checkpoints", checkpoints.get()),
+            new Measure("store_checkpoint_micros", checkpointNanos.get() / 1000));
+    return Stream.concat(own.stream(), store.counters().stream()).toList();
   }
 
   public List<Measure> gauges() {
@@ -206,6 +207,7 @@ public final class Disk implements Closeable {
   @Override
   public void close() throws IOException {
     watching.close();
+    merging.close();
     checkpointing.close();
     try (folder;
         store) {
@@ -239,9 +241,21 @@ public final class Disk implements Closeable {
     }
   }
 
+  private void merge() throws IOException, InterruptedException {
+    while (true) {
+      if (!store.merge(this::measureSpace)) {
+        store.awaitChange();
+      }
+    }
+  }
+
+  private Space measureSpace() throws IOException {
+    return Space.measure(folder.path(), device, settings.limitBytes());
+  }
+
   private void watch() throws IOException, InterruptedException {
     for (boolean wasFull = false; ; Thread.sleep(WATCH_PERIOD)) {
-      Space now = Space.measure(folder.path(), device, settings.limitBytes());
+      Space now = measureSpace();
       space = now;
       if (now.isFull() && !wasFull) {
         LOG.warn(
@@ -253,9 +267,7 @@ public final class Disk implements Closeable {
         LOG.info("Node {} has room for new writes again", settings.node());
       }
       wasFull = now.isFull();
-      store.freeReleased();
       storeGauges = store.gauges();
-      shardBytes.replaceAll((shard, _) -> store.estimateBytes(shard));
       if (joinedDatabase != 0) {
         FullDisk.outlast("the folder's marker", () -> folder.belongTo(joinedDatabase));
       }

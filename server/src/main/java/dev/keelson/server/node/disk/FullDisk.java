@@ -37,8 +37,8 @@ final class FullDisk {
     }
   }
 
-  /** Neither the JDK nor RocksDB passes on the error number, only its text. */
-  private static boolean isCauseOf(IOException failure) {
+  /** The JDK passes on only the text of the error number. */
+  static boolean isCauseOf(IOException failure) {
     String message = String.valueOf(failure.getMessage());
     return message.contains("No space left") || message.contains("quota exceeded");
   }

@@ -7,27 +7,19 @@ import java.util.concurrent.locks.LockSupport;
  * then take tens of milliseconds.
  */
 final class Leisure {
-  static final int STEP_BYTES = 512 << 10;
+  private static final double CALM_NANOS_PER_BYTE = 10; // 100 MB a second
 
-  /** 100 MB a second. */
-  private static final long STEP_NANOS = 10L * STEP_BYTES;
+  private final double nanosPerByte;
+  private long lastNanos = System.nanoTime();
 
-  private final boolean hurried;
-  private long bytes;
-  private long nextNanos = System.nanoTime();
-
-  /** Work that is hurried, because more is waiting behind it, never rests. */
-  Leisure(boolean hurried) {
-    this.hurried = hurried;
+  /** Each degree of haste makes the work half as fast again. */
+  Leisure(int haste) {
+    nanosPerByte = CALM_NANOS_PER_BYTE / Math.pow(1.5, haste);
   }
 
   /** Notes work done, and rests if it is ahead. */
   void after(int doneBytes) {
-    bytes += doneBytes;
-    if (bytes >= STEP_BYTES && !hurried) {
-      bytes = 0;
-      LockSupport.parkNanos(nextNanos - System.nanoTime());
-      nextNanos = System.nanoTime() + STEP_NANOS;
-    }
+    LockSupport.parkNanos(lastNanos + (long) (doneBytes * nanosPerByte) - System.nanoTime());
+    lastNanos = System.nanoTime();
   }
 }

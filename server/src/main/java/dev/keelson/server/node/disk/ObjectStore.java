@@ -1,86 +1,91 @@
 package dev.keelson.server.node.disk;
 
-import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.node.disk.CheckpointRecord.Place;
+import java.io.Closeable;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Queue;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import org.rocksdb.EnvOptions;
-import org.rocksdb.FlushOptions;
-import org.rocksdb.IngestExternalFileOptions;
-import org.rocksdb.LevelMetaData;
-import org.rocksdb.Range;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.SizeApproximationFlag;
-import org.rocksdb.Slice;
-import org.rocksdb.SstFileWriter;
-import org.rocksdb.Status;
-import org.rocksdb.WriteOptions;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The newest checkpointed version of each object, in RocksDB. One thread stores checkpoints.
+ * The newest checkpointed version of each object: a log-structured merge store that knows pages.
  *
- * <p>A checkpoint's objects are written to a table file, the {@link CheckpointRecord} is replaced,
- * and RocksDB takes the file in. The second step commits: if the file that the record names is
- * still there after a crash, it is taken in then. Doing so twice changes nothing.
+ * <p>A checkpoint writes a {@link Table}, with a {@link Run} for each extent that it touches, and a
+ * merge writes one with runs that replace others. Either is committed by replacing the {@link
+ * CheckpointRecord}, which lists the {@link Catalog}. A table that it does not name is garbage.
+ *
+ * <p>One thread stores checkpoints and another merges. They write side by side, and commit under
+ * this object's monitor. Reads take no part in that: a catalog never changes, and a table is closed
+ * only when no catalog has it and the reads that began earlier have ended.
  */
-final class ObjectStore implements AutoCloseable {
-  /** Checkpoints wait for compaction at this many sorted runs. */
-  private static final int MAX_RUNS = 3 * StoreOptions.COMPACT_AT_RUNS;
+final class ObjectStore implements Closeable {
+  /** Checkpoints wait for merging once it is this many runs behind. */
+  private static final int MOST_LAG = 2 * MergePlanner.TIER_RUNS;
 
   /** A checkpoint that comes this soon after the last has more behind it. */
   private static final long SOON_NANOS = 500_000_000;
 
-  private static final String INCOMING = "incoming-";
+  private static final int FULL_HASTE = 16;
+
+  /** Free room changes without notice, so even a quiet store is looked at this often. */
+  private static final int QUIET_SECONDS = 5;
 
   private final Path folder;
-  private final StoreOptions options;
-  private final RocksDB db;
+  private final Map<Long, Table> tables = new ConcurrentHashMap<>();
   private final Set<Picture> pictures = ConcurrentHashMap.newKeySet();
-  private final Queue<Picture> released = new ConcurrentLinkedQueue<>();
-  private CheckpointRecord last;
-  private Leisure leisure = new Leisure(false);
+  private final ReadWriteLock reading = new ReentrantReadWriteLock();
+  private final Semaphore changes = new Semaphore(0);
+  private final AtomicLong lastTable = new AtomicLong();
+  private final AtomicLong checkpointedBytes = new AtomicLong();
+  private final AtomicLong mergedBytes = new AtomicLong();
+  private volatile CheckpointRecord last;
+  private volatile Catalog catalog = Catalog.EMPTY;
+
+  /** The table of the checkpoint under way, which no catalog has yet, or 0. */
+  private volatile long uncommittedTable;
+
+  /** How far behind the merge under way is, or 0 if none is. */
+  private volatile int lag;
+
+  // The checkpointing thread's.
+  private final TableWriter checkpointWriter;
   private long storedNanos = System.nanoTime() - SOON_NANOS;
 
-  private ObjectStore(Path folder, StoreOptions options, RocksDB db, CheckpointRecord last) {
+  // The merging thread's.
+  private final TableWriter mergeWriter;
+  private long mergedExtent = -1;
+
+  private ObjectStore(Path folder) throws IOException {
     this.folder = folder;
-    this.options = options;
-    this.db = db;
-    this.last = last;
+    last = CheckpointRecord.read(recordIn(folder));
+    checkpointWriter = new TableWriter(folder);
+    mergeWriter = new TableWriter(folder);
   }
 
   /** Makes a store without objects in an empty folder. */
   static void create(Path folder) throws IOException {
-    try (StoreOptions options = new StoreOptions(0)) {
-      RocksDB.open(options.options().setCreateIfMissing(true), folder.toString()).closeE();
-    } catch (RocksDBException e) {
-      throw failure(folder, e);
-    }
     CheckpointRecord.NONE.write(recordIn(folder));
   }
 
-  static ObjectStore open(Path folder, long cacheBytes) throws IOException {
-    CheckpointRecord last = CheckpointRecord.read(recordIn(folder));
-    StoreOptions options = new StoreOptions(cacheBytes);
-    ObjectStore store;
-    try {
-      RocksDB db = RocksDB.open(options.options(), folder.toString());
-      store = new ObjectStore(folder, options, db, last);
-    } catch (RocksDBException e) {
-      options.close();
-      throw failure(folder, e);
-    }
+  static ObjectStore open(Path folder) throws IOException {
+    ObjectStore store = new ObjectStore(folder);
     try {
       store.recover();
       return store;
@@ -94,182 +99,206 @@ final class ObjectStore implements AutoCloseable {
     return last;
   }
 
-  StoredObjects picture() {
-    Picture picture = new Picture(db, released::add);
+  synchronized StoredObjects picture() {
+    Picture picture = new Picture(catalog);
     pictures.add(picture);
     return picture;
   }
 
-  /** Stores a checkpoint durably, however long the disk is full or compaction is behind. */
+  /** Stores a checkpoint durably, however long the disk is full or merging is behind. */
   void store(Checkpoint checkpoint, LogPosition cut) throws IOException, InterruptedException {
-    leisure = new Leisure(System.nanoTime() - storedNanos < SOON_NANOS);
-    FullDisk.outlast("a checkpoint", () -> drop(checkpoint.droppedShards()));
-    while (sortedRuns() >= MAX_RUNS && property("rocksdb.num-running-compactions") > 0) {
+    Leisure leisure = new Leisure(System.nanoTime() - storedNanos < SOON_NANOS ? FULL_HASTE : 0);
+    while (lag >= MOST_LAG) {
       Thread.sleep(50);
     }
-    commit(checkpoint, cut);
-    preload(tableOf(last.number()));
-    FullDisk.outlast("a checkpoint", this::takeIn);
-    options.paceCompaction(sortedRuns());
-    storedNanos = System.nanoTime();
-  }
-
-  /** The steps of {@link #store} after which a crash no longer undoes the checkpoint. */
-  void commit(Checkpoint checkpoint, LogPosition cut) throws IOException, InterruptedException {
-    long number = last.number() + 1;
     byte[] state = checkpoint.state().get();
-    FullDisk.outlast("a checkpoint", () -> writeTable(checkpoint.contents(), tableOf(number)));
-    long sequence = db.getLatestSequenceNumber() + (Files.exists(tableOf(number)) ? 1 : 0);
-    CheckpointRecord record = new CheckpointRecord(number, sequence, cut, state);
-    FullDisk.outlast("a checkpoint", () -> record.write(recordIn(folder)));
-    last = record;
+    long table = lastTable.incrementAndGet();
+    uncommittedTable = table;
+    List<Place> places = new ArrayList<>();
+    FullDisk.outlast(
+        "a checkpoint",
+        () -> places.addAll(checkpointWriter.write(table, checkpoint.contents(), leisure)));
+    List<Run> runs = load(places);
+    FullDisk.outlast("a checkpoint", () -> commit(checkpoint.droppedShards(), runs, cut, state));
+    storedNanos = System.nanoTime();
+    changes.release();
   }
 
-  /** Lets compaction drop what only released pictures could see. */
-  void freeReleased() {
-    for (Picture picture; (picture = released.poll()) != null; ) {
-      if (pictures.remove(picture)) {
-        picture.free();
+  /** Deletes the tables that are no longer used, and does a merge. Returns false if none is due. */
+  boolean merge(Space.Gauge gauge) throws IOException, InterruptedException {
+    deleteUnused();
+    MergePlanner planner = planner(gauge.measure());
+    List<List<Run>> sources = planner.next(mergedExtent);
+    if (sources.isEmpty()) {
+      lag = 0;
+      return false;
+    }
+    lag = planner.lag();
+    List<Place> places;
+    try {
+      places =
+          mergeWriter.write(
+              lastTable.incrementAndGet(),
+              visitor -> sources.forEach(runs -> Overlay.scan(runs, visitor)),
+              new Leisure(lag));
+    } catch (IOException e) {
+      if (!FullDisk.isCauseOf(e)) {
+        throw e;
       }
+      lag = 0;
+      return false; // Something else took the room. The next plan allows for that.
     }
+    List<Run> merged = load(places);
+    FullDisk.outlast("a merge", () -> commit(sources, merged));
+    mergedExtent = places.getLast().extent();
+    return true;
   }
 
-  long estimateBytes(int shard) {
-    try (Slice from = new Slice(Rows.key(Ids.firstOf(shard)));
-        Slice to = new Slice(Rows.key(Ids.firstOf(shard + 1)))) {
-      List<Range> range = List.of(new Range(from, to));
-      return db.getApproximateSizes(range, SizeApproximationFlag.INCLUDE_FILES)[0];
-    }
+  /** Waits until a merge may be due. */
+  void awaitChange() throws InterruptedException {
+    var _ = changes.tryAcquire(QUIET_SECONDS, TimeUnit.SECONDS);
+    changes.drainPermits();
   }
 
-  List<Measure> gauges() throws IOException {
+  /** With the replaced versions that are still there. */
+  long bytes(int shard) {
+    return catalog.bytes(shard);
+  }
+
+  List<Measure> counters() {
     return List.of(
-        new Measure("store_bytes", property("rocksdb.live-sst-files-size")),
-        new Measure("store_sorted_runs", sortedRuns()),
-        new Measure("store_compactions", property("rocksdb.num-running-compactions")),
-        new Measure("store_cache_bytes", property("rocksdb.block-cache-usage")));
+        new Measure("store_checkpointed_bytes", checkpointedBytes.get()),
+        new Measure("store_merged_bytes", mergedBytes.get()));
   }
 
-  /** No read may be running. */
+  List<Measure> gauges() {
+    Catalog now = catalog;
+    return List.of(
+        new Measure("store_bytes", tables.values().stream().mapToLong(Table::bytes).sum()),
+        new Measure("store_tables", tables.size()),
+        new Measure("store_index_bytes", now.runs().mapToLong(Run::indexBytes).sum()),
+        new Measure("store_merge_lag", lag));
+  }
+
+  /** No read, checkpoint or merge may be running. */
   @Override
-  public void close() {
-    pictures.forEach(Picture::free);
-    pictures.clear();
-    db.close();
-    options.close();
-  }
-
-  static IOException failure(Path folder, RocksDBException cause) {
-    Status status = cause.getStatus();
-    String message = String.valueOf(cause.getMessage());
-    boolean damaged =
-        (status != null && status.getCode() == Status.Code.Corruption)
-            || message.contains("No such file")
-            || message.contains("does not exist");
-    return damaged
-        ? UnusableFolderException.damaged(folder, message)
-        : new IOException(folder + ": " + message, cause);
+  public void close() throws IOException {
+    for (Table table : tables.values()) {
+      table.close();
+    }
   }
 
   private void recover() throws IOException {
     DurableFiles.sync(folder); // The record's new name, if only the process crashed.
-    takeIn();
+    catalog = Catalog.EMPTY.with(load(last.runs()));
+    lastTable.set(tables.keySet().stream().max(Long::compare).orElse(0L));
+    Set<Path> named =
+        tables.keySet().stream()
+            .map(table -> Table.pathOf(folder, table))
+            .collect(Collectors.toSet());
     for (Path file : DurableFiles.list(folder)) {
-      if (String.valueOf(file.getFileName()).startsWith(INCOMING)) {
+      if (String.valueOf(file.getFileName()).startsWith(Table.PREFIX) && !named.contains(file)) {
         Files.delete(file);
       }
     }
-    if (db.getLatestSequenceNumber() < last.storeSequence()) {
-      throw UnusableFolderException.damaged(folder, "checkpoint " + last.number() + " is lost");
-    }
   }
 
-  private void drop(List<Integer> shards) throws IOException {
-    if (shards.isEmpty()) {
-      return;
-    }
-    try (WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
-        FlushOptions wait = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
-      for (int shard : shards) {
-        db.deleteRange(unlogged, Rows.key(Ids.firstOf(shard)), Rows.key(Ids.firstOf(shard + 1)));
+  private synchronized MergePlanner planner(Space space) {
+    return new MergePlanner(catalog, pictured().toList(), space);
+  }
+
+  private synchronized void commit(
+      List<Integer> droppedShards, List<Run> runs, LogPosition cut, byte[] state)
+      throws IOException {
+    publish(catalog.without(droppedShards).with(runs), cut, state);
+    uncommittedTable = 0;
+    checkpointedBytes.addAndGet(Run.bytesOf(runs));
+  }
+
+  private synchronized void commit(List<List<Run>> sources, List<Run> merged) throws IOException {
+    publish(catalog.replacing(sources, merged), last.cut(), last.state());
+    pictures.forEach(picture -> picture.view = picture.view.replacing(sources, merged));
+    mergedBytes.addAndGet(Run.bytesOf(merged));
+  }
+
+  private void publish(Catalog next, LogPosition cut, byte @Nullable [] state) throws IOException {
+    CheckpointRecord record =
+        new CheckpointRecord(next.runs().map(Run::place).toList(), cut, state);
+    record.write(recordIn(folder));
+    last = record;
+    catalog = next;
+  }
+
+  private List<Run> load(List<Place> places) throws IOException {
+    List<Run> runs = new ArrayList<>();
+    for (Place place : places) {
+      Table table = tables.get(place.table());
+      if (table == null) {
+        table = new Table(folder, place.table());
+        tables.put(place.table(), table);
       }
-      db.flush(wait);
-    } catch (RocksDBException e) {
-      throw failure(folder, e);
-    }
-  }
-
-  /** Leaves a whole and durable file, or none if there are no objects or it fails. */
-  private void writeTable(Checkpoint.Contents contents, Path file) throws IOException {
-    boolean written = false;
-    try (EnvOptions smooth = new EnvOptions().setBytesPerSync(StoreOptions.SYNC_BYTES);
-        SstFileWriter table = new SstFileWriter(smooth, options.options())) {
-      table.open(file.toString());
-      Rows.Writer rows = new Rows.Writer(table, leisure);
-      contents.forEach(rows);
-      written = rows.finish();
-    } catch (RocksDBException e) {
-      throw failure(folder, e);
-    } finally {
-      if (!written) {
-        Files.deleteIfExists(file);
-      }
-    }
-    DurableFiles.sync(folder);
-  }
-
-  /** RocksDB drops a table from the page cache as it writes it, but scans will soon want it. */
-  private void preload(Path table) throws IOException {
-    if (Files.exists(table)) {
-      try (FileChannel file = FileChannel.open(table);
-          Arena mapping = Arena.ofConfined()) {
-        MemorySegment whole = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), mapping);
-        for (long at = 0; at < whole.byteSize(); at += Leisure.STEP_BYTES) {
-          whole.asSlice(at, Math.min(Leisure.STEP_BYTES, whole.byteSize() - at)).load();
-          leisure.after(Leisure.STEP_BYTES / 4); // Reading is easier on the device than writing.
-        }
-      }
-    }
-  }
-
-  private void takeIn() throws IOException {
-    Path table = tableOf(last.number());
-    if (!Files.exists(table)) {
-      return;
-    }
-    // While there is a snapshot, RocksDB gives every file a new sequence number.
-    Picture held = new Picture(db, Picture::free);
-    try (IngestExternalFileOptions move = new IngestExternalFileOptions()) {
-      move.setMoveFiles(true).setSnapshotConsistency(true).setWriteGlobalSeqno(false);
-      db.ingestExternalFile(List.of(table.toString()), move);
-    } catch (RocksDBException e) {
-      throw failure(folder, e);
-    } finally {
-      held.release();
-    }
-  }
-
-  private int sortedRuns() {
-    int runs = 0;
-    for (LevelMetaData level : db.getColumnFamilyMetaData().levels()) {
-      runs += level.level() == 0 ? level.files().size() : Math.min(1, level.files().size());
+      runs.add(new Run(table, place));
     }
     return runs;
   }
 
-  private long property(String name) throws IOException {
-    try {
-      return db.getLongProperty(name);
-    } catch (RocksDBException e) {
-      throw failure(folder, e);
+  private void deleteUnused() throws IOException {
+    for (Table table : takeUnused()) {
+      reading.writeLock().lock(); // Waits for the reads that began before.
+      try {
+        table.close();
+      } finally {
+        reading.writeLock().unlock();
+      }
+      Files.delete(Table.pathOf(folder, table.number()));
     }
   }
 
-  private Path tableOf(long checkpoint) {
-    return folder.resolve(INCOMING + checkpoint);
+  private synchronized List<Table> takeUnused() {
+    Map<Long, Table> unused = new HashMap<>(tables);
+    unused.remove(uncommittedTable);
+    Stream.concat(Stream.of(catalog), pictured())
+        .flatMap(Catalog::runs)
+        .forEach(run -> unused.remove(run.table().number()));
+    tables.keySet().removeAll(unused.keySet());
+    return List.copyOf(unused.values());
+  }
+
+  private Stream<Catalog> pictured() {
+    return pictures.stream().map(picture -> picture.view);
   }
 
   private static Path recordIn(Path folder) {
     return folder.resolve("checkpoint");
+  }
+
+  /** Merges change the runs that it is made of, but never what it shows. */
+  private final class Picture implements StoredObjects {
+    private volatile Catalog view;
+
+    Picture(Catalog view) {
+      this.view = view;
+    }
+
+    @Override
+    public void scan(long fromId, long toId, ObjectVisitor visitor) {
+      reading.readLock().lock();
+      try {
+        view.scan(fromId, toId, visitor);
+      } finally {
+        reading.readLock().unlock();
+      }
+    }
+
+    @Override
+    public void get(long id, ObjectVisitor visitor) {
+      scan(id, id + 1, visitor);
+    }
+
+    @Override
+    public void release() {
+      pictures.remove(this);
+      changes.release();
+    }
   }
 }

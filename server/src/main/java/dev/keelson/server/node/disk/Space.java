@@ -11,16 +11,25 @@ import java.nio.file.attribute.BasicFileAttributes;
 /**
  * How much room a data folder takes and has.
  *
- * @param isFull whether new writes must be refused, so that what was accepted can still be stored
+ * @param roomBytes how much it may grow before it counts as full
  */
-record Space(long usedBytes, long freeBytes, boolean isFull) {
+record Space(long usedBytes, long freeBytes, long roomBytes) {
+  interface Gauge {
+    Space measure() throws IOException;
+  }
+
   private static final long MAX_RESERVE_BYTES = 2L << 30;
 
   static Space measure(Path folder, FileStore disk, long limitBytes) throws IOException {
     long used = sizeOf(folder);
     long free = disk.getUsableSpace();
     long reserve = Math.min(MAX_RESERVE_BYTES, disk.getTotalSpace() / 10);
-    return new Space(used, free, free < reserve || used > limitBytes);
+    return new Space(used, free, Math.min(free - reserve, limitBytes - used));
+  }
+
+  /** Whether new writes must be refused, so that what was accepted can still be stored. */
+  boolean isFull() {
+    return roomBytes < 0;
   }
 
   private static long sizeOf(Path folder) throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.StoredObjects;
@@ -13,69 +14,174 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ObjectStoreTest {
   private static final long END = Ids.firstOf(Ids.MAX_SHARDS);
+  private static final long EXTENT = Run.firstIdOf(1);
+  private static final Space ROOMY = new Space(0, 1L << 40, 1L << 40);
+  private static final Space FULL = new Space(0, 1L << 30, -1);
   private static final LogPosition CUT = new LogPosition(3, 8192, 17);
 
   /** An object's version; a null value is a deletion. */
   private record Row(long number, String value) {}
 
   @TempDir Path folder;
+  private final SplittableRandom random = new SplittableRandom(7);
   private ObjectStore store;
 
   @BeforeEach
   void create() throws IOException {
     ObjectStore.create(folder);
-    store = ObjectStore.open(folder, 1 << 20);
+    store = ObjectStore.open(folder);
   }
 
   @AfterEach
-  void close() {
+  void close() throws IOException {
     store.close();
   }
 
   @Test
-  void picturesStayAsTheyWereThroughCheckpointsDropsAndRestarts() throws Exception {
-    SplittableRandom random = new SplittableRandom(7);
-    TreeMap<Long, Row> model = new TreeMap<>();
-    Map<StoredObjects, Map<Long, Row>> pictures = new HashMap<>();
-    for (int round = 1; round <= 40; round++) {
-      List<Integer> dropped = round % 9 == 0 ? List.of(1) : List.of();
+  void picturesStayAsTheyWereThroughCheckpointsMergesDropsAndRestarts() throws Exception {
+    NavigableMap<Long, Row> model = new TreeMap<>();
+    Map<StoredObjects, NavigableMap<Long, Row>> pictures = new LinkedHashMap<>();
+    for (int round = 1; round <= 120; round++) {
+      List<Integer> dropped = round % 19 == 0 ? List.of(1) : List.of();
       dropped.forEach(shard -> model.subMap(Ids.firstOf(shard), Ids.firstOf(shard + 1)).clear());
       Map<Long, Row> changes = new HashMap<>();
-      for (int i = round % 5 * 30; i > 0; i--) {
-        String value = "v".repeat(random.nextInt(i % 30 == 0 ? 100_000 : 3) * random.nextInt(2));
-        long id = Ids.firstOf(random.nextInt(3)) + random.nextInt(64, 600);
-        changes.put(id, new Row(round, random.nextInt(6) == 0 ? null : value));
+      for (int i = round % 5 * 40; i > 0; i--) {
+        int length = random.nextInt(i % 80 == 0 ? 600_000 : 300) * random.nextInt(2);
+        changes.put(anyId(), new Row(round, random.nextInt(6) == 0 ? null : text(length)));
       }
       store.store(checkpoint("state " + round, dropped, changes), CUT);
       model.putAll(changes);
       pictures.put(store.picture(), new TreeMap<>(model));
-      if (round % 20 == 0) {
-        pictures.forEach((picture, rows) -> assertThat(scan(picture, 0, END)).isEqualTo(rows));
+      if (pictures.size() > 3) {
+        StoredObjects any = List.copyOf(pictures.keySet()).get(random.nextInt(pictures.size()));
+        assertShows(any, pictures.remove(any));
+        any.release();
+      }
+      mergeAll(round % 3 == 0 ? FULL : ROOMY);
+      if (round % 40 == 0) {
+        assertThat(counter("store_merged_bytes")).isPositive();
+        pictures.forEach(this::assertShows);
         pictures.clear();
         reopen();
         assertThat(store.last().state()).asString().isEqualTo("state " + round);
         assertThat(store.last().cut()).isEqualTo(CUT);
       }
     }
-    StoredObjects picture = store.picture();
-    assertThat(scan(picture, 128, 192)).isEqualTo(model.subMap(128L, 192L));
-    Map<Long, Row> got = new TreeMap<>();
-    LongStream.range(0, 700).forEach(id -> picture.get(id, into(got)));
-    assertThat(got).isEqualTo(model.headMap(700L));
-    assertThat(store.estimateBytes(0)).isPositive();
-    assertThat(store.estimateBytes(5)).isZero();
+    assertShows(store.picture(), model);
+    assertThat(store.bytes(0)).isPositive();
+    assertThat(store.bytes(5)).isZero();
+  }
+
+  @Test
+  void readsGoOnWhileTheirTablesAreMergedAndDeleted() throws Exception {
+    NavigableMap<Long, Row> rows = ship(1, 4, 1);
+    store.store(checkpoint("", List.of(), rows), CUT);
+    for (int round = 0; round < 20; round++) {
+      store.store(checkpoint("", List.of(), rows), CUT);
+      StoredObjects picture = store.picture();
+      try (ExecutorService reader = Executors.newSingleThreadExecutor()) {
+        Future<?> reads = reader.submit(() -> assertShows(picture, rows));
+        mergeAll(FULL);
+        reads.get();
+      }
+      picture.release();
+    }
+    assertThat(tables()).hasSizeLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void aStoreThatFillsTwoThirdsOfItsDiskIsRewrittenAndNeverFull() throws Exception {
+    NavigableMap<Long, Row> model = ship(1, 40, 1);
+    for (long from = 0; from < 40 * EXTENT; from += EXTENT) {
+      store.store(checkpoint("", List.of(), model.subMap(from, from + EXTENT)), CUT);
+    }
+    long disk = usedBytes() * 3 / 2;
+    Space.Gauge gauge =
+        () -> new Space(usedBytes(), disk - usedBytes(), disk - disk / 20 - usedBytes());
+    for (int round = 2; round < 150; round++) {
+      Map<Long, Row> changes = ship(round, 40, 0.02);
+      model.putAll(changes);
+      store.store(checkpoint("", List.of(), changes), CUT);
+      do {
+        assertThat(gauge.measure().isFull()).as("full in round %d", round).isFalse();
+      } while (store.merge(gauge));
+    }
+    assertShows(store.picture(), model);
+  }
+
+  @Test
+  void aMergeThatDoesNotFitIsNotBegun() throws Exception {
+    for (int round = 1; round <= 3; round++) {
+      store.store(checkpoint("", List.of(), ship(round, 1, 1)), CUT);
+    }
+    long oneCopy = usedBytes() / 3;
+    assertThat(store.merge(() -> new Space(usedBytes(), oneCopy, -1))).isFalse();
+    mergeAll(new Space(usedBytes(), 3 * oneCopy, -1));
+    assertThat(usedBytes()).isEqualTo(oneCopy);
+  }
+
+  @Test
+  void anOldPictureCostsOnlyWhatWasReplacedSince() throws Exception {
+    NavigableMap<Long, Row> loaded = ship(1, 4, 1);
+    store.store(checkpoint("", List.of(), loaded), CUT);
+    long oneCopy = usedBytes();
+    StoredObjects old = store.picture();
+    for (int round = 2; round < 30; round++) {
+      store.store(checkpoint("", List.of(), ship(round, 1, 1)), CUT);
+      mergeAll(FULL);
+    }
+    assertThat(usedBytes()).isLessThan(oneCopy * 3 / 2);
+    assertShows(old, loaded);
+  }
+
+  @Test
+  void aLoadIsNeverRewritten() throws Exception {
+    NavigableMap<Long, Row> ship = ship(1, 20, 1);
+    for (long from = 0; from < 20 * EXTENT; from += EXTENT / 3) {
+      store.store(checkpoint("", List.of(), ship.subMap(from, from + EXTENT / 3)), CUT);
+      assertThat(store.merge(() -> FULL)).isFalse();
+    }
+  }
+
+  @Test
+  void aPageIsInFewRunsHoweverOftenItChanges() throws Exception {
+    for (long round = 1; round < 100; round++) {
+      store.store(checkpoint("", List.of(), Map.of(round, new Row(round, "a"))), CUT);
+      mergeAll(ROOMY);
+      assertThat(store.last().runs()).hasSizeLessThanOrEqualTo(MergePlanner.TIER_RUNS);
+    }
+  }
+
+  @Test
+  void aDroppedShardIsDeletedOnceNoPictureShowsIt() throws Exception {
+    NavigableMap<Long, Row> rows = ship(1, 2, 1);
+    store.store(checkpoint("", List.of(), rows), CUT);
+    StoredObjects before = store.picture();
+    store.store(checkpoint("", List.of(0), Map.of()), CUT);
+    mergeAll(FULL);
+    assertShows(before, rows);
+    before.release();
+    mergeAll(FULL);
+    assertThat(tables()).isEmpty();
   }
 
   @Test
@@ -87,68 +193,133 @@ class ObjectStoreTest {
   }
 
   @Test
-  void aCrashAfterTheCommitKeepsTheWholeCheckpoint() throws Exception {
-    Map<Long, Row> rows = Map.of(64L, new Row(1, "a"));
-    store.commit(checkpoint("new", List.of(), rows), CUT);
-    Path table = folder.resolve("incoming-1");
-    byte[] contents = Files.readAllBytes(table);
-    reopen();
-    assertThat(store.last().state()).asString().isEqualTo("new");
-    assertThat(scan(store.picture(), 0, END)).isEqualTo(rows);
-
-    Files.write(table, contents); // As if its removal had not reached the disk.
-    reopen();
-    assertThat(scan(store.picture(), 0, END)).isEqualTo(rows);
-  }
-
-  @Test
-  void aCrashBeforeTheCommitKeepsNoneOfIt() throws Exception {
+  void aCrashBeforeACheckpointCommitsKeepsNoneOfIt() throws Exception {
     byte[] oldRecord = Files.readAllBytes(folder.resolve("checkpoint"));
-    store.commit(checkpoint("new", List.of(), Map.of(64L, new Row(1, "a"))), CUT);
+    store.store(checkpoint("new", List.of(), Map.of(64L, new Row(1, "a"))), CUT);
     Files.write(folder.resolve("checkpoint"), oldRecord);
     reopen();
     assertThat(store.last().state()).isNull();
     assertThat(scan(store.picture(), 0, END)).isEmpty();
-    assertThat(folder.resolve("incoming-1")).doesNotExist();
+    assertThat(tables()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCrashInAMergeLeavesItsInputOrItsOutput(boolean committed) throws Exception {
+    store.store(checkpoint("", List.of(), ship(1, 1, 1)), CUT);
+    NavigableMap<Long, Row> rows = ship(2, 1, 1);
+    store.store(checkpoint("state", List.of(), rows), CUT);
+    byte[] oldRecord = Files.readAllBytes(folder.resolve("checkpoint"));
+    assertThat(store.merge(() -> FULL)).isTrue();
+    if (!committed) {
+      Files.write(folder.resolve("checkpoint"), oldRecord);
+    }
+    reopen();
+    assertThat(tables()).hasSize(committed ? 1 : 2);
+    assertThat(store.last().state()).asString().isEqualTo("state");
+    assertShows(store.picture(), rows);
   }
 
   @Test
-  void aCheckpointWhoseObjectsAreLostIsDamage() throws Exception {
-    store.commit(checkpoint("new", List.of(), Map.of(64L, new Row(1, "a"))), CUT);
-    Files.delete(folder.resolve("incoming-1"));
-    assertThatThrownBy(() -> reopen()).hasMessageContaining("checkpoint 1 is lost");
+  void aTableThatIsLostOrCutShortIsDamage() throws Exception {
+    store.store(checkpoint("new", List.of(), Map.of(64L, new Row(1, "a"))), CUT);
+    Path table = Files.write(tables().getFirst(), new byte[10]);
+    assertThatThrownBy(() -> reopen()).hasMessageContaining("it is cut short");
+    Files.delete(table);
+    assertThatThrownBy(() -> reopen()).hasMessageContaining("it is missing");
   }
 
   @Test
   void aFlippedBitInTheStateIsDamage() throws Exception {
     store.store(checkpoint("state", List.of(), Map.of()), CUT);
-    flipMiddleByte(folder.resolve("checkpoint"));
+    flip(folder.resolve("checkpoint"), 5);
     assertThatThrownBy(() -> reopen()).hasMessageContaining("checksum is wrong");
   }
 
   @Test
-  void aFlippedBitInAnObjectIsNeverServed() throws Exception {
-    Map<Long, Row> rows = Map.of(64L, new Row(1, "a".repeat(100_000)));
+  void aFlippedBitAnywhereInATableIsNeverServed() throws Exception {
+    Map<Long, Row> rows = Map.of(64L, new Row(1, "a"), 65L, new Row(2, null), 200L, new Row(3, ""));
     store.store(checkpoint("", List.of(), rows), CUT);
-    for (Path file : DurableFiles.list(folder)) {
-      if (file.toString().endsWith(".sst")) {
-        flipMiddleByte(file);
+    Path table = tables().getFirst();
+    for (int at = 0; at < Files.size(table); at++) {
+      flip(table, at);
+      assertThatThrownBy(
+              () -> {
+                reopen();
+                scan(store.picture(), 0, END);
+              })
+          .hasMessageContaining("is damaged");
+      flip(table, at);
+    }
+  }
+
+  @Test
+  void aMergeDoesNotLaunderDamage() throws Exception {
+    store.store(checkpoint("", List.of(), ship(1, 1, 1)), CUT);
+    store.store(checkpoint("", List.of(), ship(2, 1, 1)), CUT);
+    flip(Table.pathOf(folder, 2), 100);
+    assertThatThrownBy(() -> mergeAll(FULL)).hasMessageContaining("is damaged");
+    assertThat(tables()).hasSize(2);
+  }
+
+  /** Ids crowd around the border of two extents, in three shards. */
+  private long anyId() {
+    return Ids.firstOf(random.nextInt(3)) + EXTENT + random.nextInt(-150, 150);
+  }
+
+  private String text(int length) {
+    return Long.toString(random.nextLong()).repeat(length / 10 + 1).substring(0, length);
+  }
+
+  /** This share of 256 objects, in eight pages, of each of the first extents. */
+  private NavigableMap<Long, Row> ship(long number, int extents, double share) {
+    NavigableMap<Long, Row> rows = new TreeMap<>();
+    for (long id = 0; id < extents * EXTENT; id += EXTENT / 8) {
+      for (int slot = 0; slot < 32; slot++) {
+        if (random.nextDouble() < share) {
+          rows.put(id + slot, new Row(number, text(400)));
+        }
       }
     }
-    reopen();
-    assertThatThrownBy(() -> scan(store.picture(), 0, END)).hasMessageContaining("is damaged");
-    assertThatThrownBy(() -> store.picture().get(64, into(new HashMap<>())))
-        .hasMessageContaining("is damaged");
+    return rows;
+  }
+
+  private void assertShows(StoredObjects picture, NavigableMap<Long, Row> rows) {
+    assertThat(scan(picture, 0, END)).isEqualTo(rows);
+    long from = EXTENT - 70;
+    assertThat(scan(picture, from, from + 100)).isEqualTo(rows.subMap(from, from + 100));
+    Map<Long, Row> got = new TreeMap<>();
+    LongStream.range(from, from + 100).forEach(id -> picture.get(id, into(got)));
+    assertThat(got).isEqualTo(rows.subMap(from, from + 100));
+  }
+
+  private void mergeAll(Space space) throws IOException, InterruptedException {
+    while (store.merge(() -> space)) {}
+  }
+
+  private long counter(String name) {
+    return store.counters().stream()
+        .filter(measure -> measure.name().equals(name))
+        .mapToLong(Measure::value)
+        .sum();
+  }
+
+  private List<Path> tables() throws IOException {
+    return DurableFiles.list(folder).stream().filter(file -> !file.endsWith("checkpoint")).toList();
+  }
+
+  private long usedBytes() throws IOException {
+    return tables().stream().mapToLong(table -> table.toFile().length()).sum();
   }
 
   private void reopen() throws IOException {
     store.close();
-    store = ObjectStore.open(folder, 1 << 20);
+    store = ObjectStore.open(folder);
   }
 
-  private static void flipMiddleByte(Path file) throws IOException {
+  private static void flip(Path file, int at) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
-    bytes[bytes.length / 2] ^= 1;
+    bytes[at] ^= 1;
     Files.write(file, bytes);
   }
 
@@ -167,8 +338,9 @@ class ObjectStoreTest {
   }
 
   private static Map<Long, Row> scan(StoredObjects picture, long from, long to) {
-    Map<Long, Row> rows = new TreeMap<>();
+    Map<Long, Row> rows = new LinkedHashMap<>();
     picture.scan(from, to, into(rows));
+    assertThat(List.copyOf(rows.keySet())).isSorted();
     return rows;
   }
 

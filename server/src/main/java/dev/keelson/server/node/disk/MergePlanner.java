@@ -1,0 +1,138 @@
+package dev.keelson.server.node.disk;
+
+import static dev.keelson.server.node.disk.Run.bytesOf;
+import static java.util.Comparator.comparingDouble;
+import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Chooses the next merge: the sets of runs that each become one run, in order of extent. A merge
+ * writes one table, of at most {@link #TABLE_BYTES} or else of one extent or one checkpoint, so the
+ * room that it needs does not grow with the store.
+ *
+ * <p>Runs are merged only within a <em>tier</em>: neighbours in a stack, of which every picture has
+ * all or none. So no picture keeps a merge's input alive, and keeping one costs only the versions
+ * that have been replaced since.
+ *
+ * <p>Waste is tolerated in proportion to the free room, since it saves rewriting. There are two
+ * kinds: versions that newer runs hide, and the parts of tables whose runs have been merged away.
+ */
+final class MergePlanner {
+  /** A tier is kept to this many runs, since a page may have to be read from each. */
+  static final int TIER_RUNS = 12;
+
+  private static final long TABLE_BYTES = 64 << 20;
+
+  /** Each kind of waste, as a share of the rest, on a full disk and on a roomy one. */
+  private static final double LEAST_WASTE = 0.1;
+
+  private static final double MOST_WASTE = 1;
+
+  private final Space space;
+  private final double waste;
+  private final Set<Run> used = new HashSet<>();
+  private final List<List<Run>> tiers = new ArrayList<>();
+
+  MergePlanner(Catalog catalog, Collection<Catalog> pictures, Space space) {
+    this.space = space;
+    waste = Math.clamp(space.roomBytes() / (2.0 * catalog.bytes() + 1), LEAST_WASTE, MOST_WASTE);
+    Set<Run> tops = new HashSet<>();
+    for (Catalog picture : pictures) {
+      picture.stacks().forEach(stack -> tops.add(stack.getFirst()));
+      picture.runs().forEach(used::add);
+    }
+    catalog.runs().forEach(used::add);
+    for (List<Run> stack : catalog.stacks()) {
+      for (int from = 0, to = 1; to <= stack.size(); to++) {
+        if (to == stack.size() || tops.contains(stack.get(to))) {
+          tiers.add(stack.subList(from, to));
+          from = to;
+        }
+      }
+    }
+  }
+
+  /** How many runs too many the deepest tier has. */
+  int lag() {
+    return Math.max(0, tiers.stream().mapToInt(List::size).max().orElse(0) - TIER_RUNS);
+  }
+
+  /** A merge that is due and fits the disk, or nothing. Extents take turns, after this one. */
+  List<List<Run>> next(long lastExtent) {
+    List<List<Run>> merge = clearTable();
+    if (merge.isEmpty()) {
+      merge = mergeTiersAfter(lastExtent);
+    }
+    return merge.isEmpty() && lastExtent >= 0 ? mergeTiersAfter(-1) : merge;
+  }
+
+  /** Copies what is left of the emptiest table, so that it can be deleted. */
+  private List<List<Run>> clearTable() {
+    Map<Table, List<Run>> tables = used.stream().collect(groupingBy(Run::table));
+    if (tables.keySet().stream().mapToLong(Table::bytes).sum() <= bytesOf(used) * (1 + waste)) {
+      return List.of();
+    }
+    List<Run> left =
+        tables.values().stream()
+            .min(comparingDouble(runs -> (double) bytesOf(runs) / runs.getFirst().table().bytes()))
+            .orElseThrow();
+    return fits(bytesOf(left))
+        ? left.stream().sorted(comparingLong(Run::extent)).map(List::of).toList()
+        : List.of();
+  }
+
+  private List<List<Run>> mergeTiersAfter(long lastExtent) {
+    long mostBytes = Math.min(TABLE_BYTES, space.roomBytes() / 4);
+    List<List<Run>> merge = new ArrayList<>();
+    long bytes = 0;
+    long extent = lastExtent;
+    for (List<Run> tier : tiers) {
+      List<Run> due =
+          tier.size() > 1 && tier.getFirst().extent() > extent ? dueIn(tier) : List.of();
+      if (!due.isEmpty()) {
+        bytes += mergedBytes(due);
+        if (bytes > mostBytes && !merge.isEmpty()) {
+          break;
+        }
+        merge.add(due);
+        extent = tier.getFirst().extent();
+      }
+    }
+    return merge;
+  }
+
+  private List<Run> dueIn(List<Run> tier) {
+    long merged = mergedBytes(tier);
+    if (bytesOf(tier) > merged * (1 + waste) && fits(merged)) {
+      return tier;
+    } else if (tier.size() <= TIER_RUNS) {
+      return List.of();
+    }
+    // The newest runs, down to the last one that is no larger than those above it together.
+    int count = 0;
+    long above = tier.getFirst().bytes();
+    for (int i = 1; i < tier.size() && fits(above + tier.get(i).bytes()); i++) {
+      if (i == 1 || tier.get(i).bytes() <= above) {
+        count = i + 1;
+      }
+      above += tier.get(i).bytes();
+    }
+    return tier.subList(0, count);
+  }
+
+  /** The other half is left to the log and the checkpoints. */
+  private boolean fits(long bytes) {
+    return bytes <= space.freeBytes() / 2;
+  }
+
+  private static long mergedBytes(List<Run> runs) {
+    return bytesOf(runs) - Overlay.hiddenBytes(runs);
+  }
+}

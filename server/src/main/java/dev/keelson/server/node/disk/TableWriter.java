@@ -1,0 +1,179 @@
+package dev.keelson.server.node.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.node.disk.CheckpointRecord.Place;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** Writes {@link Table}s, with a {@link Run} for each extent. It belongs to one thread. */
+final class TableWriter {
+  /** A table is synced in steps of this size, so that the log's syncs never queue behind much. */
+  private static final int STEP_BYTES = 1 << 20;
+
+  private final Path folder;
+  private final ByteBuffer buffer = ByteBuffer.allocateDirect(STEP_BYTES).order(Table.ORDER);
+
+  TableWriter(Path folder) {
+    this.folder = folder;
+  }
+
+  /** Leaves a whole and durable table, or none if there are no objects or it fails. */
+  List<Place> write(long number, Checkpoint.Contents contents, Leisure leisure) throws IOException {
+    Path path = Table.pathOf(folder, number);
+    List<Place> written = List.of();
+    try (FileChannel file = FileChannel.open(path, CREATE_NEW, WRITE)) {
+      Draft draft = new Draft(number, file, leisure);
+      contents.forEach(draft);
+      List<Place> places = draft.finish();
+      DurableFiles.sync(folder);
+      written = places;
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    } finally {
+      if (written.isEmpty()) {
+        Files.deleteIfExists(path);
+      }
+    }
+    return written;
+  }
+
+  private final class Draft implements ObjectVisitor {
+    private final long table;
+    private final FileChannel file;
+    private final Leisure leisure;
+    private final List<Place> places = new ArrayList<>();
+    private long flushedBytes;
+    private long lastId = -1;
+    private boolean lastWasLarge;
+
+    // The run under way: an offset, a mask and a page for each finished block.
+    private final LongArrayList index = new LongArrayList();
+
+    // The block under way.
+    private final int[] ends = new int[Ids.SLOTS];
+    private long mask;
+
+    // The section under way, and where its bytes that the checksum lacks begin in the buffer.
+    private final CRC32C crc = new CRC32C();
+    private long sectionOffset;
+    private int unsummed;
+
+    Draft(long table, FileChannel file, Leisure leisure) {
+      this.table = table;
+      this.file = file;
+      this.leisure = leisure;
+      buffer.clear();
+    }
+
+    @Override
+    public boolean visit(long id, long number, byte[] bytes, int offset, int length) {
+      if (id <= lastId) {
+        throw new IllegalArgumentException("Object " + id + " came after " + lastId);
+      }
+      boolean large = length > Limits.SMALL_OBJECT_BYTES;
+      if (Run.extentOf(id) != Run.extentOf(lastId)) {
+        endRun();
+      } else if (Ids.page(id) != Ids.page(lastId) || large || lastWasLarge) {
+        endBlock();
+      }
+      room(Long.BYTES).putLong(number << 1 | (length == DELETED ? 1 : 0));
+      for (int done = 0, part; done < length; done += part) {
+        part = Math.min(length - done, room(1).remaining());
+        buffer.put(bytes, offset + done, part);
+      }
+      ends[Long.bitCount(mask)] = (int) (position() - sectionOffset);
+      mask |= Ids.bit(id);
+      lastId = id;
+      lastWasLarge = large;
+      return true;
+    }
+
+    List<Place> finish() {
+      endRun();
+      flush();
+      return places;
+    }
+
+    private void endBlock() {
+      for (int object = 0; object < Long.bitCount(mask); object++) {
+        room(Integer.BYTES).putInt(ends[object]);
+      }
+      index.add(sectionOffset);
+      index.add(mask);
+      index.add(Run.pageInExtent(lastId));
+      mask = 0;
+      endSection();
+    }
+
+    private void endRun() {
+      if (mask == 0) {
+        return;
+      }
+      endBlock();
+      places.add(new Place(Run.extentOf(lastId), table, sectionOffset, index.size() / 3));
+      for (int at = 0; at < index.size(); at += 3) {
+        room(Run.INDEX_ENTRY_BYTES)
+            .putLong(index.getLong(at))
+            .putLong(index.getLong(at + 1))
+            .putChar((char) index.getLong(at + 2));
+      }
+      index.clear();
+      endSection();
+    }
+
+    private void endSection() {
+      room(Table.CHECKSUM_BYTES);
+      sum();
+      buffer.putInt(Table.checksum(crc, table, sectionOffset));
+      crc.reset();
+      unsummed = buffer.position();
+      sectionOffset = position();
+    }
+
+    private long position() {
+      return flushedBytes + buffer.position();
+    }
+
+    private ByteBuffer room(int bytes) {
+      if (buffer.remaining() < bytes) {
+        flush();
+        leisure.after(STEP_BYTES);
+      }
+      return buffer;
+    }
+
+    private void sum() {
+      crc.update(buffer.slice(unsummed, buffer.position() - unsummed));
+      unsummed = buffer.position();
+    }
+
+    private void flush() {
+      sum();
+      flushedBytes += buffer.position();
+      try {
+        for (buffer.flip(); buffer.hasRemaining(); ) {
+          file.write(buffer);
+        }
+        file.force(false);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      buffer.clear();
+      unsummed = 0;
+    }
+  }
+}
