@@ -38,7 +38,8 @@ record Setup(
             world.spread(100, 10 * MILLIS),
             world.chance(0.3) ? 0 : world.spread(1, 200) / 1e4,
             world.chance(0.5) ? 0 : world.spread(1, 500) / 1e4,
-            world.chance(0.7) ? 0.001 : 0.1),
+            world.chance(0.7) ? 0.001 : 0.1,
+            world.chance(0.5)),
         new Tuning(
             world.spread(256, 1 << 20),
             world.spread(100 * MILLIS, 3 * SECONDS),

@@ -11,6 +11,11 @@ public interface StoredObjects {
   /** Visits one object, if it is there. */
   void get(long id, ObjectVisitor visitor);
 
+  /** Whether reading this page now would be quick, and all but surely not wait. Never waits. */
+  default boolean isAtHand(long page) {
+    return false;
+  }
+
   /** Frees the picture. No read of it is running or will follow. */
   void release();
 }

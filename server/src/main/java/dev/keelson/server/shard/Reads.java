@@ -7,6 +7,7 @@ import dev.keelson.protocol.Version;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Counter;
+import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.PeerMessage.Exactly;
 import dev.keelson.server.wire.PeerMessage.PagesAt;
 import dev.keelson.server.wire.PeerMessage.RangeAt;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves reads of this node's replicas. The logic's thread only finds out where the versions are;
- * another thread gathers them, since the store may have to wait for the disk.
+ * another thread gathers them, since the store may have to wait for the disk. A few pages that are
+ * in memory are read on the spot, which costs less than waking that thread.
  */
 final class Reads {
   private static final long FEED_WAIT_MICROS = 200_000;
@@ -34,6 +36,10 @@ final class Reads {
   private static final int MOST_PAGES_BEFORE_LARGE = 512;
 
   private static final int SMALL_READ_PAGES = 8;
+
+  /** In one tick. It keeps the logic's thread to its own work when misses are many. */
+  private static final int MOST_PAGES_ON_THE_SPOT = 64;
+
   private static final int RANGE_PAGES = 256;
   private static final int RANGE_BYTES = 1 << 20;
 
@@ -44,7 +50,9 @@ final class Reads {
   private final History history;
   private final IntFunction<@Nullable Replica> replicas;
   private final List<Waiting> waiting = new ArrayList<>();
+  private final Period ticking = new Period(Context.TICK_MICROS);
   private int pagesInFlight;
+  private int pagesOnTheSpot;
 
   Reads(Context context, Feed feed, History history, IntFunction<@Nullable Replica> replicas) {
     this.context = context;
@@ -112,27 +120,36 @@ final class Reads {
   private void readPages(Waiting request, PagesAt pages, History.Picture picture) {
     List<PageSource> sources =
         pages.queries().stream().map(query -> picture.page(query.page())).toList();
-    run(
-        request,
-        sources.size(),
-        List.of(picture),
-        () -> {
-          PageSource.Budget budget = new PageSource.Budget(Limits.FETCH_BYTES);
-          List<Version> versions = new ArrayList<>();
-          for (int i = 0; i < sources.size(); i++) {
-            PageQuery query = pages.queries().get(i);
-            versions.addAll(
-                sources
-                    .get(i)
-                    .read(
-                        query.mask(),
-                        pages.snapshot(),
-                        query.since(),
-                        query.longestValue(),
-                        budget));
-          }
-          return new ReadResult(request.read.call(), Status.OK, versions, 0);
-        });
+    Supplier<ReadResult> work = () -> gatherPages(request.read.call(), pages, sources);
+    if (mayReadOnTheSpot(sources)) {
+      pagesOnTheSpot += sources.size();
+      context.send(request.from, work.get());
+      picture.close();
+    } else {
+      run(request, sources.size(), List.of(picture), work);
+    }
+  }
+
+  private boolean mayReadOnTheSpot(List<PageSource> sources) {
+    if (ticking.isDue(context.now())) {
+      pagesOnTheSpot = 0;
+    }
+    return sources.size() <= SMALL_READ_PAGES
+        && pagesOnTheSpot < MOST_PAGES_ON_THE_SPOT
+        && sources.stream().allMatch(source -> source.stored().isAtHand(source.page()));
+  }
+
+  private static ReadResult gatherPages(long call, PagesAt pages, List<PageSource> sources) {
+    PageSource.Budget budget = new PageSource.Budget(Limits.FETCH_BYTES);
+    List<Version> versions = new ArrayList<>();
+    for (int i = 0; i < sources.size(); i++) {
+      PageQuery query = pages.queries().get(i);
+      versions.addAll(
+          sources
+              .get(i)
+              .read(query.mask(), pages.snapshot(), query.since(), query.longestValue(), budget));
+    }
+    return new ReadResult(call, Status.OK, versions, 0);
   }
 
   private void readRange(Waiting request, RangeAt range, History.Picture picture) {

@@ -45,12 +45,12 @@ public final class Disk {
   Recovered recover() {
     return new Recovered(
         state == null ? null : state.clone(),
-        picture(),
+        picture(false),
         log.stream().map(WalRecord.CODEC::decode).toList());
   }
 
-  StoredObjects picture() {
-    return new Picture(objects);
+  StoredObjects picture(boolean warm) {
+    return new Picture(objects, warm);
   }
 
   int records() {
@@ -105,10 +105,12 @@ public final class Disk {
 
   private static final class Picture implements StoredObjects {
     private final NavigableMap<Long, Version> objects;
+    private final boolean warm;
     private boolean released;
 
-    Picture(NavigableMap<Long, Version> objects) {
+    Picture(NavigableMap<Long, Version> objects, boolean warm) {
       this.objects = objects;
+      this.warm = warm;
     }
 
     @Override
@@ -132,6 +134,12 @@ public final class Disk {
     @Override
     public void get(long id, ObjectVisitor visitor) {
       scan(id, id + 1, visitor);
+    }
+
+    @Override
+    public boolean isAtHand(long page) {
+      checkHeld();
+      return warm && (page + objects.size()) % 2 == 0;
     }
 
     @Override

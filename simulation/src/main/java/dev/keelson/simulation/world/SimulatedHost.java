@@ -201,7 +201,7 @@ final class SimulatedHost implements Host {
         () -> {
           disk.store(checkpoint, cut);
           world.trace().note(machine, "checkpoints");
-          StoredObjects picture = disk.picture();
+          StoredObjects picture = disk.picture(cluster.network().conditions().warm());
           post(
               () -> {
                 checkpointing = false;

@@ -53,6 +53,11 @@ final class Catalog {
     }
   }
 
+  boolean isAtHand(long page) {
+    long id = Ids.of(page, 0);
+    return Overlay.isAtHand(stacks.getOrDefault(Run.extentOf(id), List.of()), id);
+  }
+
   /** Puts runs on top of their stacks, the last one first. */
   Catalog with(List<Run> newestFirst) {
     NavigableMap<Long, List<Run>> next = new TreeMap<>(stacks);

@@ -2,25 +2,19 @@ package dev.keelson.server.node.disk;
 
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Checkpoint;
-import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.node.disk.CheckpointRecord.Place;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +26,7 @@ import org.jspecify.annotations.Nullable;
  * CheckpointRecord}, which lists the {@link Catalog}. A table that it does not name is garbage.
  *
  * <p>One thread stores checkpoints and another merges. They write side by side, and commit under
- * this object's monitor. Reads take no part in that: a catalog never changes, and a table is closed
- * only when no catalog has it and the reads that began earlier have ended.
+ * this object's monitor. Reads take no part in that: see {@link Picture}.
  */
 final class ObjectStore implements Closeable {
   /** Checkpoints wait for merging once it is this many runs behind. */
@@ -42,17 +35,16 @@ final class ObjectStore implements Closeable {
   /** A checkpoint that comes this soon after the last has more behind it. */
   private static final long SOON_NANOS = 500_000_000;
 
+  private static final long MOST_SPARE_BYTES = 2L << 30;
   private static final int FULL_HASTE = 16;
 
   /** Free room changes without notice, so even a quiet store is looked at this often. */
   private static final int QUIET_SECONDS = 5;
 
   private final Path folder;
-  private final Map<Long, Table> tables = new ConcurrentHashMap<>();
+  private final Tables tables;
   private final Set<Picture> pictures = ConcurrentHashMap.newKeySet();
-  private final ReadWriteLock reading = new ReentrantReadWriteLock();
   private final Semaphore changes = new Semaphore(0);
-  private final AtomicLong lastTable = new AtomicLong();
   private final AtomicLong checkpointedBytes = new AtomicLong();
   private final AtomicLong mergedBytes = new AtomicLong();
   private volatile CheckpointRecord last;
@@ -75,8 +67,9 @@ final class ObjectStore implements Closeable {
   private ObjectStore(Path folder) throws IOException {
     this.folder = folder;
     last = CheckpointRecord.read(recordIn(folder));
-    checkpointWriter = new TableWriter(folder);
-    mergeWriter = new TableWriter(folder);
+    tables = new Tables(folder);
+    checkpointWriter = new TableWriter(tables);
+    mergeWriter = new TableWriter(tables);
   }
 
   /** Makes a store without objects in an empty folder. */
@@ -100,7 +93,7 @@ final class ObjectStore implements Closeable {
   }
 
   synchronized StoredObjects picture() {
-    Picture picture = new Picture(catalog);
+    Picture picture = new Picture(catalog, this::onRelease);
     pictures.add(picture);
     return picture;
   }
@@ -112,7 +105,7 @@ final class ObjectStore implements Closeable {
       Thread.sleep(50);
     }
     byte[] state = checkpoint.state().get();
-    long table = lastTable.incrementAndGet();
+    long table = tables.newNumber();
     uncommittedTable = table;
     List<Place> places = new ArrayList<>();
     FullDisk.outlast(
@@ -124,9 +117,12 @@ final class ObjectStore implements Closeable {
     changes.release();
   }
 
-  /** Deletes the tables that are no longer used, and does a merge. Returns false if none is due. */
+  /** Retires the tables that are no longer used, and does a merge. Returns false if none is due. */
   boolean merge(Space.Gauge gauge) throws IOException, InterruptedException {
-    deleteUnused();
+    for (Table table : unusedTables()) {
+      tables.retire(table);
+    }
+    tables.trimSpares(Math.clamp(gauge.measure().roomBytes() / 8, 0, MOST_SPARE_BYTES));
     MergePlanner planner = planner(gauge.measure());
     List<List<Run>> sources = planner.next(mergedExtent);
     if (sources.isEmpty()) {
@@ -138,7 +134,7 @@ final class ObjectStore implements Closeable {
     try {
       places =
           mergeWriter.write(
-              lastTable.incrementAndGet(),
+              tables.newNumber(),
               visitor -> sources.forEach(runs -> Overlay.scan(runs, visitor)),
               new Leisure(lag));
     } catch (IOException e) {
@@ -174,8 +170,8 @@ final class ObjectStore implements Closeable {
   List<Measure> gauges() {
     Catalog now = catalog;
     return List.of(
-        new Measure("store_bytes", tables.values().stream().mapToLong(Table::bytes).sum()),
-        new Measure("store_tables", tables.size()),
+        new Measure("store_bytes", tables.all().stream().mapToLong(Table::bytes).sum()),
+        new Measure("store_tables", tables.all().size()),
         new Measure("store_index_bytes", now.runs().mapToLong(Run::indexBytes).sum()),
         new Measure("store_merge_lag", lag));
   }
@@ -183,28 +179,17 @@ final class ObjectStore implements Closeable {
   /** No read, checkpoint or merge may be running. */
   @Override
   public void close() throws IOException {
-    for (Table table : tables.values()) {
-      table.close();
-    }
+    tables.close();
   }
 
   private void recover() throws IOException {
     DurableFiles.sync(folder); // The record's new name, if only the process crashed.
     catalog = Catalog.EMPTY.with(load(last.runs()));
-    lastTable.set(tables.keySet().stream().max(Long::compare).orElse(0L));
-    Set<Path> named =
-        tables.keySet().stream()
-            .map(table -> Table.pathOf(folder, table))
-            .collect(Collectors.toSet());
-    for (Path file : DurableFiles.list(folder)) {
-      if (String.valueOf(file.getFileName()).startsWith(Table.PREFIX) && !named.contains(file)) {
-        Files.delete(file);
-      }
-    }
+    tables.deleteUnopened();
   }
 
   private synchronized MergePlanner planner(Space space) {
-    return new MergePlanner(catalog, pictured().toList(), space);
+    return new MergePlanner(catalog, pictures.stream().map(Picture::catalog).toList(), space);
   }
 
   private synchronized void commit(
@@ -217,7 +202,7 @@ final class ObjectStore implements Closeable {
 
   private synchronized void commit(List<List<Run>> sources, List<Run> merged) throws IOException {
     publish(catalog.replacing(sources, merged), last.cut(), last.state());
-    pictures.forEach(picture -> picture.view = picture.view.replacing(sources, merged));
+    pictures.forEach(picture -> picture.onMerged(sources, merged));
     mergedBytes.addAndGet(Run.bytesOf(merged));
   }
 
@@ -232,73 +217,26 @@ final class ObjectStore implements Closeable {
   private List<Run> load(List<Place> places) throws IOException {
     List<Run> runs = new ArrayList<>();
     for (Place place : places) {
-      Table table = tables.get(place.table());
-      if (table == null) {
-        table = new Table(folder, place.table());
-        tables.put(place.table(), table);
-      }
-      runs.add(new Run(table, place));
+      runs.add(new Run(tables.get(place.table()), place));
     }
     return runs;
   }
 
-  private void deleteUnused() throws IOException {
-    for (Table table : takeUnused()) {
-      reading.writeLock().lock(); // Waits for the reads that began before.
-      try {
-        table.close();
-      } finally {
-        reading.writeLock().unlock();
-      }
-      Files.delete(Table.pathOf(folder, table.number()));
-    }
-  }
-
-  private synchronized List<Table> takeUnused() {
-    Map<Long, Table> unused = new HashMap<>(tables);
-    unused.remove(uncommittedTable);
-    Stream.concat(Stream.of(catalog), pictured())
+  private synchronized Set<Table> unusedTables() {
+    Set<Table> unused = new HashSet<>(tables.all());
+    unused.removeIf(table -> table.number() == uncommittedTable);
+    Stream.concat(Stream.of(catalog), pictures.stream().map(Picture::catalog))
         .flatMap(Catalog::runs)
-        .forEach(run -> unused.remove(run.table().number()));
-    tables.keySet().removeAll(unused.keySet());
-    return List.copyOf(unused.values());
+        .forEach(run -> unused.remove(run.table()));
+    return unused;
   }
 
-  private Stream<Catalog> pictured() {
-    return pictures.stream().map(picture -> picture.view);
+  private void onRelease(Picture picture) {
+    pictures.remove(picture);
+    changes.release();
   }
 
   private static Path recordIn(Path folder) {
     return folder.resolve("checkpoint");
-  }
-
-  /** Merges change the runs that it is made of, but never what it shows. */
-  private final class Picture implements StoredObjects {
-    private volatile Catalog view;
-
-    Picture(Catalog view) {
-      this.view = view;
-    }
-
-    @Override
-    public void scan(long fromId, long toId, ObjectVisitor visitor) {
-      reading.readLock().lock();
-      try {
-        view.scan(fromId, toId, visitor);
-      } finally {
-        reading.readLock().unlock();
-      }
-    }
-
-    @Override
-    public void get(long id, ObjectVisitor visitor) {
-      scan(id, id + 1, visitor);
-    }
-
-    @Override
-    public void release() {
-      pictures.remove(this);
-      changes.release();
-    }
   }
 }

@@ -53,6 +53,29 @@ final class Overlay {
     return true;
   }
 
+  /** Whether a scan of this id's page is small, and would find all that it needs in memory. */
+  static boolean isAtHand(List<Run> newestFirst, long id) {
+    int page = Run.pageInExtent(id);
+    long found = 0;
+    long bytes = 0;
+    for (Run run : newestFirst) {
+      int first = run.firstBlockFrom(page);
+      int end = first;
+      long before = found;
+      for (; end < run.blocks() && run.page(end) == page; end++) {
+        found |= run.mask(end);
+      }
+      if (found != before) {
+        long length = run.offset(end) - run.offset(first);
+        bytes += length;
+        if (bytes > Table.READ_BYTES || !run.table().isCached(run.offset(first), length)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
   /** About how many of the runs' bytes are hidden, if a block's objects are of one size. */
   static long hiddenBytes(List<Run> newestFirst) {
     long[] found = new long[Run.EXTENT_PAGES];

@@ -2,6 +2,8 @@ package dev.keelson.server.node.disk;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
@@ -13,11 +15,10 @@ import java.util.zip.CRC32C;
  * A file that one checkpoint or merge wrote, and that never changes. It is a series of {@link
  * Run}s, each made of sections that end in a checksum. Numbers are little-endian.
  *
- * <p>It is read with system calls and not mapped, since a thread that waits for a mapped page holds
- * up the collector, and so the whole node.
+ * <p>It is read with system calls, since a thread that waits for a mapped page holds up the
+ * collector, and so the whole node. The mapping serves only to ask what the page cache holds.
  */
 final class Table implements Closeable {
-  static final String PREFIX = "table-";
   static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
   static final int CHECKSUM_BYTES = Integer.BYTES;
 
@@ -28,19 +29,18 @@ final class Table implements Closeable {
   private final Path path;
   private final FileChannel file;
   private final long bytes;
+  private final Arena mapping = Arena.ofShared();
+  private final MemorySegment mapped;
 
-  Table(Path folder, long number) throws IOException {
+  Table(Path path, long number) throws IOException {
     this.number = number;
-    path = pathOf(folder, number);
+    this.path = path;
     if (!Files.exists(path)) {
       throw UnusableFolderException.damaged(path, "it is missing");
     }
     file = FileChannel.open(path);
     bytes = file.size();
-  }
-
-  static Path pathOf(Path folder, long number) {
-    return folder.resolve(PREFIX + number);
+    mapped = file.map(FileChannel.MapMode.READ_ONLY, 0, bytes, mapping);
   }
 
   /** A section's checksum covers its place too, so bytes that belong elsewhere do not pass. */
@@ -54,6 +54,15 @@ final class Table implements Closeable {
 
   long bytes() {
     return bytes;
+  }
+
+  /** Whether these bytes are in the page cache, as of now. */
+  boolean isCached(long offset, long length) {
+    try {
+      return mapped.asSlice(offset, length).isLoaded();
+    } catch (IllegalStateException closedMeanwhile) {
+      return false;
+    }
   }
 
   /** Fills the start of an array. */
@@ -81,5 +90,8 @@ final class Table implements Closeable {
   @Override
   public void close() throws IOException {
     file.close();
+    if (mapping.scope().isAlive()) {
+      mapping.close();
+    }
   }
 }

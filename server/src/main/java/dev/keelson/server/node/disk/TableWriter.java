@@ -1,6 +1,6 @@
 package dev.keelson.server.node.disk;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.keelson.protocol.Ids;
@@ -24,22 +24,22 @@ final class TableWriter {
   /** A table is synced in steps of this size, so that the log's syncs never queue behind much. */
   private static final int STEP_BYTES = 1 << 20;
 
-  private final Path folder;
+  private final Tables tables;
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(STEP_BYTES).order(Table.ORDER);
 
-  TableWriter(Path folder) {
-    this.folder = folder;
+  TableWriter(Tables tables) {
+    this.tables = tables;
   }
 
   /** Leaves a whole and durable table, or none if there are no objects or it fails. */
   List<Place> write(long number, Checkpoint.Contents contents, Leisure leisure) throws IOException {
-    Path path = Table.pathOf(folder, number);
+    Path path = tables.prepare(number);
     List<Place> written = List.of();
-    try (FileChannel file = FileChannel.open(path, CREATE_NEW, WRITE)) {
+    try (FileChannel file = FileChannel.open(path, CREATE, WRITE)) {
       Draft draft = new Draft(number, file, leisure);
       contents.forEach(draft);
       List<Place> places = draft.finish();
-      DurableFiles.sync(folder);
+      DurableFiles.syncFolderOf(path);
       written = places;
     } catch (UncheckedIOException e) {
       throw e.getCause();
@@ -102,9 +102,10 @@ final class TableWriter {
       return true;
     }
 
-    List<Place> finish() {
+    List<Place> finish() throws IOException {
       endRun();
       flush();
+      file.truncate(flushedBytes).force(false);
       return places;
     }
 

@@ -1,6 +1,7 @@
 package dev.keelson.server.node.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.protocol.Ids;
@@ -20,9 +21,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,20 +90,42 @@ class ObjectStoreTest {
   }
 
   @Test
-  void readsGoOnWhileTheirTablesAreMergedAndDeleted() throws Exception {
-    NavigableMap<Long, Row> rows = ship(1, 4, 1);
-    store.store(checkpoint("", List.of(), rows), CUT);
-    for (int round = 0; round < 20; round++) {
+  void aScanGoesOnWhenItsTablesAreMergedAndOverwrittenUnderIt() throws Exception {
+    NavigableMap<Long, Row> rows = new TreeMap<>();
+    for (int round = 1; round <= 3; round++) {
+      rows = ship(round, 4, 1);
       store.store(checkpoint("", List.of(), rows), CUT);
-      StoredObjects picture = store.picture();
-      try (ExecutorService reader = Executors.newSingleThreadExecutor()) {
-        Future<?> reads = reader.submit(() -> assertShows(picture, rows));
-        mergeAll(FULL);
-        reads.get();
-      }
-      picture.release();
     }
-    assertThat(tables()).hasSizeLessThanOrEqualTo(4);
+    Map<Long, Row> seen = new TreeMap<>();
+    store
+        .picture()
+        .scan(
+            0,
+            END,
+            (id, number, bytes, offset, length) -> {
+              if (seen.size() == 300) {
+                assertThatCode(this::mergeAndOverwrite).doesNotThrowAnyException();
+              }
+              return into(seen).visit(id, number, bytes, offset, length);
+            });
+    assertThat(seen).isEqualTo(rows);
+  }
+
+  private void mergeAndOverwrite() throws Exception {
+    mergeAll(ROOMY);
+    List<Path> withSpares = tables();
+    store.store(checkpoint("", List.of(), ship(4, 4, 0.5)), CUT);
+    assertThat(tables()).hasSameSizeAs(withSpares).isNotEqualTo(withSpares);
+  }
+
+  @Test
+  void aPageIsAtHandOnlyIfItIsSmall() throws Exception {
+    Map<Long, Row> rows = Map.of(64L, new Row(1, "a"), 128L, new Row(1, text(1 << 20)));
+    store.store(checkpoint("", List.of(), rows), CUT);
+    StoredObjects picture = store.picture();
+    assertThat(scan(picture, 0, END)).isEqualTo(rows);
+    assertThat(picture.isAtHand(1)).isTrue();
+    assertThat(picture.isAtHand(2)).isFalse();
   }
 
   @Test
@@ -257,7 +277,7 @@ class ObjectStoreTest {
   void aMergeDoesNotLaunderDamage() throws Exception {
     store.store(checkpoint("", List.of(), ship(1, 1, 1)), CUT);
     store.store(checkpoint("", List.of(), ship(2, 1, 1)), CUT);
-    flip(Table.pathOf(folder, 2), 100);
+    flip(folder.resolve("table-2"), 100);
     assertThatThrownBy(() -> mergeAll(FULL)).hasMessageContaining("is damaged");
     assertThat(tables()).hasSize(2);
   }

@@ -1,0 +1,67 @@
+package dev.keelson.server.node.disk;
+
+import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.host.StoredObjects;
+import java.io.UncheckedIOException;
+import java.nio.channels.ClosedChannelException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The store as one checkpoint left it. Merges change the runs that it is made of, but never what it
+ * shows. So a read needs no lock: if a table is closed under it, it goes on in the new runs.
+ */
+final class Picture implements StoredObjects {
+  private final Consumer<Picture> onRelease;
+  private volatile Catalog catalog;
+
+  Picture(Catalog catalog, Consumer<Picture> onRelease) {
+    this.catalog = catalog;
+    this.onRelease = onRelease;
+  }
+
+  Catalog catalog() {
+    return catalog;
+  }
+
+  synchronized void onMerged(List<List<Run>> sources, List<Run> merged) {
+    catalog = catalog.replacing(sources, merged);
+  }
+
+  @Override
+  public void scan(long fromId, long toId, ObjectVisitor visitor) {
+    long[] nextId = {fromId};
+    while (true) {
+      Catalog tried = catalog;
+      try {
+        tried.scan(
+            nextId[0],
+            toId,
+            (id, number, bytes, offset, length) -> {
+              nextId[0] = id + 1;
+              return visitor.visit(id, number, bytes, offset, length);
+            });
+        return;
+      } catch (UncheckedIOException e) {
+        if (!(e.getCause() instanceof ClosedChannelException) || tried.equals(catalog)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  @Override
+  public void get(long id, ObjectVisitor visitor) {
+    scan(id, id + 1, visitor);
+  }
+
+  @Override
+  public boolean isAtHand(long page) {
+    return catalog.isAtHand(page);
+  }
+
+  @Override
+  public void release() {
+    onRelease.accept(this);
+  }
+}

@@ -1,0 +1,94 @@
+package dev.keelson.server.node.disk;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The store's table files, for any thread. Those that are no longer used are kept for a while to be
+ * overwritten, which takes a fraction of the CPU that new disk blocks and cache pages do.
+ */
+final class Tables implements Closeable {
+  private static final String PREFIX = "table-";
+
+  private record Spare(Path path, long bytes) {}
+
+  private final Path folder;
+  private final Map<Long, Table> open = new ConcurrentHashMap<>();
+  private final Deque<Spare> spares = new ConcurrentLinkedDeque<>();
+  private final AtomicLong lastNumber = new AtomicLong();
+
+  Tables(Path folder) {
+    this.folder = folder;
+  }
+
+  long newNumber() {
+    return lastNumber.incrementAndGet();
+  }
+
+  /** Where to write a new table. A file may be there already, with any contents. */
+  Path prepare(long number) throws IOException {
+    if (spares.pollLast() instanceof Spare spare) {
+      Files.move(spare.path(), pathOf(number));
+    }
+    return pathOf(number);
+  }
+
+  /** Opens a table that has been written, unless it is open. */
+  Table get(long number) throws IOException {
+    Table table = open.get(number);
+    if (table == null) {
+      table = new Table(pathOf(number), number);
+      open.put(number, table);
+      lastNumber.accumulateAndGet(number, Math::max);
+    }
+    return table;
+  }
+
+  Collection<Table> all() {
+    return open.values();
+  }
+
+  /** Closes a table, which ends the reads of it, and keeps its file as a spare. */
+  void retire(Table table) throws IOException {
+    open.remove(table.number());
+    table.close();
+    spares.add(new Spare(pathOf(table.number()), table.bytes()));
+  }
+
+  void trimSpares(long mostBytes) throws IOException {
+    while (spares.stream().mapToLong(Spare::bytes).sum() > mostBytes
+        && spares.pollFirst() instanceof Spare spare) {
+      Files.delete(spare.path());
+    }
+  }
+
+  /** Deletes what an earlier run left behind. */
+  void deleteUnopened() throws IOException {
+    for (Path file : DurableFiles.list(folder)) {
+      String name = String.valueOf(file.getFileName());
+      if (name.matches(PREFIX + "\\d{1,18}")
+          && !open.containsKey(Long.parseLong(name.substring(PREFIX.length())))) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Table table : all()) {
+      table.close();
+    }
+  }
+
+  private Path pathOf(long number) {
+    return folder.resolve(PREFIX + number);
+  }
+}
