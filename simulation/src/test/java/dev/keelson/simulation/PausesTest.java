@@ -3,13 +3,18 @@ package dev.keelson.simulation;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.client.UnavailableException;
+import dev.keelson.client.View;
 import dev.keelson.client.Watch;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Network.Cut;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** How long a link that fails in silence holds a client up, on the simulation's clock. */
@@ -53,6 +58,29 @@ class PausesTest {
     scene.cluster.network().cut(watcher.workstation.site(), gateway.id(), Cut.STALLS);
     assertThat(microsToWrite(watcher, ids[1])).isLessThan(1200 * MILLIS);
     assertThat(told).hasSizeGreaterThan(3);
+  }
+
+  @Test
+  void theWaitsBeforeAndAfterABodyShareOneTimeout() {
+    User user = scene.connect(scene.leader(), Duration.ofSeconds(4));
+    scene.world.run(1500 * MILLIS); // Long enough for the next call to sync first.
+    List<Machine> all = scene.cluster.machines();
+    all.forEach(machine -> machine.program().freeze());
+    scene.world.after(2 * SECONDS, () -> all.forEach(machine -> machine.program().thaw()));
+    long start = scene.world.nowMicros();
+    Function<View, Integer> slowBody =
+        _ -> {
+          all.forEach(machine -> machine.program().freeze());
+          user.workstation.sleep(10 * SECONDS);
+          return 0;
+        };
+    long end =
+        user.call(
+            db -> {
+              assertThatThrownBy(() -> db.read(slowBody)).isInstanceOf(UnavailableException.class);
+              return scene.world.nowMicros();
+            });
+    assertThat(end - start).isBetween(13_900 * MILLIS, 14_100 * MILLIS);
   }
 
   private long microsToWrite(User user, long id) {

@@ -23,30 +23,27 @@ final class Caller {
   private static final long GATEWAY_PATIENCE_NANOS = 3_000_000_000L;
 
   private final Session session;
-  private final long timeoutNanos;
+  private final Deadline deadline;
   private final long startNanos;
-  private final long deadlineNanos;
   private int overloads;
   private @Nullable Refused lastRefusal;
 
   Caller(Session session, long timeoutNanos) {
-    this(session, timeoutNanos, 0);
+    this(session, new Deadline(session.platform, timeoutNanos));
   }
 
-  /** For a step of an operation that has already waited this much of its timeout. */
-  Caller(Session session, long timeoutNanos, long waitedNanos) {
+  Caller(Session session, Deadline deadline) {
     this.session = session;
-    this.timeoutNanos = timeoutNanos;
+    this.deadline = deadline;
     this.startNanos = session.platform.nanoTime();
-    this.deadlineNanos = startNanos + timeoutNanos - waitedNanos;
   }
 
   long deadlineNanos() {
-    return deadlineNanos;
+    return deadline.endNanos();
   }
 
   long remainingNanos() {
-    return deadlineNanos() - session.platform.nanoTime();
+    return deadline.remainingNanos();
   }
 
   /** Returns a reply of the expected kind, or throws what the refusal means. */
@@ -133,7 +130,7 @@ final class Caller {
     if (Thread.currentThread().isInterrupted()) {
       return new UnavailableException("Interrupted while waiting for the cluster");
     }
-    String gaveUp = "Gave up after " + timeoutNanos / 1_000_000 + " ms: ";
+    String gaveUp = "Gave up after " + deadline.timeoutNanos() / 1_000_000 + " ms: ";
     Refused refused = lastRefusal;
     return refused == null || !session.isOpen()
         ? new UnavailableException(gaveUp + session.trouble())

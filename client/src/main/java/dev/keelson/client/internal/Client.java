@@ -49,7 +49,7 @@ public final class Client implements Database {
     locks = new Locks(session, registrar, timeoutNanos);
     watches = new Watches(session, fetcher, timeoutNanos);
     committer = new Committer(session, registrar, locks, timeoutNanos);
-    runner = new Runner(this, session, timeoutNanos);
+    runner = new Runner(this, session);
     session.addTenant(locks);
     session.addTenant(watches);
     Path path = options.cacheFile();
@@ -65,7 +65,7 @@ public final class Client implements Database {
   public static Database connect(ClientOptions options, Platform platform) {
     Client client = new Client(options, platform);
     try {
-      client.inOneHistory(client.fetcher::sync);
+      client.inOneHistory(cache -> client.fetcher.sync(cache, client.fetcher.newDeadline()));
       return client;
     } catch (RuntimeException e) {
       client.close();
@@ -95,14 +95,15 @@ public final class Client implements Database {
 
   @Override
   public OpenTransaction begin() {
-    return inOneHistory(cache -> new Tx(this, cache, fetcher.sync(cache), false, true));
+    return inOneHistory(
+        cache -> new Tx(this, cache, fetcher.sync(cache, fetcher.newDeadline()), false, true));
   }
 
   @Override
   public Snapshot snapshot() {
     return inOneHistory(
         cache -> {
-          fetcher.sync(cache);
+          fetcher.sync(cache, fetcher.newDeadline());
           PinnedView view = new PinnedView(session, fetcher, cache, timeoutNanos);
           synchronized (session) {
             session.postHeartbeat();

@@ -43,8 +43,8 @@ final class Committer {
   }
 
   /** Returns the commit number, or {@link Tx#CONFLICT} with the conflicts noted in the run. */
-  long commit(Tx tx, @Nullable Reservation reservation, long waitedNanos) {
-    Caller caller = new Caller(session, timeoutNanos, waitedNanos);
+  long commit(Tx tx, @Nullable Reservation reservation) {
+    Caller caller = new Caller(session, tx.deadline());
     if (reservation != null) {
       // Others wait for a holder, so it does not wait here.
       return commit(tx, reservation, caller);

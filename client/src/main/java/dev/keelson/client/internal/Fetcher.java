@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Brings the cache to the present, and brings into it what a view lacks at its snapshot. */
@@ -41,13 +42,17 @@ final class Fetcher {
     this.timeoutNanos = timeoutNanos;
   }
 
+  Deadline newDeadline() {
+    return new Deadline(session.platform, timeoutNanos);
+  }
+
   /** Returns a number that covers every commit acknowledged before this call (I3). */
-  long sync(Cache cache) {
-    return sync(cache, new Request.Sync(List.of()), null);
+  long sync(Cache cache, Deadline deadline) {
+    return sync(cache, new Request.Sync(List.of()), deadline, null);
   }
 
   /** Also asks for the newest value of one object. */
-  long sync(Cache cache, long id) {
+  long sync(Cache cache, long id, Deadline deadline) {
     Copy base;
     synchronized (session) {
       Page page = cache.page(Ids.page(id));
@@ -57,6 +62,7 @@ final class Fetcher {
     return sync(
         cache,
         new Request.Sync(List.of(held)),
+        deadline,
         reply -> {
           if (reply instanceof Reply.Synced synced) {
             synced.wanted().forEach(v -> cache.offer(v.id(), Copy.of(v, base), cache.through()));
@@ -102,10 +108,10 @@ final class Fetcher {
         }
       }
     }
-    fetchAll(cache, snapshot, asks, PAGES_A_CALL, _ -> {});
-    fetchAll(cache, snapshot, missingValues(cache, snapshot, wanted, false), PAGES_A_CALL, _ -> {});
+    fetchAll(cache, snapshot, asks, PAGES_A_CALL);
+    fetchAll(cache, snapshot, missingValues(cache, snapshot, wanted, false), PAGES_A_CALL);
     List<Ask> alone = missingValues(cache, snapshot, wanted, true);
-    fetchAll(cache, snapshot, alone, LARGE_OBJECTS_A_CALL, _ -> {});
+    fetchAll(cache, snapshot, alone, LARGE_OBJECTS_A_CALL);
   }
 
   /** Has these pages tracked, as far as the gateway will. */
@@ -119,11 +125,17 @@ final class Fetcher {
         }
       }
     }
-    fetchAll(cache, snapshot, asks, PAGES_A_CALL, _ -> {});
+    fetchAll(cache, snapshot, asks, PAGES_A_CALL);
   }
 
   /** Tells of at least those of these objects that changed after one number and up to another. */
-  void changes(Cache cache, long since, long through, PageMasks objects, Consumer<Version> told) {
+  void changes(
+      Cache cache,
+      long since,
+      long through,
+      PageMasks objects,
+      Supplier<Deadline> deadlines,
+      Consumer<Version> told) {
     List<Ask> asks = new ArrayList<>();
     synchronized (session) {
       for (int i = 0; i < objects.pageCount(); i++) {
@@ -134,11 +146,18 @@ final class Fetcher {
                 : wholePage(page.id, page, since));
       }
     }
-    fetchAll(cache, through, asks, Limits.FETCH_PAGES, image -> image.versions().forEach(told));
+    fetchAll(
+        cache,
+        through,
+        asks,
+        Limits.FETCH_PAGES,
+        deadlines,
+        image -> image.versions().forEach(told));
   }
 
-  private long sync(Cache cache, Request.Sync request, @Nullable Consumer<Reply> onReply) {
-    Caller caller = new Caller(session, timeoutNanos);
+  private long sync(
+      Cache cache, Request.Sync request, Deadline deadline, @Nullable Consumer<Reply> onReply) {
+    Caller caller = new Caller(session, deadline);
     Caller.expect(caller.finish(session.submit(cache, request, onReply)), Reply.Synced.class);
     return cache.through();
   }
@@ -262,15 +281,24 @@ final class Fetcher {
     session.flush();
   }
 
+  private void fetchAll(Cache cache, long snapshot, List<Ask> asks, int perCall) {
+    fetchAll(cache, snapshot, asks, perCall, this::newDeadline, _ -> {});
+  }
+
   private void fetchAll(
-      Cache cache, long snapshot, List<Ask> asks, int perCall, Consumer<PageImage> told) {
+      Cache cache,
+      long snapshot,
+      List<Ask> asks,
+      int perCall,
+      Supplier<Deadline> deadlines,
+      Consumer<PageImage> told) {
     ArrayDeque<Exchange> ahead = new ArrayDeque<>();
     for (int next = 0; next < asks.size() || !ahead.isEmpty(); ) {
       for (; next < asks.size() && ahead.size() < CALLS_AHEAD; next += perCall) {
         List<Ask> some = asks.subList(next, Math.min(next + perCall, asks.size()));
         ahead.add(submit(cache, snapshot, some, () -> {}));
       }
-      Reply reply = new Caller(session, timeoutNanos).finish(ahead.removeFirst());
+      Reply reply = new Caller(session, deadlines.get()).finish(ahead.removeFirst());
       Caller.expect(reply, Reply.Pages.class).pages().forEach(told);
     }
   }

@@ -7,6 +7,7 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a transaction's body: a view that remembers what it read, so that its snapshot can
@@ -39,6 +40,7 @@ class Run extends OnlineView {
   /** A number that covers every commit acknowledged before the caller's call began (I3). */
   private long present;
 
+  private @Nullable Deadline deadline;
   private long syncedAtNanos;
   private long waitedNanos;
   private int pageIndex;
@@ -127,11 +129,21 @@ class Run extends OnlineView {
     return !conflicts.isEmpty();
   }
 
-  /** Ends a read-only run, and tells whether it stands. Either way a server has answered. */
-  final boolean commitReadOnly() {
+  /** Ends the reading. All waits from here on share this deadline. */
+  final void endBy(Deadline deadline) {
     endReading();
+    this.deadline = deadline;
+  }
+
+  /** A body may make any number of calls, so until it has ended each gets a timeout of its own. */
+  final Deadline deadline() {
+    return deadline != null ? deadline : fetcher.newDeadline();
+  }
+
+  /** Tells whether a run whose reading has ended stands. Either way a server has answered. */
+  final boolean commitReadOnly() {
     if (isConfirmed()) {
-      fetcher.sync(cache);
+      fetcher.sync(cache, deadline());
     } else if (!confirm()) {
       return false;
     }
@@ -149,7 +161,7 @@ class Run extends OnlineView {
 
   /** Syncs, and advances to the present unless something that was read has changed. */
   final boolean catchUp() {
-    onSynced(fetcher.sync(cache));
+    onSynced(fetcher.sync(cache, deadline()));
     return advance(true);
   }
 
@@ -180,12 +192,17 @@ class Run extends OnlineView {
       if (!mayAsk) {
         return false;
       }
-      fetcher.changes(cache, snapshot(), target, unknown, this::onNewer);
+      fetcher.changes(cache, snapshot(), target, unknown, this::deadline, this::onNewer);
     }
     if (!isKnownStale()) {
       moveTo(target);
     }
     return !isKnownStale();
+  }
+
+  /** Whether a read had to throw because the run is doomed. */
+  boolean wasInterrupted() {
+    return false;
   }
 
   /** Is told of each object as it joins the read set, with the cursor at it. */
@@ -221,7 +238,7 @@ class Run extends OnlineView {
     }
     if (gainsByAdvancing() && !isKnownStale()) {
       if (hot && syncsForHotObject(start - syncedAtNanos)) {
-        onSynced(fetcher.sync(cache, id));
+        onSynced(fetcher.sync(cache, id, deadline()));
         advance(true);
       } else {
         advanceIfCheap(newer && first);

@@ -18,29 +18,22 @@ final class Runner {
 
   private final Client client;
   private final Session session;
-  private final long timeoutNanos;
   private final StartPolicy reads = StartPolicy.forReads();
   private final StartPolicy updates = StartPolicy.forUpdates();
 
-  Runner(Client client, Session session, long timeoutNanos) {
+  Runner(Client client, Session session) {
     this.client = client;
     this.session = session;
-    this.timeoutNanos = timeoutNanos;
   }
 
   /** The second run starts from a sync sent after the call began, so there is no third. */
   <T extends @Nullable Object> T read(Cache cache, Function<View, T> body) {
-    long present = start(cache, reads);
+    Deadline deadline = client.fetcher.newDeadline();
+    long present = start(cache, reads, deadline);
     for (boolean first = true; ; first = false) {
       Run run = new Run(session, client.fetcher, cache, present);
-      T value;
-      try {
-        value = body.apply(run);
-      } catch (Throwable thrown) {
-        run.endReading();
-        if (stands(thrown, run)) {
-          throw thrown;
-        }
+      Returned<T> returned = run(run, body, deadline);
+      if (returned == null) {
         present = retry(run);
         continue;
       }
@@ -51,17 +44,16 @@ final class Runner {
       }
       if (committed) {
         client.count(counters -> counters.commits++);
-        return value;
+        return returned.value();
       }
       present = retry(run);
     }
   }
 
   <T extends @Nullable Object> Result<T> update(Cache cache, Function<? super Tx, T> body) {
-    long deadlineNanos = session.platform.nanoTime() + timeoutNanos;
-    long present = start(cache, updates);
-    // All turns and commits share one timeout. Time in the body, its fetches included, is free.
-    long waitingSinceNanos = deadlineNanos - timeoutNanos;
+    Deadline deadline = client.fetcher.newDeadline();
+    long lastAttemptNanos = deadline.endNanos();
+    long present = start(cache, updates, deadline);
     Needs needs = new Needs();
     PageMasks lastReads = new PageMasks();
     Reservation reservation = null;
@@ -73,18 +65,16 @@ final class Runner {
           // While others wait, what has gone stale comes in one round trip instead of many.
           tx.refresh(lastReads);
           boolean syncedFirst = tx.isConfirmed();
-          long bodyStartNanos = session.platform.nanoTime();
-          Returned<T> returned = run(tx, body);
-          waitingSinceNanos += since(bodyStartNanos);
+          Returned<T> returned = run(tx, body, deadline);
           if (returned != null) {
             // Of the commits that wait for a hot object only one can win. The rest would come back
             // too late for the turn that they had waited for.
             if (reservation == null && tx.writesHotObject()) {
               needs.learnFrom(tx);
-              reservation = reserve(cache, needs, since(waitingSinceNanos));
+              reservation = reserve(cache, needs, deadline);
             }
             boolean stale = !tx.isConfirmed();
-            long number = tx.tryCommit(reservation, since(waitingSinceNanos));
+            long number = tx.tryCommit(reservation);
             if (attempt == 1) {
               updates.record(tx.computeNanos(), syncedFirst, stale && number == Tx.CONFLICT);
             }
@@ -95,7 +85,7 @@ final class Runner {
         } finally {
           tx.abort();
         }
-        if (mayBeLast && session.platform.nanoTime() - deadlineNanos >= 0) {
+        if (mayBeLast && session.platform.nanoTime() - lastAttemptNanos >= 0) {
           throw tx.conflict();
         }
         present = retry(tx);
@@ -103,7 +93,7 @@ final class Runner {
         needs.onLost(tx);
         if (reservation == null || reservation.id() == 0 || tx.ranReserved()) {
           release(reservation);
-          reservation = needs.wantsTurn() ? reserve(cache, needs, since(waitingSinceNanos)) : null;
+          reservation = needs.wantsTurn() ? reserve(cache, needs, deadline) : null;
         }
       }
     } finally {
@@ -112,20 +102,20 @@ final class Runner {
   }
 
   /** Returns null if the body threw because of what it had read. */
-  private static <T extends @Nullable Object> @Nullable Returned<T> run(
-      Tx tx, Function<? super Tx, T> body) {
+  private static <R extends Run, T extends @Nullable Object> @Nullable Returned<T> run(
+      R run, Function<? super R, T> body, Deadline deadline) {
     T value;
     try {
-      value = body.apply(tx);
+      value = deadline.excluding(() -> body.apply(run));
     } catch (Throwable thrown) {
-      tx.endReading();
-      if (!tx.wasInterrupted() && stands(thrown, tx)) {
+      run.endBy(deadline);
+      if (!run.wasInterrupted() && stands(thrown, run)) {
         throw thrown;
       }
       return null;
     }
-    tx.checkOpen();
-    tx.endReading();
+    run.checkOpen();
+    run.endBy(deadline);
     return new Returned<T>(value);
   }
 
@@ -135,25 +125,23 @@ final class Runner {
     }
   }
 
-  private long start(Cache cache, StartPolicy policy) {
+  private long start(Cache cache, StartPolicy policy, Deadline deadline) {
     if (!policy.syncsFirst() && session.isRecent()) {
       return Run.NOT_SYNCED;
     }
     long favourite = cache.favourite();
-    return favourite == 0 ? client.fetcher.sync(cache) : client.fetcher.sync(cache, favourite);
+    return favourite == 0
+        ? client.fetcher.sync(cache, deadline)
+        : client.fetcher.sync(cache, favourite, deadline);
   }
 
-  private @Nullable Reservation reserve(Cache cache, Needs needs, long waitedNanos) {
-    Caller caller = new Caller(session, timeoutNanos, waitedNanos);
+  private @Nullable Reservation reserve(Cache cache, Needs needs, Deadline deadline) {
+    Caller caller = new Caller(session, deadline);
     Reservation reservation = Reservation.await(session, caller, cache, needs);
     if (reservation == null) {
-      client.fetcher.sync(cache);
+      client.fetcher.sync(cache, deadline);
     }
     return reservation;
-  }
-
-  private long since(long nanos) {
-    return session.platform.nanoTime() - nanos;
   }
 
   private long retry(Run run) {

@@ -133,7 +133,8 @@ final class Tx extends Run implements OpenTransaction {
   @Override
   public long commit() {
     checkOpen();
-    long number = tryCommit(null, 0);
+    endBy(fetcher.newDeadline());
+    long number = tryCommit(null);
     if (number == CONFLICT) {
       throw conflict();
     }
@@ -161,17 +162,15 @@ final class Tx extends Run implements OpenTransaction {
     return false;
   }
 
-  /** Ends the transaction. Returns its commit number or {@link #CONFLICT}. */
-  long tryCommit(@Nullable Reservation reservation, long waitedNanos) {
-    endReading();
+  /** Ends a transaction whose reading has ended. Returns its commit number or {@link #CONFLICT}. */
+  long tryCommit(@Nullable Reservation reservation) {
     long number = CONFLICT;
     try {
       if (writes.isEmpty()) {
         number = !isKnownStale() && catchUp() ? snapshot() : CONFLICT;
       } else {
         advance(false);
-        number =
-            isKnownStale() ? CONFLICT : client.committer.commit(this, reservation, waitedNanos);
+        number = isKnownStale() ? CONFLICT : client.committer.commit(this, reservation);
       }
       return number;
     } finally {
@@ -179,7 +178,7 @@ final class Tx extends Run implements OpenTransaction {
     }
   }
 
-  /** Whether a read had to throw because the transaction is doomed. */
+  @Override
   boolean wasInterrupted() {
     return interrupted;
   }

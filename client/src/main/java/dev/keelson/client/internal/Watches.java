@@ -45,7 +45,8 @@ final class Watches implements Session.Tenant {
   }
 
   Watch watch(Cache cache, ObjectSet objects, Consumer<List<Watch.Change>> listener) {
-    Watcher watcher = new Watcher(objects, listener, cache, fetcher.sync(cache));
+    Watcher watcher =
+        new Watcher(objects, listener, cache, fetcher.sync(cache, fetcher.newDeadline()));
     synchronized (session) {
       watchers.add(watcher);
       ObjectSet all = union();
@@ -169,7 +170,7 @@ final class Watches implements Session.Tenant {
         reported = -1; // In another history anything may differ.
       }
       if (!tracked) {
-        fetcher.sync(cache);
+        fetcher.sync(cache, fetcher.newDeadline());
       }
       try (PinnedView view = new PinnedView(session, fetcher, cache, timeoutNanos)) {
         fetcher.track(cache, view.snapshot(), objects);

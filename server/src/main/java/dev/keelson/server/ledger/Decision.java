@@ -6,15 +6,17 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.LongStream;
 
-/** A committed transaction, with its commit number and the log's time. */
-public record Decision(long number, long timeMillis, Command.Commit commit) {
-  public int size() {
-    return commit.written().length + commit.deleted().length;
+/**
+ * A committed transaction, with its commit number, the log's time, and the shards that it wrote in
+ * ascending order.
+ */
+public record Decision(long number, long timeMillis, Command.Commit commit, int[] shards) {
+  public Decision(long number, long timeMillis, Command.Commit commit) {
+    this(number, timeMillis, commit, shardsOf(commit));
   }
 
-  /** The shards that it wrote, in ascending order. */
-  public int[] shards() {
-    return shardsOf(commit);
+  public int size() {
+    return commit.written().length + commit.deleted().length;
   }
 
   /** The ids that it wrote or deleted on one shard. */
