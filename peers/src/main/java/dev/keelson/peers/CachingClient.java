@@ -41,6 +41,7 @@ public final class CachingClient implements Client {
   private final Backend backend;
   private final Ship ship;
   private final AssemblyCache cache;
+  private final AssemblyCache common;
   private final LongAdder hits = new LongAdder();
   private final LongAdder misses = new LongAdder();
   private final LongAdder requests = new LongAdder();
@@ -48,27 +49,29 @@ public final class CachingClient implements Client {
   private final LongAdder bytesReceived = new LongAdder();
   private final LongAdder planFetches = new LongAdder();
 
-  public CachingClient(Backend backend, Ship ship, long cacheBytes) {
+  CachingClient(Backend backend, Ship ship, AssemblyCache cache, AssemblyCache common) {
     this.backend = backend;
     this.ship = ship;
-    cache = new AssemblyCache(ship, cacheBytes);
+    this.cache = cache;
+    this.common = common;
   }
 
   @Override
   public void read(Footprint footprint, Consumer<Reader> body) {
-    body.accept(retry(footprint, (picture, _) -> backend.refresh(picture)));
+    body.accept(retry(cache, footprint, (picture, _) -> backend.refresh(picture)));
   }
 
   @Override
   public void update(Footprint footprint, Consumer<Writer> body) {
     retry(
+        cache,
         footprint,
         (picture, failed) -> backend.update(picture, () -> body.accept(picture), failed));
   }
 
   @Override
   public void warm(Footprint footprint) {
-    retry(footprint, (picture, _) -> backend.refresh(picture));
+    retry(common, footprint, (picture, _) -> backend.refresh(picture)).copyTo(cache);
   }
 
   @Override
@@ -90,7 +93,7 @@ public final class CachingClient implements Client {
   @Override
   public void close() {}
 
-  private Picture retry(Footprint footprint, BiPredicate<Picture, @Nullable Picture> attempt) {
+  private Picture retry(AssemblyCache from, Footprint footprint, BiPredicate<Picture, @Nullable Picture> attempt) {
     Picture failed = null;
     long deadline = System.nanoTime() + TIMEOUT.toNanos();
     for (int failures = 0; System.nanoTime() - deadline < 0; failures++) {
@@ -98,7 +101,7 @@ public final class CachingClient implements Client {
         long most = BACK_OFF_NANOS << Math.min(failures, 7);
         LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(most));
       }
-      var picture = new Picture(cache, footprint, ship);
+      var picture = new Picture(from, footprint, ship);
       boolean committed = attempt.test(picture, failed);
       count(footprint, picture);
       if (committed) {

@@ -114,6 +114,13 @@ public final class Picture implements Client.Writer {
     }
   }
 
+  /** Gives another cache these assemblies, in memory of its own. */
+  void copyTo(AssemblyCache other) {
+    for (Assembly assembly : current) {
+      other.put(assembly.copy());
+    }
+  }
+
   @Override
   public int read(long object, byte[] into) {
     if (numbers[lastRead] != Ship.assemblyOf(object)) {

@@ -9,6 +9,7 @@ import dev.keelson.bench.store.Driver;
 import dev.keelson.bench.store.Endpoint;
 import dev.keelson.bench.store.StoreException;
 import dev.keelson.peers.CachingClient;
+import dev.keelson.peers.CachingClients;
 import dev.keelson.peers.Picture;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -42,6 +43,7 @@ final class IgniteDriver implements Driver, CachingClient.Backend {
   private static final String CACHE = "ship";
 
   private final Ship ship;
+  private final CachingClients clients;
   private final Ignite ignite;
 
   /** The deck plan's writers take turns here. Let loose, they starve each other and its readers. */
@@ -51,6 +53,7 @@ final class IgniteDriver implements Driver, CachingClient.Backend {
 
   IgniteDriver(Endpoint endpoint, Ship ship) {
     this.ship = ship;
+    clients = new CachingClients(this, ship);
     Path folder = Path.of(Objects.requireNonNull(endpoint.credentials())).toAbsolutePath();
     ignite =
         Ignition.start(
@@ -86,7 +89,7 @@ final class IgniteDriver implements Driver, CachingClient.Backend {
 
   @Override
   public Client connect(String name, long cacheBytes) {
-    return new CachingClient(this, ship, cacheBytes);
+    return clients.connect(cacheBytes);
   }
 
   @Override

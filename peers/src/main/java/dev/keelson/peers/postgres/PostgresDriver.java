@@ -7,6 +7,7 @@ import dev.keelson.bench.store.Endpoint;
 import dev.keelson.bench.store.Parallel;
 import dev.keelson.bench.store.StoreException;
 import dev.keelson.peers.CachingClient;
+import dev.keelson.peers.CachingClients;
 import dev.keelson.peers.Picture;
 import dev.keelson.peers.ServerProcesses;
 import java.io.BufferedOutputStream;
@@ -40,6 +41,7 @@ final class PostgresDriver implements Driver, CachingClient.Backend {
 
   private final Endpoint endpoint;
   private final Ship ship;
+  private final CachingClients clients;
   private final Semaphore permits;
 
   /** Last in, first out, so that a light load keeps to a few warm server processes. */
@@ -48,6 +50,7 @@ final class PostgresDriver implements Driver, CachingClient.Backend {
   PostgresDriver(Endpoint endpoint, Ship ship) {
     this.endpoint = endpoint;
     this.ship = ship;
+    clients = new CachingClients(this, ship);
     permits = new Semaphore(endpoint.connections(), true);
   }
 
@@ -69,7 +72,7 @@ final class PostgresDriver implements Driver, CachingClient.Backend {
 
   @Override
   public Client connect(String name, long cacheBytes) {
-    return new CachingClient(this, ship, cacheBytes);
+    return clients.connect(cacheBytes);
   }
 
   @Override
