@@ -93,7 +93,8 @@ public final class CachingClient implements Client {
   @Override
   public void close() {}
 
-  private Picture retry(AssemblyCache from, Footprint footprint, BiPredicate<Picture, @Nullable Picture> attempt) {
+  private Picture retry(
+      AssemblyCache from, Footprint footprint, BiPredicate<Picture, @Nullable Picture> attempt) {
     Picture failed = null;
     long deadline = System.nanoTime() + TIMEOUT.toNanos();
     for (int failures = 0; System.nanoTime() - deadline < 0; failures++) {

@@ -29,7 +29,7 @@ public final class IgniteStore implements Store {
 
   @Override
   public int bestConcurrency() {
-    return 64;
+    return 32;
   }
 
   @Override
@@ -47,6 +47,7 @@ public final class IgniteStore implements Store {
     int heap = spec.heapMegabytes();
     List<String> options = new ArrayList<>(jvmArguments());
     options.addAll(List.of("-XX:+UseParallelGC", "-Xms" + heap + "m", "-Xmx" + heap + "m"));
+    options.addAll(List.of("-XX:+IgnoreUnrecognizedVMOptions", "-XX:+UseTransparentHugePages"));
     options.addAll(spec.jvmArguments());
     try {
       for (int node = 0; node < spec.nodes(); node++) {

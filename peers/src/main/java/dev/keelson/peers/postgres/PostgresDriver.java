@@ -65,6 +65,8 @@ final class PostgresDriver implements Driver, CachingClient.Backend {
             copy(
                 from + Parallel.share(to - from, part, LOADERS),
                 from + Parallel.share(to - from, part + 1, LOADERS)));
+    // A page filled to its fill factor is pruned after every update, here and on both standbys.
+    execute("alter table assembly reset (fillfactor); alter table object reset (fillfactor)");
     execute("vacuum (freeze, analyze) assembly, object");
     // Any write that waits for a standby's replay will do, so that the load is over everywhere.
     execute("set synchronous_commit = remote_apply; create table loaded ()");

@@ -17,10 +17,10 @@ final class PostgresSession {
   private static final String REFRESH =
       """
       select a.id, a.version, o.slot, o.data
-      from assembly a
+      from (select ?::int[] as ids, ?::int[] as versions) known
+      join assembly a on a.id = any (ids) and a.version <> versions[array_position(ids, a.id)]
       join object o on o.assembly = a.id
-        and o.slot = any (changed(a.recent, a.version - (?::int[])[array_position(?, a.id)]))
-      where a.id = any (?) and a.version <> (?::int[])[array_position(?, a.id)]
+        and o.slot = any (changed(a.recent, a.version - versions[array_position(ids, a.id)]))
       """;
 
   private static final String COMMIT = "select commit_writes(?, ?, ?, ?, ?, ?, ?)";
@@ -69,7 +69,7 @@ final class PostgresSession {
     int[] ids = picture.numbers();
     int[] versions = picture.versions();
     List<Object> parameters = new ArrayList<>(locks);
-    parameters.addAll(List.of(versions, ids, ids, versions, ids));
+    parameters.addAll(List.of(ids, versions));
     // With locks, the results of BEGIN and of locking come first.
     try (ResultSet rows = query(statement, locks.isEmpty() ? 0 : 2, parameters)) {
       while (rows.next()) {

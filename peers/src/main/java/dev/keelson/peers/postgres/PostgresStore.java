@@ -22,7 +22,7 @@ public final class PostgresStore implements Store {
 
   @Override
   public int bestConcurrency() {
-    return 64;
+    return 32;
   }
 
   @Override

@@ -1,5 +1,6 @@
 -- An assembly's version counts the writes of its objects, and `recent` lists the slots of the
--- latest 32, newest first. The fill factors leave room for heap-only updates.
+-- latest 32, newest first. The fill factors, which hold only for loading, leave room for heap-only
+-- updates.
 create table assembly (
   id int primary key,
   version int not null default 0,
@@ -11,7 +12,7 @@ create table object (
   slot smallint not null,
   data bytea storage external not null,
   primary key (assembly, slot)
-) with (fillfactor = 80, toast_tuple_target = 8160);
+) with (fillfactor = 65, toast_tuple_target = 8160);
 
 -- The slots written in the last `behind` writes, or all if those are no longer listed. Inlined.
 create function changed(recent smallint[], behind int) returns smallint[]
