@@ -6,14 +6,43 @@ machine, per server core-second at saturation:
 | | `peak-a` | `peak-b` |
 |---|---|---|
 | PostgreSQL, the aim | 4,349 | 572 |
-| PostgreSQL, this driver | 3,302 (2,576 in another run) | 488 |
+| PostgreSQL, this driver (median of three) | 3,575 | 909 |
 | Ignite, the aim | 296 | 112 |
-| Ignite, this driver | 196 | not run |
+| Ignite, this driver (one run) | 501 | 196 |
 
-Our figures are single runs of 8 s on a 32-core machine with a load average of 70 to 120, where
-other work shared the servers' cores. PostgreSQL had 200 workstations and 6 s of warm-up, Ignite 64
-and 35 s. They show that the drivers are of the right order, and no more. Figures to compare with
-are in `docs/performance.md`.
+Ours have the study's 1,000,000 objects and 8 server cores, but 32 transactions in flight, and 2% of
+transactions still fetch a stray assembly. PostgreSQL's `peak-a` is 18% under the aim, and its worst
+run 28%. Every run is in `docs/benchmarks.md`.
+
+## Tuning
+
+Single runs of 6 to 10 s, per core-second. Repeats differ by 10% or more, so the small steps are
+not proven one by one.
+
+| PostgreSQL, 32 connections | `peak-a` | `peak-b` |
+|---|---|---|
+| fill factors 80 (objects) and 20 (assemblies) | 3,269 | 809, on another machine |
+| objects loaded at 65, then the fill factor reset | 3,489 | |
+| the assemblies' reset too | 3,531 | 821 |
+| and `commit_delay` of 1 ms (kept) | 3,644 | 894 |
+| that with 64 connections | 3,360 | |
+| that on 4 server cores, with 16 and 32 connections | 3,918, 4,083 | |
+
+PostgreSQL prunes a page whose free space is under what the fill factor reserves. A page loaded to
+its fill factor is thus pruned after every update, and both standbys replay that. Reserved huge
+pages were not tried. One whole series, on an overloaded host, gave 1,656 to 2,916 and was set aside.
+
+| Ignite, 64 in flight, on a busy host | `peak-a` | `peak-b` |
+|---|---|---|
+| primaries spread over the nodes | 270 (465 on a quieter host, with 64 workstations) | 135 |
+| with three stripes | 226 | |
+| with an on-heap cache | 322 | |
+| one primary (kept) | 429, stopped before its audit | 182 |
+
+Unsolved: 5 of 11 runs with one primary hung while the workers connected and filled their caches,
+and none of 6 with spread primaries. Both runs with one primary and an on-heap cache were among
+them, so that cache was left off. One primary stays, since a run that hangs gives no figure and a
+weaker peer would give a flattering one.
 
 ## One cache for both
 
