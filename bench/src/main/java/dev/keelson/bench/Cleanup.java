@@ -1,12 +1,10 @@
 package dev.keelson.bench;
 
-import java.nio.file.Files;
+import dev.keelson.cli.deploy.FileTrees;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** Closes things in reverse order, at the end of a run or when the process is interrupted. */
 final class Cleanup implements AutoCloseable {
@@ -25,14 +23,7 @@ final class Cleanup implements AutoCloseable {
 
   /** Deletes a folder that this run has made, with all that is in it. */
   void delete(Path folder) {
-    open.push(
-        () -> {
-          try (Stream<Path> files = Files.walk(folder)) {
-            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-              Files.deleteIfExists(file);
-            }
-          }
-        });
+    open.push(() -> FileTrees.delete(folder));
   }
 
   @Override

@@ -55,7 +55,7 @@ final class ServerOptions {
       names = "--kill-node",
       arity = "0..1",
       fallbackValue = "follower",
-      paramLabel = "N|leader|follower",
+      paramLabel = "N|leader|follower|all",
       description = "Kill a node a third of the way in, and start it again.")
   @Nullable String killNode;
 
@@ -115,9 +115,9 @@ final class ServerOptions {
     }
     Require.that(store.equals(KeelsonStore.NAME), "--kill-node needs --store keelson");
     Require.that(
-        killNode.matches("leader|follower")
+        killNode.matches("leader|follower|all")
             || (killNode.matches("[1-9]\\d?") && Integer.parseInt(killNode) <= nodes),
-        "--kill-node must be leader, follower or a node's number");
+        "--kill-node must be leader, follower, all or a node's number");
     return new Conductor.Crash(
         killNode, Duration.ofSeconds(Require.within("--down-seconds", downSeconds, 0, 3600)));
   }

@@ -1,6 +1,7 @@
 package dev.keelson.bench;
 
 import dev.keelson.bench.load.Traffic;
+import dev.keelson.bench.load.Upheaval;
 import dev.keelson.bench.load.Workload;
 import dev.keelson.bench.run.Load;
 import dev.keelson.bench.ship.Ship;
@@ -142,7 +143,19 @@ final class TrafficOptions {
           "In silent, how long a tenth freeze. Default: 12, past their leases, or 60%% of a short run.")
   @Nullable Double freezeSeconds;
 
+  @Option(
+      names = "--restart-workstations",
+      description = "A third of the way in, all end and start again at once, on their cache files.")
+  boolean restart;
+
+  @Option(
+      names = "--latecomers",
+      paramLabel = "N",
+      description = "A third of the way in, this many more connect at once and fill empty caches.")
+  int latecomers;
+
   Traffic traffic(FleetSize size) {
+    Require.that(!restart || watchers == 0, "--restart-workstations does not go with --watchers");
     Workload workload = size.workload;
     int most = Require.within("--max-reads", maxReads, 1, 1_000_000);
     int least =
@@ -166,7 +179,10 @@ final class TrafficOptions {
         Require.within("--hot-rate", hotRate, 0, 100_000),
         Require.within("--watchers", watchers, 0, size.workstations()),
         Require.within("--reports", reports, 0, 1000),
-        Require.within("--report-objects", reportObjects, 1, Limits.TRANSACTION_READS));
+        Require.within("--report-objects", reportObjects, 1, Limits.TRANSACTION_READS),
+        new Upheaval(
+            restart,
+            Require.within("--latecomers", latecomers, 0, workload.working(size.workstations()))));
   }
 
   boolean searches() {

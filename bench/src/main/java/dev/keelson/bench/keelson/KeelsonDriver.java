@@ -7,6 +7,7 @@ import dev.keelson.bench.store.Parallel;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.Transaction;
+import java.nio.file.Path;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,9 +47,18 @@ final class KeelsonDriver implements Driver {
 
   @Override
   public Client connect(String name, long cacheBytes) {
+    return connect(name, cacheBytes, null);
+  }
+
+  @Override
+  public Client connectWithFile(String name, long cacheBytes) {
+    return new RestartingClient(file -> connect(name, cacheBytes, file));
+  }
+
+  private Client connect(String name, long cacheBytes, @Nullable Path cacheFile) {
     Catalog ids = catalog();
-    Database database = Database.connect(options.withName(name).withCacheBytes(cacheBytes));
-    return new KeelsonClient(database, ids, prefetch);
+    ClientOptions own = options.withName(name).withCacheBytes(cacheBytes).withCacheFile(cacheFile);
+    return new KeelsonClient(Database.connect(own), ids, prefetch);
   }
 
   private synchronized Catalog catalog() {

@@ -77,15 +77,16 @@ final class KeelsonServers implements Servers {
       return;
     }
     int leader = statuses().stream().mapToInt(NodeStatus::leader).max().orElse(0);
-    int node =
+    List<Integer> nodes =
         switch (which) {
-          case "leader" -> leader;
-          case "follower" -> leader % local.nodes().size() + 1;
-          default -> Integer.parseInt(which);
+          case "all" -> local.nodes();
+          case "leader" -> List.of(leader);
+          case "follower" -> List.of(leader % local.nodes().size() + 1);
+          default -> List.of(Integer.parseInt(which));
         };
-    local.kill(node);
+    nodes.forEach(local::kill);
     Thread.sleep(down);
-    local.start(node);
+    nodes.forEach(local::start);
   }
 
   @Override

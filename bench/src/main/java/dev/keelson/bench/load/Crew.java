@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
@@ -24,6 +25,7 @@ public final class Crew implements AutoCloseable {
   private static final int WARM_BATCH_COLD_PAGES = 4096;
 
   private final Assignment assignment;
+  private final Driver driver;
   private final Ship ship;
   private final Traffic traffic;
   private final Ledger ledger;
@@ -38,6 +40,7 @@ public final class Crew implements AutoCloseable {
   /** Connects the workstations. */
   public Crew(Assignment assignment, Driver driver, Ledger ledger) {
     this.assignment = assignment;
+    this.driver = driver;
     this.ledger = ledger;
     ship = assignment.ship();
     traffic = assignment.traffic();
@@ -52,7 +55,11 @@ public final class Crew implements AutoCloseable {
         i -> {
           int number = assignment.workstations().get(i);
           int home = ship.home(number, traffic.workstations());
-          Client client = driver.connect("workstation-" + number, caches.bytesOf(number));
+          String name = "workstation-" + number;
+          Client client =
+              traffic.upheaval().restart()
+                  ? driver.connectWithFile(name, caches.bytesOf(number))
+                  : driver.connect(name, caches.bytesOf(number));
           connected[i] =
               new Workstation(
                   number,
@@ -74,7 +81,10 @@ public final class Crew implements AutoCloseable {
   /** Fills the caches and starts the watches. Returns the bytes of the objects fetched. */
   public long warm(int threads) {
     var bytes = new LongAdder();
-    Parallel.run(engineers.size(), threads, i -> bytes.add(warm(engineers.get(i))));
+    Parallel.run(
+        engineers.size(),
+        threads,
+        i -> bytes.add(warm(engineers.get(i).client, engineers.get(i).number)));
     return bytes.sum();
   }
 
@@ -93,6 +103,8 @@ public final class Crew implements AutoCloseable {
 
     Freezer.sleepUntil(runner.start);
     countUse(runner.tally, -1);
+    CompletableFuture<Void> upheaval =
+        CompletableFuture.runAsync(() -> upset(step, runner.start), Thread::startVirtualThread);
     int frozenHolders = 0;
     if (freezes) {
       Freezer.sleepUntil(runner.start + (runner.end - runner.start) / 5);
@@ -101,6 +113,7 @@ public final class Crew implements AutoCloseable {
     Freezer.sleepUntil(runner.end);
     countUse(runner.tally, 1);
     runner.finish();
+    upheaval.join();
     Result result = runner.tally.result(findings.evidence());
     if (!freezes) {
       return result;
@@ -118,11 +131,34 @@ public final class Crew implements AutoCloseable {
     Parallel.run(clients.size(), 16, i -> clients.get(i).close());
   }
 
+  private void upset(Step step, long startNanos) {
+    if (step.trial()) {
+      return;
+    }
+    Freezer.sleepUntil(startNanos + step.faultSecond() * 1_000_000_000L);
+    List<Runnable> atOnce = new ArrayList<>();
+    for (Workstation engineer : engineers) {
+      if (traffic.upheaval().restart()) {
+        atOnce.add(engineer.client::restart);
+      }
+      if (engineer.number < traffic.upheaval().latecomers()) {
+        atOnce.add(() -> comeLate(engineer.number));
+      }
+    }
+    Parallel.run(atOnce.size(), atOnce.size(), i -> atOnce.get(i).run());
+  }
+
+  /** Fills an empty cache with what this engineer's holds. */
+  private void comeLate(int number) {
+    try (Client client =
+        driver.connect("latecomer-" + number, assignment.caches().bytesOf(number))) {
+      warm(client, number);
+    }
+  }
+
   /** Fetches the least valuable first, so that a cache that evicts keeps the best. */
-  private long warm(Workstation workstation) {
-    Client client = workstation.client;
+  private long warm(Client client, int number) {
     Caches caches = assignment.caches();
-    int number = workstation.number;
     long bytes = 0;
     if (caches.coldPages() > 0) {
       int choices = ship.coldPages() - caches.coldPages() + 1;

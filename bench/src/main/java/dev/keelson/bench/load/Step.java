@@ -21,4 +21,9 @@ public record Step(
   public boolean saturates() {
     return rate == 0;
   }
+
+  /** When a fault that was asked for strikes. */
+  public int faultSecond() {
+    return seconds / 3;
+  }
 }

@@ -29,7 +29,8 @@ public record Traffic(
     double hotRate,
     int watchers,
     int reports,
-    int reportObjects) {
+    int reportObjects,
+    Upheaval upheaval) {
   public int working() {
     return workload.working(workstations);
   }

@@ -13,11 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs steps on a fleet while it meters the servers. */
 public final class Conductor {
   /** A node to kill a third of the way into each full run, and how long it stays down. */
-  public record Crash(String which, Duration down) {
-    static int second(Step step) {
-      return step.seconds() / 3;
-    }
-  }
+  public record Crash(String which, Duration down) {}
 
   private final Fleet fleet;
   private final Servers servers;
@@ -84,7 +80,7 @@ public final class Conductor {
       return;
     }
     try {
-      ServerMeter.sleepUntil(step.startMillis() + Crash.second(step) * 1000L);
+      ServerMeter.sleepUntil(step.startMillis() + step.faultSecond() * 1000L);
       progress.accept(
           "  killing node '" + crash.which() + "' for " + crash.down().toSeconds() + " s");
       servers.crash(crash.which(), crash.down());

@@ -23,6 +23,7 @@ import dev.keelson.bench.load.Evidence;
 import dev.keelson.bench.load.Kind;
 import dev.keelson.bench.load.Result;
 import dev.keelson.bench.load.Traffic;
+import dev.keelson.bench.load.Upheaval;
 import dev.keelson.bench.ship.Ship;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
@@ -71,6 +72,9 @@ public final class Report {
       addThroughput();
       addLatencies();
       addCosts();
+      if (!roster.traffic().upheaval().equals(Upheaval.NONE)) {
+        addRecovery();
+      }
     }
   }
 
@@ -85,16 +89,16 @@ public final class Report {
 
   /** Adds how the run got over the node that {@code --kill-node} killed. */
   public void addRecovery() {
-    int killed = Conductor.Crash.second(run.step());
-    int from = killed;
-    for (int second = killed;
+    int struck = run.step().faultSecond();
+    int from = struck;
+    for (int second = struck;
         second < from + STEADY_SECONDS && second < result.timeline().size();
         second++) {
       from = isSlow(second) ? second + 1 : from;
     }
-    fields.put("killed_at_s", killed);
+    fields.put("fault_at_s", struck);
     if (from < result.timeline().size()) {
-      fields.put("limits_hold_again_s", from - killed);
+      fields.put("limits_hold_again_s", from - struck);
     }
   }
 
@@ -149,10 +153,10 @@ public final class Report {
           "frozen",
           "{frozen_workstations} workstations, {frozen_holders} in a rerun; longest writer wait {longest_writer_wait_ms} ms");
     }
-    if (fields.containsKey("killed_at_s")) {
+    if (fields.containsKey("fault_at_s")) {
       row(
           out,
-          "killed node",
+          "fault",
           "worst wait {worst_wait_ms} ms; the limits "
               + (fields.containsKey("limits_hold_again_s")
                   ? "held again after {limits_hold_again_s} s"

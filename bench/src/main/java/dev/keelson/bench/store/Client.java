@@ -22,12 +22,17 @@ public interface Client extends AutoCloseable {
 
   /** Totals since the client connected. */
   record Stats(
-      long hits,
-      long misses,
-      long requests,
-      long bytesSent,
-      long bytesReceived,
-      long planFetches) {}
+      long hits, long misses, long requests, long bytesSent, long bytesReceived, long planFetches) {
+    public Stats plus(Stats other) {
+      return new Stats(
+          hits + other.hits,
+          misses + other.misses,
+          requests + other.requests,
+          bytesSent + other.bytesSent,
+          bytesReceived + other.bytesReceived,
+          planFetches + other.planFetches);
+    }
+  }
 
   /** Runs a read-only transaction whose body reads the footprint. */
   void read(Footprint footprint, Consumer<Reader> body);
@@ -41,6 +46,11 @@ public interface Client extends AutoCloseable {
   /** Has the listener told of an object's new values until the client is closed. */
   default void watch(long object, Consumer<byte[]> listener) {
     throw new IllegalArgumentException("--watchers needs --store keelson");
+  }
+
+  /** Ends and starts again, if it came from {@link Driver#connectWithFile}. */
+  default void restart() {
+    throw new IllegalStateException("This client keeps no cache file");
   }
 
   /** Whether even a run that is thrown away is promised a consistent picture. */

@@ -8,6 +8,11 @@ public interface Driver extends AutoCloseable {
   /** Connects a workstation with a cache of its own. */
   Client connect(String name, long cacheBytes);
 
+  /** The same with a cache file, so that it can restart. */
+  default Client connectWithFile(String name, long cacheBytes) {
+    throw new IllegalArgumentException("--restart-workstations needs --store keelson");
+  }
+
   @Override
   default void close() {}
 }

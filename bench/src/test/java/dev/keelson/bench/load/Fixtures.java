@@ -25,6 +25,7 @@ public final class Fixtures {
         50,
         0,
         0,
-        1000);
+        1000,
+        Upheaval.NONE);
   }
 }

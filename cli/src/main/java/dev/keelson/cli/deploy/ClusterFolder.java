@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -164,7 +163,7 @@ public record ClusterFolder(Path path) {
 
   /** Deletes a node's folder, with any data in it. */
   public void deleteNode(int node) throws IOException {
-    deleteTree(nodeFolder(node));
+    FileTrees.delete(nodeFolder(node));
   }
 
   /** Deletes all that belongs to the cluster, and the folder too unless something else is in it. */
@@ -173,20 +172,12 @@ public record ClusterFolder(Path path) {
       deleteNode(node);
     }
     if (isSecured()) {
-      deleteTree(admin());
-      deleteTree(authorityFolder());
+      FileTrees.delete(admin());
+      FileTrees.delete(authorityFolder());
     }
     try (Stream<Path> rest = Files.list(path)) {
       if (rest.findAny().isEmpty()) {
         Files.delete(path);
-      }
-    }
-  }
-
-  private static void deleteTree(Path root) throws IOException {
-    try (Stream<Path> files = Files.walk(root)) {
-      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(file);
       }
     }
   }
