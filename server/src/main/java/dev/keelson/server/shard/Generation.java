@@ -46,12 +46,14 @@ final class Generation {
     }
   }
 
+  private final ChunkSupply supply;
   private final Long2LongOpenHashMap heads;
   private byte[][] chunks = {new byte[FIRST_CHUNK_BYTES]};
   private int used;
   private long bytes;
 
-  Generation(int expectedPages) {
+  Generation(int expectedPages, ChunkSupply supply) {
+    this.supply = supply;
     heads = new Long2LongOpenHashMap(expectedPages);
     heads.defaultReturnValue(NOWHERE);
   }
@@ -69,7 +71,7 @@ final class Generation {
     byte[] chunk = chunks[chunks.length - 1];
     if (size > chunk.length - used) {
       bytes += chunk.length - used;
-      chunk = new byte[Math.max(size, nextChunkBytes())];
+      chunk = supply.take(size, nextChunkBytes());
       chunks = Arrays.copyOf(chunks, chunks.length + 1);
       chunks[chunks.length - 1] = chunk;
       used = 0;

@@ -79,10 +79,13 @@ final class History {
 
   private final Context context;
   private final List<Span> spans = new ArrayList<>();
-  private Span current = new Span(new Generation(0));
+  private final ChunkSupply chunks;
+  private Span current;
 
   History(Context context, StoredObjects stored) {
     this.context = context;
+    chunks = new ChunkSupply(context.host());
+    current = new Span(new Generation(0, chunks));
     current.stored = stored;
     spans.add(current);
   }
@@ -160,7 +163,7 @@ final class History {
     closed.closedMicros = context.now();
     closed.through.defaultReturnValue(-1);
     closed.through.putAll(applied);
-    current = new Span(new Generation(closed.generation.pages()));
+    current = new Span(new Generation(closed.generation.pages(), chunks));
     current.from.putAll(applied);
     spans.add(current);
     return closed.generation;
