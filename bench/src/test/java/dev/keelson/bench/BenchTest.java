@@ -64,15 +64,23 @@ class BenchTest {
     assertThat(ProcessHandle.current().children()).isEmpty();
   }
 
-  @Test void workstationsRestartOnTheirFilesWhileOthersComeLate() throws IOException {
-JsonNode result = keelson("bench --seconds 3 --objects 20000 --server-cores 0 --server-heap-mb 256 --restart-workstations --latecomers 2 --json" + SMALL + " --folder", folder.toString()).json();
-assertThat(result.get("correct").asBoolean()).isTrue();
-assertThat(result.get("fault_at_s").asInt()).isEqualTo(1);
-assertThat(result.get("refused").asInt()).isZero();
-assertThat(result.at("/server_counters/sessions_opened").asInt()).isGreaterThanOrEqualTo(2);
-}
+  @Test
+  void workstationsRestartOnTheirFilesWhileOthersComeLate() throws IOException {
+    JsonNode result =
+        keelson(
+                "bench --seconds 3 --objects 20000 --server-cores 0 --server-heap-mb 256 --restart-workstations --latecomers 2 --json"
+                    + SMALL
+                    + " --folder",
+                folder.toString())
+            .json();
+    assertThat(result.get("correct").asBoolean()).isTrue();
+    assertThat(result.get("fault_at_s").asInt()).isEqualTo(1);
+    assertThat(result.get("refused").asInt()).isZero();
+    assertThat(result.at("/server_counters/sessions_opened").asInt()).isGreaterThanOrEqualTo(2);
+  }
 
-@Test void slicesLoadRunAndMerge() throws IOException {
+  @Test
+  void slicesLoadRunAndMerge() throws IOException {
     try (TestDatabase database = TestDatabase.start()) {
       String cluster = " --json --cluster " + String.join(",", database.addresses());
       // Such objects fill several pages for each assembly.
