@@ -250,7 +250,7 @@ public final class Disk implements Closeable {
   }
 
   private Space measureSpace() throws IOException {
-    return Space.measure(folder.path(), device, settings.limitBytes());
+    return Space.measure(folder, store, device, settings.limitBytes());
   }
 
   private void watch() throws IOException, InterruptedException {

@@ -40,7 +40,16 @@ final class MergePlanner {
   private final Set<Run> used = new HashSet<>();
   private final List<List<Run>> tiers = new ArrayList<>();
 
-  MergePlanner(Catalog catalog, Collection<Catalog> pictures, Space space) {
+  /** What each tier would take once merged. Most tiers stay as they are from plan to plan. */
+  private final Map<List<Run>, Long> mergedBytes;
+
+  /** Takes over, and updates, what earlier plans worked out. */
+  MergePlanner(
+      Catalog catalog,
+      Collection<Catalog> pictures,
+      Space space,
+      Map<List<Run>, Long> mergedBytes) {
+    this.mergedBytes = mergedBytes;
     this.space = space;
     waste = Math.clamp(space.roomBytes() / (2.0 * catalog.bytes() + 1), LEAST_WASTE, MOST_WASTE);
     Set<Run> tops = new HashSet<>();
@@ -57,6 +66,7 @@ final class MergePlanner {
         }
       }
     }
+    mergedBytes.keySet().retainAll(new HashSet<>(tiers));
   }
 
   /** How many runs too many the deepest tier has. */
@@ -132,7 +142,7 @@ final class MergePlanner {
     return bytes <= space.freeBytes() / 2;
   }
 
-  private static long mergedBytes(List<Run> runs) {
-    return bytesOf(runs) - Overlay.hiddenBytes(runs);
+  private long mergedBytes(List<Run> runs) {
+    return mergedBytes.computeIfAbsent(runs, _ -> bytesOf(runs) - Overlay.hiddenBytes(runs));
   }
 }

@@ -8,8 +8,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -62,6 +64,7 @@ final class ObjectStore implements Closeable {
 
   // The merging thread's.
   private final TableWriter mergeWriter;
+  private final Map<List<Run>, Long> tierBytes = new HashMap<>();
   private long mergedExtent = -1;
 
   private ObjectStore(Path folder) throws IOException {
@@ -156,6 +159,11 @@ final class ObjectStore implements Closeable {
     changes.drainPermits();
   }
 
+  /** What the tables take on disk, but for those being written. */
+  long bytes() {
+    return tables.bytes();
+  }
+
   /** With the replaced versions that are still there. */
   long bytes(int shard) {
     return catalog.bytes(shard);
@@ -170,7 +178,7 @@ final class ObjectStore implements Closeable {
   List<Measure> gauges() {
     Catalog now = catalog;
     return List.of(
-        new Measure("store_bytes", tables.all().stream().mapToLong(Table::bytes).sum()),
+        new Measure("store_bytes", bytes()),
         new Measure("store_tables", tables.all().size()),
         new Measure("store_index_bytes", now.runs().mapToLong(Run::indexBytes).sum()),
         new Measure("store_merge_lag", lag));
@@ -189,7 +197,8 @@ final class ObjectStore implements Closeable {
   }
 
   private synchronized MergePlanner planner(Space space) {
-    return new MergePlanner(catalog, pictures.stream().map(Picture::catalog).toList(), space);
+    return new MergePlanner(
+        catalog, pictures.stream().map(Picture::catalog).toList(), space, tierBytes);
   }
 
   private synchronized void commit(

@@ -20,8 +20,10 @@ record Space(long usedBytes, long freeBytes, long roomBytes) {
 
   private static final long MAX_RESERVE_BYTES = 2L << 30;
 
-  static Space measure(Path folder, FileStore disk, long limitBytes) throws IOException {
-    long used = sizeOf(folder);
+  /** The store has thousands of files, so it is asked for their size. */
+  static Space measure(DataFolder folder, ObjectStore store, FileStore disk, long limitBytes)
+      throws IOException {
+    long used = sizeOf(folder.path(), folder.store()) + store.bytes();
     long free = disk.getUsableSpace();
     long reserve = Math.min(MAX_RESERVE_BYTES, disk.getTotalSpace() / 10);
     return new Space(used, free, Math.min(free - reserve, limitBytes - used));
@@ -32,10 +34,15 @@ record Space(long usedBytes, long freeBytes, long roomBytes) {
     return roomBytes < 0;
   }
 
-  private static long sizeOf(Path folder) throws IOException {
+  private static long sizeOf(Path folder, Path except) throws IOException {
     var sum =
         new SimpleFileVisitor<Path>() {
           long bytes;
+
+          @Override
+          public FileVisitResult preVisitDirectory(Path inner, BasicFileAttributes attributes) {
+            return inner.equals(except) ? FileVisitResult.SKIP_SUBTREE : FileVisitResult.CONTINUE;
+          }
 
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {

@@ -56,6 +56,10 @@ final class Tables implements Closeable {
     return open.values();
   }
 
+  long bytes() {
+    return all().stream().mapToLong(Table::bytes).sum() + spareBytes();
+  }
+
   /** Closes a table, which ends the reads of it, and keeps its file as a spare. */
   void retire(Table table) throws IOException {
     open.remove(table.number());
@@ -64,8 +68,7 @@ final class Tables implements Closeable {
   }
 
   void trimSpares(long mostBytes) throws IOException {
-    while (spares.stream().mapToLong(Spare::bytes).sum() > mostBytes
-        && spares.pollFirst() instanceof Spare spare) {
+    while (spareBytes() > mostBytes && spares.pollFirst() instanceof Spare spare) {
       Files.delete(spare.path());
     }
   }
@@ -86,6 +89,10 @@ final class Tables implements Closeable {
     for (Table table : all()) {
       table.close();
     }
+  }
+
+  private long spareBytes() {
+    return spares.stream().mapToLong(Spare::bytes).sum();
   }
 
   private Path pathOf(long number) {

@@ -85,6 +85,7 @@ class ObjectStoreTest {
       }
     }
     assertShows(store.picture(), model);
+    assertThat(store.bytes()).isEqualTo(usedBytes());
     assertThat(store.bytes(0)).isPositive();
     assertThat(store.bytes(5)).isZero();
   }
@@ -115,6 +116,7 @@ class ObjectStoreTest {
     mergeAll(ROOMY);
     List<Path> withSpares = tables();
     store.store(checkpoint("", List.of(), ship(4, 4, 0.5)), CUT);
+    assertThat(store.bytes()).isEqualTo(usedBytes());
     assertThat(tables()).hasSameSizeAs(withSpares).isNotEqualTo(withSpares);
   }
 
