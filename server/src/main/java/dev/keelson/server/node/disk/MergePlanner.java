@@ -77,10 +77,11 @@ final class MergePlanner {
   /** A merge that is due and fits the disk, or nothing. Extents take turns, after this one. */
   List<List<Run>> next(long lastExtent) {
     List<List<Run>> merge = clearTable();
+    double bloat = dueBloat();
     if (merge.isEmpty()) {
-      merge = mergeTiersAfter(lastExtent);
+      merge = mergeTiersAfter(lastExtent, bloat);
     }
-    return merge.isEmpty() && lastExtent >= 0 ? mergeTiersAfter(-1) : merge;
+    return merge.isEmpty() && lastExtent >= 0 ? mergeTiersAfter(-1, bloat) : merge;
   }
 
   /** Copies what is left of the emptiest table, so that it can be deleted. */
@@ -98,14 +99,32 @@ final class MergePlanner {
         : List.of();
   }
 
-  private List<List<Run>> mergeTiersAfter(long lastExtent) {
+  /**
+   * The bloat at which a tier is merged whole. The budget for waste is the store's, so a few busy
+   * extents may use all of it. Once it is spent, the worst tiers go.
+   */
+  private double dueBloat() {
+    long bytes = tiers.stream().mapToLong(Run::bytesOf).sum();
+    if (bytes <= tiers.stream().mapToLong(this::mergedBytes).sum() * (1 + waste)) {
+      return 1 + MOST_WASTE;
+    }
+    double worst =
+        tiers.stream()
+            .filter(tier -> fits(mergedBytes(tier)))
+            .mapToDouble(this::bloat)
+            .max()
+            .orElse(1);
+    return Math.clamp(worst, 1 + waste, 1 + MOST_WASTE);
+  }
+
+  private List<List<Run>> mergeTiersAfter(long lastExtent, double bloat) {
     long mostBytes = Math.min(TABLE_BYTES, space.roomBytes() / 4);
     List<List<Run>> merge = new ArrayList<>();
     long bytes = 0;
     long extent = lastExtent;
     for (List<Run> tier : tiers) {
       List<Run> due =
-          tier.size() > 1 && tier.getFirst().extent() > extent ? dueIn(tier) : List.of();
+          tier.size() > 1 && tier.getFirst().extent() > extent ? dueIn(tier, bloat) : List.of();
       if (!due.isEmpty()) {
         bytes += mergedBytes(due);
         if (bytes > mostBytes && !merge.isEmpty()) {
@@ -118,9 +137,8 @@ final class MergePlanner {
     return merge;
   }
 
-  private List<Run> dueIn(List<Run> tier) {
-    long merged = mergedBytes(tier);
-    if (bytesOf(tier) > merged * (1 + waste) && fits(merged)) {
+  private List<Run> dueIn(List<Run> tier, double bloat) {
+    if (bloat(tier) >= bloat && fits(mergedBytes(tier))) {
       return tier;
     } else if (tier.size() <= TIER_RUNS) {
       return List.of();
@@ -140,6 +158,10 @@ final class MergePlanner {
   /** The other half is left to the log and the checkpoints. */
   private boolean fits(long bytes) {
     return bytes <= space.freeBytes() / 2;
+  }
+
+  private double bloat(List<Run> tier) {
+    return (double) bytesOf(tier) / mergedBytes(tier);
   }
 
   private long mergedBytes(List<Run> runs) {

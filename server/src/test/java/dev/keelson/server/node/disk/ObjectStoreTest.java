@@ -176,6 +176,18 @@ class ObjectStoreTest {
   }
 
   @Test
+  void aBusyExtentIsRewrittenNoMoreOftenOnAFullDisk() throws Exception {
+    store.store(checkpoint("", List.of(), ship(1, 40, 1)), CUT);
+    long loaded = counter("store_checkpointed_bytes");
+    for (int round = 2; round < 30; round++) {
+      store.store(checkpoint("", List.of(), ship(round, 1, 0.15)), CUT);
+      mergeAll(FULL);
+    }
+    assertThat(counter("store_merged_bytes"))
+        .isBetween(1L, counter("store_checkpointed_bytes") - loaded);
+  }
+
+  @Test
   void aLoadIsNeverRewritten() throws Exception {
     NavigableMap<Long, Row> ship = ship(1, 20, 1);
     for (long from = 0; from < 20 * EXTENT; from += EXTENT / 3) {
