@@ -116,7 +116,7 @@ final class PageMasks {
 
   private int cellOf(long page) {
     int mask = cells.length - 1;
-    int cell = PageTable.hash(page) & mask;
+    int cell = PageTable.home(page, mask);
     while (cells[cell] != 0 && pages[cells[cell] - 1] != page) {
       cell = (cell + 1) & mask;
     }

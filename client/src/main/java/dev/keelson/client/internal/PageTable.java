@@ -16,14 +16,15 @@ final class PageTable {
   private volatile @Nullable Page[] cells = new Page[64];
   private int size;
 
-  static int hash(long page) {
-    return (int) ((page * 0x9E3779B97F4A7C15L) >>> 33);
+  /** A page's first cell. The product's top bits keep consecutive pages from colliding. */
+  static int home(long page, int mask) {
+    return (int) ((page * 0x9E3779B97F4A7C15L) >>> Long.numberOfLeadingZeros(mask)) & mask;
   }
 
   @Nullable Page get(long id) {
     @Nullable Page[] table = cells;
     int mask = table.length - 1;
-    for (int i = hash(id) & mask; ; i = (i + 1) & mask) {
+    for (int i = home(id, mask); ; i = (i + 1) & mask) {
       Page page = (Page) CELL.getAcquire(table, i);
       if (page == null || page.id == id) {
         return page;
@@ -45,7 +46,7 @@ final class PageTable {
   void remove(Page page) {
     @Nullable Page[] table = cells;
     int mask = table.length - 1;
-    int gap = hash(page.id) & mask;
+    int gap = home(page.id, mask);
     while (table[gap] != page) {
       gap = (gap + 1) & mask;
     }
@@ -53,7 +54,7 @@ final class PageTable {
       Page next = table[i];
       if (next == null) {
         break;
-      } else if (((i - hash(next.id)) & mask) >= ((i - gap) & mask)) {
+      } else if (((i - home(next.id, mask)) & mask) >= ((i - gap) & mask)) {
         CELL.setRelease(table, gap, next);
         gap = i;
       }
@@ -78,7 +79,7 @@ final class PageTable {
 
   private static void insert(@Nullable Page[] table, Page page) {
     int mask = table.length - 1;
-    int i = hash(page.id) & mask;
+    int i = home(page.id, mask);
     while (table[i] != null) {
       i = (i + 1) & mask;
     }
