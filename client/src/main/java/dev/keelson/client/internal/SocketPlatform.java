@@ -13,9 +13,9 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The real world: sockets, the system clock and virtual threads, so that one JVM can hold thousands
- * of clients. Timers run on virtual threads too. If the application starves the reader it starves
- * them as well, and the gateway is not blamed for it.
+ * The real world: sockets, the system clock and mostly virtual threads, so that one JVM can hold
+ * thousands of clients. Timers run on virtual threads too. If the application starves a reader it
+ * starves them as well, and the gateway is not blamed for it.
  */
 final class SocketPlatform implements Platform {
   private static final SecureRandom SEEDS = new SecureRandom();
