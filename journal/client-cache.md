@@ -1,7 +1,8 @@
 # The client's cache
 
 All figures come from `microbench` (its README has the commands) or `./keelson bench`, on a 32-core AMD EPYC that
-other builds and clusters kept at a load average of 50 to 106. Counts and shares can be trusted. Times are upper bounds.
+other builds and clusters kept at a load average of 50 to 106, or 5 to 21 for the reads and the workstations' CPU.
+Counts and shares can be trusted. Times are upper bounds.
 
 ## Checking a read set without a record of changes
 
@@ -21,19 +22,69 @@ transaction that took the page empty skips the read.
 
 A page is one array plus patches, so 2 GiB is some 80,000 arrays.
 
-| nanoseconds a read | 5 MB (target 50) | 2 GB (target 300) |
+| nanoseconds a read, and bytes allocated | 5 MB (target 50) | 2 GB (target 300) |
 |---|---|---|
-| 32 objects a page, mean of each of three runs | 56, 190, 110 | 353, 263, 304 |
-| scattered objects | 143, 324, 434 | 1,191, 1,152, 1,665 |
+| `read`, 32 objects a page | 38 ± 5, 0.3 B | 154 ± 27, 0.4 B |
+| `read`, scattered | 184 ± 68, 0.3 B | 1,114 ± 247, 1.1 B |
+| `begin`, 32 objects a page | 85 ± 19, 33 B | 130 ± 19, 33 B |
+| `begin`, scattered | 208 ± 74, 38 B | 1,078 ± 233, 80 B |
 
-The three runs used different harnesses: transactions of 500,000 reads, then of 2,048 with a sleep between them, then
-with a spin, which is today's. The spread within a run (52 to 201 ns for the 110) is wider than the differences, so
-**neither target has been shown**, and scattered reads in 2 GB miss theirs by four times or more. Such a read follows
-four dependent pointers (table, page, slot entry, value); it was not profiled. `TrafficTest` shows that a read allocates
-nothing, apart from the growth of the read set.
+JMH's 99.9% intervals over 20 iterations in two JVMs (`begin`: 10 in one), default JVM options, whole transactions of 2,048
+reads. What `read` allocates is the transaction's own 650 bytes: its read set is the last one's, emptied, and `TrafficTest` shows
+that the reads allocate nothing. `begin` also keeps each version that it saw, for its `ConflictException`.
+
+**Scattered reads miss both targets.** On this machine, that hour, one dependent load took 175 ns in 8 MB and 570 ns in 1 GB (350
+with huge pages). A bare copy of 400 random bytes took 200 to 300 ns in 2 GB, because several overlap. A read follows table,
+page, slot entry and value, and is too long to overlap much with the next.
+
+| tried, in alternating 15 ms slices of one JVM (medians) | scattered, 5 MB | scattered, 2 GB | kept |
+|---|---|---|---|
+| loading the value's likely place while the slot entry is on its way | 124 to 162 | 1,072 to 1,407 | no |
+| that, from fields of the page, which saves a pointer | 124 to 134 | 1,072 to 1,544 | no |
+| hashing by the product's top bits, not its middle ones | 143 to 111 | 1,079 to 1,010 | yes |
+| that, and a read set's table four times as large | 143 to 104 | 1,079 to 973 | no |
+
+Dense reads suffered from the same waiting: a third to a half of a worker's CPU was the reads, at about 300 ns each. After eight
+reads in a row from a page, a view now touches every cache line of that page, and of the next at its first read. In two short
+runs that took 2 GB from 284 to 138 ns, and from 247 to 188. Loading only the lines needed would take a call that names the objects
+first. In a bare loop it was no faster (72 against 66 µs for 34 pages), so there is none.
 
 With a full 2 GiB cache in a 4 GiB heap under G1, 48,000 transactions that replaced 68,000 pages in 20 s saw 39 pauses:
 median 21 ms, longest 108 ms. That is over the 10 ms limit for the transactions that they hit. No other collector was tried.
+
+## A workstation's CPU
+
+    ./keelson bench --workload peak-a --workstations 100 --rate 2000 --server-cores 2 --server-heap-mb 1024 --warm-up-seconds 20 --seconds 8
+
+and `peak-b` at 1,000, with two cores for the workers. Three alternating rounds against the same servers; "before" is the client
+and the workers' options of 2ed5f32.
+
+| | µs a transaction, before | after | p99 in ms, before | after |
+|---|---|---|---|---|
+| `peak-a`, read-only p99 | 737, 650, 698 | 475, 425, 424 | 322, 69, 84 | 21, 7.4, 8.5 |
+| `peak-b`, update p99 | 1,181, 1,165, 928 | 626, 651, 605 | 43, 60, 27 | 26, 23, 18 |
+
+The aim was half. The medians fell by 39% and 46%. Of what is left in `peak-a`, about a quarter is the kernel, a fifth is reading
+ahead, and 7% is the two cache misses that find each page. Besides reading ahead:
+
+- **Changes are written in place** while no view is open, which is when most answers arrive. Before, they stayed loose (three more
+  misses a read) and then had their page copied with a quarter to spare. The guess that this copying was dear was wrong: it was
+  0.3% of `peak-b`. The collector's work on the old pages was 60 to 70 µs a transaction, and no collection now fell within the windows sampled.
+- **Huge pages** covered only the first 1.9 GB of a worker's 5.7, since Shenandoah asks for them only for its initial heap.
+- **A virtual thread's timed wait** woke the JDK's timer thread when set and when cancelled. A wait is now untimed for its first 250 ms.
+- **Timers** that fall due within 8 ms share a thread, and an idle client ticks twice for each heartbeat, not 16 times. A process
+  of 2,500 idle workstations went from 0.44 to 0.14 cores, their 1,250 heartbeats a second included.
+
+Who reads the socket, with transactions of one or two reads at 4,000 a second. One run each, less the compiler's and collector's threads:
+
+| | µs a transaction | kept |
+|---|---|---|
+| a virtual thread, the JDK's default pollers | 150 | |
+| a virtual thread, `jdk.pollerMode=SYSTEM_THREADS` | 122 | in the workers |
+| a platform thread | 127 | for a process's first eight links, since it needs no JVM option |
+| that, and transactions on platform threads | 123 | no |
+
+Loading the harness's ledger ahead, and unrolling its checksum, made no difference that a profile showed.
 
 ## Eviction
 
