@@ -79,10 +79,10 @@ Who reads the socket, with transactions of one or two reads at 4,000 a second. O
 
 | | µs a transaction | kept |
 |---|---|---|
-| a virtual thread, the JDK's default pollers | 150 | |
+| a virtual thread, the JDK's default pollers | 152 | |
 | a virtual thread, `jdk.pollerMode=SYSTEM_THREADS` | 122 | in the workers |
 | a platform thread | 127 | for a process's first eight links, since it needs no JVM option |
-| that, and transactions on platform threads | 123 | no |
+| that, and transactions on platform threads | 121 | no |
 
 Loading the harness's ledger ahead, and unrolling its checksum, made no difference that a profile showed.
 
