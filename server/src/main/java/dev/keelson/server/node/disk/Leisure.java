@@ -7,6 +7,9 @@ import java.util.concurrent.locks.LockSupport;
  * then take tens of milliseconds.
  */
 final class Leisure {
+  /** More than a disk can do. */
+  static final int FULL_HASTE = 12;
+
   private static final double CALM_NANOS_PER_BYTE = 10; // 100 MB a second
 
   private final double nanosPerByte;

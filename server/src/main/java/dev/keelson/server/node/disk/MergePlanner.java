@@ -74,6 +74,12 @@ final class MergePlanner {
     return Math.max(0, tiers.stream().mapToInt(List::size).max().orElse(0) - TIER_RUNS);
   }
 
+  /** Rises with the lag, and as the waste beyond the budget nears the room that is left. */
+  int haste() {
+    double urgency = overBudgetBytes() / Math.max(1, space.roomBytes());
+    return lag() + (int) (Leisure.FULL_HASTE * Math.clamp(urgency, 0, 1));
+  }
+
   /** A merge that is due and fits the disk, or nothing. Extents take turns, after this one. */
   List<List<Run>> next(long lastExtent) {
     List<List<Run>> merge = clearTable();
@@ -104,8 +110,7 @@ final class MergePlanner {
    * extents may use all of it. Once it is spent, the worst tiers go.
    */
   private double dueBloat() {
-    long bytes = tiers.stream().mapToLong(Run::bytesOf).sum();
-    if (bytes <= tiers.stream().mapToLong(this::mergedBytes).sum() * (1 + waste)) {
+    if (overBudgetBytes() <= 0) {
       return 1 + MOST_WASTE;
     }
     double worst =
@@ -158,6 +163,12 @@ final class MergePlanner {
   /** The other half is left to the log and the checkpoints. */
   private boolean fits(long bytes) {
     return bytes <= space.freeBytes() / 2;
+  }
+
+  private double overBudgetBytes() {
+    return tiers.stream()
+        .mapToDouble(tier -> bytesOf(tier) - mergedBytes(tier) * (1 + waste))
+        .sum();
   }
 
   private double bloat(List<Run> tier) {

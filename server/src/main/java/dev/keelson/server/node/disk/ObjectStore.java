@@ -38,7 +38,6 @@ final class ObjectStore implements Closeable {
   private static final long SOON_NANOS = 500_000_000;
 
   private static final long MOST_SPARE_BYTES = 2L << 30;
-  private static final int FULL_HASTE = 16;
 
   /** Free room changes without notice, so even a quiet store is looked at this often. */
   private static final int QUIET_SECONDS = 5;
@@ -103,7 +102,8 @@ final class ObjectStore implements Closeable {
 
   /** Stores a checkpoint durably, however long the disk is full or merging is behind. */
   void store(Checkpoint checkpoint, LogPosition cut) throws IOException, InterruptedException {
-    Leisure leisure = new Leisure(System.nanoTime() - storedNanos < SOON_NANOS ? FULL_HASTE : 0);
+    Leisure leisure =
+        new Leisure(System.nanoTime() - storedNanos < SOON_NANOS ? Leisure.FULL_HASTE : 0);
     while (lag >= MOST_LAG) {
       Thread.sleep(50);
     }
@@ -139,7 +139,7 @@ final class ObjectStore implements Closeable {
           mergeWriter.write(
               tables.newNumber(),
               visitor -> sources.forEach(runs -> Overlay.scan(runs, visitor)),
-              new Leisure(lag));
+              new Leisure(planner.haste()));
     } catch (IOException e) {
       if (!FullDisk.isCauseOf(e)) {
         throw e;
