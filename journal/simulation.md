@@ -83,7 +83,7 @@ The tests run 500 seeds a core, on 8 cores at most. On 2 cores the module's test
 
 ## Not covered
 
-- The real host: sockets, TLS, RocksDB and the log's files. The torture run has those.
+- The real host: sockets, TLS, the store and the log's files. The torture run has those.
 - Races within the client between two points at which a thread may wait, its lock-free reads above
   all. Threads take turns only at those points.
 - Backup and restore, revocation, zones, a node that changes its address, and disks rolled back to

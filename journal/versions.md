@@ -17,11 +17,11 @@ Only the last was built. The figures for the others are estimates.
 | Versions as heap objects | At 100 MB a second of medium-lived objects, young collections copy too much for a 10 ms limit |
 | **Generations in large arrays, over RocksDB snapshots** | |
 
-RocksDB holds one version of each object. What was applied since a checkpoint is appended to a generation, with a chain for each page.
-A checkpoint writes the generation's newest versions as one sorted file and ingests it, so there is no memtable and no second log. A
-generation keeps the RocksDB snapshot that it began from. Collection drops whole generations, and a pin keeps just one.
+The store, which was then RocksDB and is now [our own](compaction.md), holds one version of each object. What was applied since a checkpoint is appended to a generation, with a chain for each page.
+A checkpoint writes the generation's newest versions as one sorted file, so there is no memtable and no second log. A
+generation keeps the picture of the store that it began from. Collection drops whole generations, and a pin keeps just one.
 
-In a `peak-b` profile, applying versions took 2% of server time, checkpoints 5% and compaction up to 16%.
+In a `peak-b` profile with RocksDB, applying versions took 2% of server time, checkpoints 5% and compaction up to 16%.
 
 ## What went wrong
 
