@@ -18,8 +18,8 @@ final class Runner {
 
   private final Client client;
   private final Session session;
-  private final StartPolicy reads = StartPolicy.forReads();
-  private final StartPolicy updates = StartPolicy.forUpdates();
+  private final StartPolicy reads = new StartPolicy();
+  private final StartPolicy updates = new StartPolicy();
 
   Runner(Client client, Session session) {
     this.client = client;

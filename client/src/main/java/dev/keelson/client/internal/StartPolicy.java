@@ -7,28 +7,15 @@ package dev.keelson.client.internal;
 final class StartPolicy {
   private static final long LONG_BODY_NANOS = 5_000_000;
 
-  private static final double WEIGHT = 1.0 / 16;
+  /** A stale run costs the servers about what a sync first would have, so this spares the client. */
+private static final double MOST_FAILURES = 0.5;
 
-  private final double mostFailures;
-  private double bodyNanos;
-  private double failures;
+private static final double WEIGHT = 1.0 / 16;
 
-  private StartPolicy(double mostFailures) {
-    this.mostFailures = mostFailures;
-  }
+  private double bodyNanos; private double failures;
 
-  /** A stale read costs the servers no more than a sync first would have. */
-  static StartPolicy forReads() {
-    return new StartPolicy(0.4);
-  }
-
-  /** A stale update also uploads its writes in vain, and is a step nearer to reserving. */
-  static StartPolicy forUpdates() {
-    return new StartPolicy(0.15);
-  }
-
-  boolean syncsFirst() {
-    return bodyNanos > LONG_BODY_NANOS || failures > mostFailures;
+boolean syncsFirst() {
+    return bodyNanos > LONG_BODY_NANOS || failures > MOST_FAILURES;
   }
 
   /**
