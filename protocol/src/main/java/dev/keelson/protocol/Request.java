@@ -28,9 +28,13 @@ public sealed interface Request {
    * Answered {@link Reply.Synced}.
    *
    * @param wanted a few objects whose newest values should come along if they are at hand
+   * @param startsUpdate whether a commit will follow, so that an overloaded gateway may hold it
+   *     back
    */
   @Tag(3)
-  record Sync(List<Held> wanted) implements Request {}
+  record Sync(List<Held> wanted, boolean startsUpdate) implements Request {
+    public static final Sync PLAIN = new Sync(List.of(), false);
+  }
 
   /** An object, and the number of the version whose value the client has, or 0. */
   record Held(long id, long number) {}

@@ -115,7 +115,7 @@ class ScenarioTest {
     assertThat(old.status().leader()).isEqualTo(old.id());
     ObjectSet object = ObjectSet.of(id);
     List<Write> write = List.of(new Write(id, Write.Kind.PUT, new byte[] {9}));
-    probe.send(new Request.Sync(List.of()), replies::add);
+    probe.send(Request.Sync.PLAIN, replies::add);
     probe.send(new Request.Inspect(id), replies::add);
     probe.send(new Request.Lock(client, 1, object), replies::add);
     probe.send(
@@ -341,9 +341,7 @@ class ScenarioTest {
     int calls = 2 * Limits.CALLS_IN_FLIGHT;
     probe.send(
         new Request.Open(0, 0, 0),
-        _ ->
-            IntStream.range(0, calls)
-                .forEach(_ -> probe.send(new Request.Sync(List.of()), replies::add)));
+        _ -> IntStream.range(0, calls).forEach(_ -> probe.send(Request.Sync.PLAIN, replies::add)));
     scene.await("answers", () -> replies.size() == calls);
 
     assertThat(replies.stream().filter(Reply.Synced.class::isInstance).count())

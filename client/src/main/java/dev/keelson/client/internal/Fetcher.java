@@ -48,11 +48,14 @@ final class Fetcher {
 
   /** Returns a number that covers every commit acknowledged before this call (I3). */
   long sync(Cache cache, Deadline deadline) {
-    return sync(cache, new Request.Sync(List.of()), deadline, null);
+    return sync(cache, Request.Sync.PLAIN, deadline, null);
   }
 
-  /** Also asks for the newest value of one object. */
-  long sync(Cache cache, long id, Deadline deadline) {
+  /** Also asks for the newest value of one object, unless that is 0. */
+  long sync(Cache cache, long id, boolean startsUpdate, Deadline deadline) {
+    if (id == 0) {
+      return sync(cache, new Request.Sync(List.of(), startsUpdate), deadline, null);
+    }
     Copy base;
     synchronized (session) {
       Page page = cache.page(Ids.page(id));
@@ -61,7 +64,7 @@ final class Fetcher {
     Request.Held held = new Request.Held(id, base == null ? 0 : base.number());
     return sync(
         cache,
-        new Request.Sync(List.of(held)),
+        new Request.Sync(List.of(held), startsUpdate),
         deadline,
         reply -> {
           if (reply instanceof Reply.Synced synced) {

@@ -238,7 +238,7 @@ class Run extends OnlineView {
     }
     if (gainsByAdvancing() && !isKnownStale()) {
       if (hot && syncsForHotObject(start - syncedAtNanos)) {
-        onSynced(fetcher.sync(cache, id, deadline()));
+        onSynced(fetcher.sync(cache, id, false, deadline()));
         advance(true);
       } else {
         advanceIfCheap(newer && first);

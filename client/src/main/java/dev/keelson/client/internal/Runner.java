@@ -29,7 +29,7 @@ final class Runner {
   /** The second run starts from a sync sent after the call began, so there is no third. */
   <T extends @Nullable Object> T read(Cache cache, Function<View, T> body) {
     Deadline deadline = client.fetcher.newDeadline();
-    long present = start(cache, reads, deadline);
+    long present = start(cache, false, deadline);
     for (boolean first = true; ; first = false) {
       Run run = new Run(session, client.fetcher, cache, present);
       Returned<T> returned = run(run, body, deadline);
@@ -53,7 +53,7 @@ final class Runner {
   <T extends @Nullable Object> Result<T> update(Cache cache, Function<? super Tx, T> body) {
     Deadline deadline = client.fetcher.newDeadline();
     long lastAttemptNanos = deadline.endNanos();
-    long present = start(cache, updates, deadline);
+    long present = start(cache, true, deadline);
     Needs needs = new Needs();
     PageMasks lastReads = new PageMasks();
     Reservation reservation = null;
@@ -125,14 +125,10 @@ final class Runner {
     }
   }
 
-  private long start(Cache cache, StartPolicy policy, Deadline deadline) {
-    if (!policy.syncsFirst() && session.isRecent()) {
-      return Run.NOT_SYNCED;
-    }
-    long favourite = cache.favourite();
-    return favourite == 0
-        ? client.fetcher.sync(cache, deadline)
-        : client.fetcher.sync(cache, favourite, deadline);
+  private long start(Cache cache, boolean updating, Deadline deadline) {
+    return (updating ? updates : reads).syncsFirst() || !session.isRecent()
+        ? client.fetcher.sync(cache, cache.favourite(), updating, deadline)
+        : Run.NOT_SYNCED;
   }
 
   private @Nullable Reservation reserve(Cache cache, Needs needs, Deadline deadline) {

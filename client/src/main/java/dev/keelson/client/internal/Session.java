@@ -447,7 +447,7 @@ final class Session {
     if (current.open) {
       if (!probing && liveness.wantsProbe(isRelying())) {
         probing = true;
-        post(new Request.Sync(List.of()), _ -> probing = false);
+        post(Request.Sync.PLAIN, _ -> probing = false);
       }
       sendForget();
       tenants.forEach(Tenant::onTick);

@@ -7,14 +7,17 @@ package dev.keelson.client.internal;
 final class StartPolicy {
   private static final long LONG_BODY_NANOS = 5_000_000;
 
-  /** A stale run costs the servers about what a sync first would have, so this spares the client. */
-private static final double MOST_FAILURES = 0.5;
+  /**
+   * A stale run costs the servers about what a sync first would have, so this spares the client.
+   */
+  private static final double MOST_FAILURES = 0.5;
 
-private static final double WEIGHT = 1.0 / 16;
+  private static final double WEIGHT = 1.0 / 16;
 
-  private double bodyNanos; private double failures;
+  private double bodyNanos;
+  private double failures;
 
-boolean syncsFirst() {
+  boolean syncsFirst() {
     return bodyNanos > LONG_BODY_NANOS || failures > MOST_FAILURES;
   }
 

@@ -99,7 +99,7 @@ class TrafficTest extends ScriptedTest {
       }
     }
     assertThat(ticksRun).isEqualTo(16 + 9 * 2);
-    leases.onCall(new Request.Sync(List.of()));
+    leases.onCall(Request.Sync.PLAIN);
     assertThat(leases.skipIdleTicks()).isZero();
   }
 

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * The life of a commit at its gateway.
  *
  * <pre>
- * checked against the feed --> QUEUED --room at the replicas--> STAGING
+ * QUEUED --a pass, room at the replicas, and no conflict in the feed--> STAGING
  * STAGING --a majority of every shard--> STAGED
  * STAGED --a leader is known--> ASKED --its verdict--> answered
  * ASKED --silence or a new leader--> resolved: the sequencer finds the decision or fences it
@@ -51,7 +51,8 @@ final class Commits {
   /** A step looks no further down the queue once this many commits have had to stay. */
   private static final int MOST_LOOKED_AT = 64;
 
-  private static final int MOST_PER_SHARD = CommitLimit.MOST * 2 / 3;
+  private static final int MOST_IN_FLIGHT = 4096;
+  private static final int MOST_PER_SHARD = MOST_IN_FLIGHT * 2 / 3;
   private static final int MOST_PER_SESSION = 256;
 
   private enum Phase {
@@ -67,8 +68,11 @@ final class Commits {
   private final Sessions sessions;
   private final Forwarder forwarder;
   private final Contention contention;
+  private final Admission admission;
   private final Stager stager;
   private final Affinity affinity;
+
+  /** The commits that have a pass, and wait for room at the replicas. */
   private final Set<Commit> queued = new LinkedHashSet<>();
 
   /** Bulk commits that have started. Their first parts can fill the room that the rest need. */
@@ -81,7 +85,7 @@ final class Commits {
   private final Long2ObjectOpenHashMap<Session> decided = new Long2ObjectOpenHashMap<>();
 
   private final int[] inFlightByShard = new int[Ids.MAX_SHARDS];
-  private final CommitLimit limit = new CommitLimit();
+
   private long bytesInFlight;
 
   Commits(
@@ -90,7 +94,9 @@ final class Commits {
       Feed feed,
       Sessions sessions,
       Forwarder forwarder,
-      Contention contention) {
+      Contention contention,
+      Admission admission) {
+    this.admission = admission;
     this.context = context;
     this.raft = raft;
     this.feed = feed;
@@ -115,17 +121,12 @@ final class Commits {
   void commit(Session session, long call, Request.Commit request) {
     long bytes = CommitChecks.bytesOf(request);
     Reply objection = CommitChecks.check(request, session.name, feed.ledger());
-    ObjectSet blind = ObjectSet.EMPTY;
-    if (objection == null) {
-      long[] blindIds = ids(request, Write.Kind.BLIND, Write.Kind.BLIND);
-      blind = blindIds.length == 0 ? ObjectSet.EMPTY : ObjectSet.of(blindIds);
-      objection = checkAgainstFeed(request, blind);
-    }
-    if (objection == null && !hasRoom(session, request, bytes)) {
+    Admission.Pass pass = objection == null ? passFor(session, request) : null;
+    if (objection == null && !hasRoom(session, request, bytes, pass != null)) {
       objection = new Refused(Reason.OVERLOADED, "Too many commits are waiting at this gateway");
     }
     if (objection == null) {
-      new Commit(session, call, request, blind, bytes).begin();
+      new Commit(session, call, request, bytes).begin(pass);
     } else {
       forwarder.release(session, request.reservation());
       answer(session, call, objection);
@@ -139,7 +140,7 @@ final class Commits {
     }
   }
 
-  /** Gives the replicas' room to the commits that have started, and then to the queued ones. */
+  /** Gives the replicas' room to the commits that have started, and then to the waiting ones. */
   void step() {
     bulk.forEach(commit -> commit.parts.forEach(Part::sendWhereRoomHasCome));
     int stayed = 0;
@@ -160,7 +161,7 @@ final class Commits {
   void tick() {
     long now = context.now();
     stager.tick();
-    limit.tick(now, inFlight.size());
+
     List.copyOf(inFlight.values()).forEach(commit -> commit.tick(now));
   }
 
@@ -174,10 +175,19 @@ final class Commits {
         : null;
   }
 
-  /** A retry that holds a reservation is let in after new work is refused. */
-  private boolean hasRoom(Session session, Request.Commit request, long bytes) {
-    int quarters = request.reservation() == 0 ? 3 : 4;
-    return inFlight.size() < limit.get() * quarters / 3
+  /** A holder of a reservation is let in at once, and so is an update that has its pass. */
+  private Admission.@Nullable Pass passFor(Session session, Request.Commit request) {
+    Admission.Pass kept = admission.takeKept(session);
+    return kept == null && (request.reservation() != 0 || admission.isOpen())
+        ? new Admission.Pass()
+        : kept;
+  }
+
+  /** What would have to wait for a pass is refused first. */
+  private boolean hasRoom(Session session, Request.Commit request, long bytes, boolean admitted) {
+    int quarters = admitted ? 4 : 3;
+    return (admitted || !admission.isBacklogged())
+        && inFlight.size() < MOST_IN_FLIGHT * quarters / 4
         && inFlightByShard[Ids.shard(request.writes().getFirst().id())]
             < MOST_PER_SHARD * quarters / 4
         && bytesInFlight < context.tuning().stagedBytes() * quarters / 4
@@ -216,31 +226,54 @@ final class Commits {
     private final ObjectSet blind;
     private final long bytes;
     private final long key = context.openCall((_, result) -> onVerdict((Verdict) result));
-    private final long checkedThrough = feed.ledger().commitNumber();
-    private final long expiryMillis = feed.ledger().timeMillis() + STAGE_LIFE_MILLIS;
-    private final long startMicros = context.now();
-    private final List<Part> parts;
-    private final long weight;
+    private final long arrivedMicros = context.now();
+    private Admission.@Nullable Pass pass;
+
+    private long checkedThrough;
+    private long expiryMillis;
+    private List<Part> parts = List.of();
+    private long weight;
     private Phase phase = Phase.QUEUED;
     private long resendMicros;
-    private long deadlineMicros;
+    private long deadlineMicros = arrivedMicros + QUEUED_MICROS;
     private long askedTerm;
     private int askedNode;
 
-    Commit(Session session, long call, Request.Commit request, ObjectSet blind, long bytes) {
+    Commit(Session session, long call, Request.Commit request, long bytes) {
       this.session = session;
       this.call = call;
       this.request = request;
-      this.blind = blind;
       this.bytes = bytes;
-      this.parts = stager.split(key, expiryMillis, request.writes(), feed.ledger());
-      this.weight = parts.stream().mapToLong(Part::weight).sum();
+      long[] blindIds = ids(request, Write.Kind.BLIND, Write.Kind.BLIND);
+      this.blind = blindIds.length == 0 ? ObjectSet.EMPTY : ObjectSet.of(blindIds);
     }
 
-    void begin() {
+    void begin(Admission.@Nullable Pass given) {
       inFlight.put(key, this);
       account(1);
-      deadlineMicros = startMicros + QUEUED_MICROS;
+      if (given == null) {
+        admission.await(this::admit);
+      } else {
+        admit(admission.hold(given));
+      }
+    }
+
+    private void admit(Admission.Pass given) {
+      if (!inFlight.containsKey(key)) {
+        admission.release(given);
+        return;
+      }
+      pass = given;
+      if (checkAgainstFeed(request, blind) instanceof Reply objection) {
+        giveUp(objection);
+        return;
+      }
+      checkedThrough = feed.ledger().commitNumber();
+      expiryMillis = feed.ledger().timeMillis() + STAGE_LIFE_MILLIS;
+      parts = stager.split(key, expiryMillis, request.writes(), feed.ledger());
+      for (Part part : parts) {
+        weight += part.weight();
+      }
       if (!tryToStage()) {
         queued.add(this);
       }
@@ -269,7 +302,7 @@ final class Commits {
         }
       } else if (phase == Phase.QUEUED) {
         if (now >= deadlineMicros || session.closed) {
-          giveUp(Reason.OVERLOADED, "The shards cannot take writes as fast as they come");
+          giveUp(Reason.OVERLOADED, "The cluster cannot take writes as fast as they come");
         }
       } else if (now >= deadlineMicros) {
         String what =
@@ -379,17 +412,26 @@ final class Commits {
     }
 
     private void giveUp(Reason reason, String message) {
+      giveUp(new Refused(reason, message));
+    }
+
+    private void giveUp(Reply objection) {
       end();
       forwarder.release(session, request.reservation());
-      conclude(new Refused(reason, message));
+      conclude(objection);
     }
 
     private void conclude(Reply reply) {
+      if (pass != null && reply instanceof Reply.Conflict) {
+        admission.keepFor(session, pass);
+      } else if (pass != null) {
+        admission.release(pass);
+      }
       if (reply instanceof Reply.Committed) {
-        limit.onCommitted(context.now() - startMicros);
+
         affinity.onCommitted(session, parts);
         context.count(Counter.COMMITS);
-        context.count(Counter.COMMIT_MICROS, context.now() - startMicros);
+        context.count(Counter.COMMIT_MICROS, context.now() - arrivedMicros);
       } else if (!(reply instanceof Reply.Unknown) && phase != Phase.QUEUED) {
         parts.forEach(Part::unstage);
       }
@@ -405,6 +447,7 @@ final class Commits {
       context.closeCall(key);
       inFlight.remove(key);
       if (phase == Phase.QUEUED) {
+
         queued.remove(this);
       } else if (Staged.isBulk(weight)) {
         bulk.remove(this);
@@ -416,7 +459,7 @@ final class Commits {
       bytesInFlight += sign * bytes;
       session.commitBytesInFlight += sign * bytes;
       session.commitsInFlight += sign;
-      inFlightByShard[parts.getFirst().shard()] += sign;
+      inFlightByShard[Ids.shard(request.writes().getFirst().id())] += sign;
     }
   }
 }

@@ -44,6 +44,7 @@ public final class Gateway implements Feed.Listener {
   private final RemotePages remotePages;
   private final Fetches fetches;
   private final Contention contention = new Contention();
+  private final Admission admission;
   private final Commits commits;
   private final Presence presence;
   private final Heartbeats heartbeats;
@@ -68,8 +69,9 @@ public final class Gateway implements Feed.Listener {
     this.forwarder = new Forwarder(context, raft);
     this.remotePages = new RemotePages(feed, shards, context.tuning().valueCacheBytes());
     this.fetches = new Fetches(context, feed, sessions, values, reader, remotePages);
-    this.commits = new Commits(context, raft, feed, sessions, forwarder, contention);
-    this.presence = new Presence(context, quorumRead, sessions);
+    this.admission = new Admission(context);
+    this.commits = new Commits(context, raft, feed, sessions, forwarder, contention, admission);
+    this.presence = new Presence(context, quorumRead, sessions, admission::onSynced);
     this.heartbeats = new Heartbeats(context, feed, sessions, forwarder);
   }
 
@@ -129,6 +131,7 @@ public final class Gateway implements Feed.Listener {
 
   public void step() {
     commits.step();
+    admission.step();
     sessions.step();
     fetches.step();
     values.step();
@@ -139,6 +142,7 @@ public final class Gateway implements Feed.Listener {
     sessions.tick();
     forwarder.tick();
     commits.tick();
+    admission.tick();
     presence.tick(now);
     if (housekeeping.isDue(now)) {
       sessions.lapseSilent();
@@ -159,7 +163,8 @@ public final class Gateway implements Feed.Listener {
             "sessions", sessions.all().stream().filter(session -> session.open).count()),
         new NodeStatus.Measure("interest_bytes", sessions.interest().bytes()),
         new NodeStatus.Measure("value_cache_bytes", values.bytes() + remotePages.bytes()),
-        new NodeStatus.Measure("commits_in_flight", commits.inFlight()));
+        new NodeStatus.Measure("commits_in_flight", commits.inFlight()),
+        new NodeStatus.Measure("update_limit", admission.limit()));
   }
 
   private void dispatch(Session session, long call, Request request) {
@@ -212,7 +217,7 @@ public final class Gateway implements Feed.Listener {
                   : new Reply.Refused(
                       Reason.INVALID, "This node's disk is empty, so nobody can vouch for it"));
       case Request.Open open when !session.open -> open(session, call, open);
-      case Request.Sync sync when session.open -> sync(session, call, sync);
+      case Request.Sync sync when session.open -> admitAndSync(session, call, sync);
       case Request.Fetch fetch when session.open -> fetches.fetch(session, call, fetch);
       case Request.Scan scan when session.open -> fetches.scan(session, call, scan);
       case Request.Commit commit when session.open -> commits.commit(session, call, commit);
@@ -278,8 +283,24 @@ public final class Gateway implements Feed.Listener {
         });
   }
 
+  /** An update that must wait is best held before it reads, so that it has nothing to go stale. */
+  private void admitAndSync(Session session, long call, Request.Sync request) {
+    if (!request.startsUpdate() || admission.isOpen()) {
+      sync(session, call, request);
+    } else if (admission.isBacklogged()) {
+      sessions.refuse(
+          session, call, Reason.OVERLOADED, "Too many updates are waiting at this gateway");
+    } else {
+      admission.await(
+          pass -> {
+            admission.keepFor(session, pass);
+            sync(session, call, request);
+          });
+    }
+  }
+
   private void sync(Session session, long call, Request.Sync request) {
-    long arrivedMicros = session.heardMicros;
+    long arrivedMicros = context.now();
     presence.whenPresent(
         session,
         () -> {

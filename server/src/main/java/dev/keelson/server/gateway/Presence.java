@@ -4,6 +4,7 @@ import dev.keelson.server.replication.QuorumRead;
 import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
+import java.util.function.LongConsumer;
 
 /** Brings the gateway to the present for its sessions, and sends them away when it cannot. */
 final class Presence {
@@ -18,12 +19,17 @@ final class Presence {
   private final Context context;
   private final QuorumRead quorumRead;
   private final Sessions sessions;
+
+  /** Hears how many microseconds each wait for the present took. */
+  private final LongConsumer onSynced;
+
   private final Period probing = new Period(PROBE_MICROS);
 
   /** When the unanswered probe was sent, or never. */
   private long probeMicros = Long.MAX_VALUE;
 
-  Presence(Context context, QuorumRead quorumRead, Sessions sessions) {
+  Presence(Context context, QuorumRead quorumRead, Sessions sessions, LongConsumer onSynced) {
+    this.onSynced = onSynced;
     this.context = context;
     this.quorumRead = quorumRead;
     this.sessions = sessions;
@@ -35,7 +41,7 @@ final class Presence {
       context.count(Counter.SESSIONS_DROPPED);
       sessions.close(session);
     } else {
-      quorumRead.whenPresent(task);
+      timeWait(task);
     }
   }
 
@@ -45,8 +51,17 @@ final class Presence {
           session -> session.open || session.callsInFlight > 0, Counter.SESSIONS_DROPPED);
     } else if (probeMicros == Long.MAX_VALUE && !sessions.all().isEmpty() && probing.isDue(now)) {
       probeMicros = now;
-      quorumRead.whenPresent(() -> probeMicros = Long.MAX_VALUE);
+      timeWait(() -> probeMicros = Long.MAX_VALUE);
     }
+  }
+
+  private void timeWait(Runnable task) {
+    long startMicros = context.now();
+    quorumRead.whenPresent(
+        () -> {
+          onSynced.accept(context.now() - startMicros);
+          task.run();
+        });
   }
 
   private boolean isStalled(long now) {

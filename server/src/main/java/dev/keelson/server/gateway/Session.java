@@ -3,6 +3,7 @@ package dev.keelson.server.gateway;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.server.host.ClientLink;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,9 @@ final class Session {
   long commitBytesInFlight;
   int fetchesQueued;
   int interestWeight;
+
+  /** The passes of its updates whose bodies are running. Some may have lapsed. */
+  final ArrayDeque<Admission.Pass> passes = new ArrayDeque<>(1);
 
   /** By object, the newest change that it has not been told of; null for none. */
   @Nullable Long2LongOpenHashMap pending;

@@ -54,14 +54,18 @@ final class Values {
   /** The version's value, if it is at hand and no longer than this. */
   byte @Nullable [] peek(long id, long number, int longest) {
     byte[] value = shards.peek(id, number, Math.min(longest, PUSHED_BYTES));
-if (value != null) { return value; }
-Key key = new Key(id, number, 0);
-value = cache.get(key);
-if (value == null && longest > PUSHED_BYTES) {
- value = shards.peek(id, number, longest);
- if (value != null) { keepValue(key, value); }
-}
-return value != null && value.length <= longest ? value : null;
+    if (value != null) {
+      return value;
+    }
+    Key key = new Key(id, number, 0);
+    value = cache.get(key);
+    if (value == null && longest > PUSHED_BYTES) {
+      value = shards.peek(id, number, longest);
+      if (value != null) {
+        keepValue(key, value);
+      }
+    }
+    return value != null && value.length <= longest ? value : null;
   }
 
   /** The marked version with its value, if that is at hand and no longer than this. */

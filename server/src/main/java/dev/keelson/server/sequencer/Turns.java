@@ -8,12 +8,16 @@ import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Counter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +52,7 @@ final class Turns {
   private static final long SHORT_ROUND_MICROS = 1 << 16;
   private static final long NO_PLACE = Long.MAX_VALUE;
   private static final int MOST_PASSES = 32;
+  private static final int MOST_READERS_SEEN = 64;
   private static final int MOST_CLAIMS = 1 << 20;
   private static final int MOST_TURNS = 1 << 14;
 
@@ -64,6 +69,29 @@ final class Turns {
   private record Claim(Turn turn, long page, long shared, long exclusive) {
     boolean clashesWith(Claim other) {
       return (exclusive & (other.shared | other.exclusive)) != 0 || (shared & other.exclusive) != 0;
+    }
+  }
+
+  /**
+   * A page's claims in order of arrival. A hot object's many readers need not look at each other.
+   */
+  private record PageClaims(ArrayDeque<Claim> writing, ArrayDeque<Claim> reading) {
+    ArrayDeque<Claim> like(Claim claim) {
+      return claim.exclusive != 0 ? writing : reading;
+    }
+
+    /** Visits the claims that clash with this one. */
+    void forEachClash(Claim claim, Consumer<Turn> visitor) {
+      Consumer<Claim> ifClashing =
+          other -> {
+            if (claim.clashesWith(other)) {
+              visitor.accept(other.turn);
+            }
+          };
+      writing.forEach(ifClashing);
+      if (claim.exclusive != 0) {
+        reading.forEach(ifClashing);
+      }
     }
   }
 
@@ -122,7 +150,7 @@ final class Turns {
   private final Bottleneck bottleneck;
   private final Long2ObjectLinkedOpenHashMap<Turn> reservations =
       new Long2ObjectLinkedOpenHashMap<>();
-  private final Long2ObjectOpenHashMap<List<Claim>> claimsByPage = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<PageClaims> claimsByPage = new Long2ObjectOpenHashMap<>();
 
   /** The waiting turns that may have become free. */
   private final PriorityQueue<Turn> unexamined = new PriorityQueue<>(ORDER);
@@ -161,13 +189,10 @@ final class Turns {
 
   /** Whether a holder has reserved one of these objects. */
   boolean isReserved(long[] ids) {
-    if (!claimsByPage.isEmpty()) {
-      for (long id : ids) {
-        for (Claim claim : claimsOn(Ids.page(id))) {
-          if (claim.turn.granted && ((claim.shared | claim.exclusive) & Ids.bit(id)) != 0) {
-            return true;
-          }
-        }
+    for (long id : ids) {
+      if (claimsByPage.get(Ids.page(id)) instanceof PageClaims claims
+          && (isHeld(id, claims.writing) || isHeld(id, claims.reading))) {
+        return true;
       }
     }
     return false;
@@ -252,11 +277,16 @@ final class Turns {
         turn.claims.add(new Claim(turn, shared.page(i), shared.mask(i), 0));
       }
     }
+
+    for (Claim claim : turn.claims) {
+      claimsByPage
+          .computeIfAbsent(
+              claim.page, _ -> new PageClaims(new ArrayDeque<>(1), new ArrayDeque<>(1)))
+          .like(claim)
+          .add(claim);
+    }
     if (turn.roundMicros == 0) {
       takePlace(turn, context.now());
-    }
-    for (Claim claim : turn.claims) {
-      claimsByPage.computeIfAbsent(claim.page, _ -> new ArrayList<>(2)).add(claim);
     }
     claimCount += turn.claims.size();
     turnCount++;
@@ -272,31 +302,27 @@ final class Turns {
 
   /** Of the turns that this one must wait for, the one likely to end last; or null. */
   private @Nullable Turn lastBlockerOf(Turn turn) {
-    Turn last = null;
-    for (Claim claim : turn.claims) {
-      for (Claim other : claimsOn(claim.page)) {
-        if (claim.clashesWith(other)
-            && turn.waitsFor(other.turn)
-            && (last == null || ORDER.compare(other.turn, last) > 0)) {
-          last = other.turn;
-        }
-      }
-    }
-    return last;
+    @Nullable Turn[] last = {null};
+    forEachClash(
+        turn,
+        other -> {
+          if (turn.waitsFor(other) && (last[0] == null || ORDER.compare(other, last[0]) > 0)) {
+            last[0] = other;
+          }
+        });
+    return last[0];
   }
 
   /** Gives a patient turn its place, ahead of any earlier ones that still cannot have theirs. */
   private void place(Turn turn) {
     Set<Turn> passed = new HashSet<>();
-    for (Claim claim : turn.claims) {
-      for (Claim other : claimsOn(claim.page)) {
-        if (other.turn.arrival < turn.arrival
-            && claim.clashesWith(other)
-            && passed.add(other.turn)) {
-          other.turn.timesPassed++;
-        }
-      }
-    }
+    forEachClash(
+        turn,
+        other -> {
+          if (other.arrival < turn.arrival && passed.add(other)) {
+            other.timesPassed++;
+          }
+        });
     long round = turn.roundMicros;
     takePlace(turn, Math.ceilDiv(context.now() + round / 2, round) * round);
     unexamined.add(turn);
@@ -306,7 +332,9 @@ final class Turns {
   private void takePlace(Turn turn, long ownMicros) {
     long place = ownMicros;
     for (Claim claim : turn.claims) {
-      for (Claim other : claimsOn(claim.page)) {
+      Iterator<Claim> oldestFirst = claimsOn(claim).reading.iterator();
+      for (int i = 0; i < MOST_READERS_SEEN && oldestFirst.hasNext(); i++) {
+        Claim other = oldestFirst.next();
         Turn reader = other.turn;
         if ((claim.shared & other.shared) != 0
             && !reader.granted
@@ -346,9 +374,9 @@ final class Turns {
   private void end(Turn turn) {
     reservations.remove(turn.id);
     for (Claim claim : turn.claims) {
-      List<Claim> claims = claimsOn(claim.page);
-      claims.removeIf(other -> other.turn.equals(turn));
-      if (claims.isEmpty()) {
+      PageClaims claims = claimsOn(claim);
+      claims.like(claim).remove(claim);
+      if (claims.writing.isEmpty() && claims.reading.isEmpty()) {
         claimsByPage.remove(claim.page);
       }
     }
@@ -361,7 +389,17 @@ final class Turns {
     }
   }
 
-  private List<Claim> claimsOn(long page) {
-    return claimsByPage.getOrDefault(page, List.of());
+  private void forEachClash(Turn turn, Consumer<Turn> visitor) {
+    turn.claims.forEach(claim -> claimsOn(claim).forEachClash(claim, visitor));
+  }
+
+  private PageClaims claimsOn(Claim claim) {
+    return Objects.requireNonNull(claimsByPage.get(claim.page));
+  }
+
+  private static boolean isHeld(long id, ArrayDeque<Claim> claims) {
+    return claims.stream()
+        .anyMatch(
+            claim -> claim.turn.granted && ((claim.shared | claim.exclusive) & Ids.bit(id)) != 0);
   }
 }
