@@ -46,7 +46,7 @@ public final class Exporter {
       for (Map.Entry<String, Long> root : roots.entrySet()) {
         writer.root(root.getKey(), root.getValue());
       }
-      writeDeleted(writer, live, referenced, scratch.names());
+      writeDeleted(writer, live, referenced, new Names(scratch));
       writer.end();
     }
     return new Result(live.size(), plainObjects, roots.size(), snapshot.commitNumber());

@@ -61,7 +61,7 @@ final class Graph {
   private boolean isExport;
 
   private Graph(InputStream input, Scratch scratch) throws IOException {
-    names = scratch.names();
+    names = new Names(scratch);
     rows = scratch.longs();
     targets = scratch.longs();
     fileOrder = scratch.longs();

@@ -1,35 +1,34 @@
 package dev.keelson.cli.transfer;
 
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.BloomFilter;
-import org.rocksdb.CompressionType;
-import org.rocksdb.Options;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteOptions;
+import java.util.concurrent.ThreadLocalRandom;
 
-/** Numbers names from 0, in the order they are first seen. Past a bound they spill to RocksDB. */
-final class Names implements Closeable {
-  private static final int MEMORY_BYTES = 32 << 20;
-  private static final int ENTRY_BYTES = 112;
+/** Numbers names from 0, in the order they are first seen. It is a hash table in scratch files. */
+final class Names {
+  private static final int FIRST_CELLS = 1 << 16;
+  private static final int CHARS_A_LONG = Long.SIZE / Character.SIZE;
 
-  private final Path folder;
-  private final Map<String, Long> recent = new HashMap<>();
-  private long recentBytes;
+  // An entry: the name's hash, its number, its length, and its chars.
+  private static final int NUMBER = 1;
+  private static final int LENGTH = 2;
+  private static final int CHARS = 3;
+
+  private final Scratch scratch;
+  private final DiskLongs entries;
+
+  /** No input can be made to collide. */
+  private final long seed = ThreadLocalRandom.current().nextLong();
+
+  /** Open-addressed and at most half full: where each entry begins, plus one. */
+  private DiskLongs cells;
+
   private long count;
-  private @Nullable Spilled spilled;
 
-  Names(Path folder) {
-    this.folder = folder;
+  Names(Scratch scratch) throws IOException {
+    this.scratch = scratch;
+    entries = scratch.longs();
+    cells = emptyCells(FIRST_CELLS);
   }
 
   long count() {
@@ -37,80 +36,74 @@ final class Names implements Closeable {
   }
 
   long number(String name) {
+    long[] words = wordsOf(name);
+    long hash = seed + name.length();
+    for (long word : words) {
+      hash = (hash ^ word) * 0x9E3779B97F4A7C15L;
+      hash ^= hash >>> 32;
+    }
+    long cell = hash & (cells.size() - 1);
+    for (long entry; (entry = cells.get(cell) - 1) >= 0; cell = after(cell)) {
+      if (entries.get(entry) == hash && spells(entry, name.length(), words)) {
+        return entries.get(entry + NUMBER);
+      }
+    }
+    cells.set(cell, entries.size() + 1);
+    entries.add(hash);
+    entries.add(count);
+    entries.add(name.length());
+    for (long word : words) {
+      entries.add(word);
+    }
+    if (2 * count >= cells.size()) {
+      grow();
+    }
+    return count++;
+  }
+
+  private boolean spells(long entry, int length, long[] words) {
+    boolean same = entries.get(entry + LENGTH) == length;
+    for (int i = 0; same && i < words.length; i++) {
+      same = entries.get(entry + CHARS + i) == words[i];
+    }
+    return same;
+  }
+
+  private void grow() {
     try {
-      Long number = recent.get(name);
-      if (number == null && spilled != null) {
-        number = spilled.get(name);
+      cells = emptyCells(2 * cells.size());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    for (long entry = 0;
+        entry < entries.size();
+        entry += CHARS + Math.ceilDiv(entries.get(entry + LENGTH), CHARS_A_LONG)) {
+      long cell = entries.get(entry) & (cells.size() - 1);
+      while (cells.get(cell) != 0) {
+        cell = after(cell);
       }
-      if (number != null) {
-        return number;
-      }
-      recent.put(name, count);
-      recentBytes += ENTRY_BYTES + name.length();
-      if (recentBytes > MEMORY_BYTES) {
-        spill();
-      }
-      return count++;
-    } catch (RocksDBException e) {
-      throw new UncheckedIOException(new IOException(folder + ": " + e.getMessage(), e));
+      cells.set(cell, entry + 1);
     }
   }
 
-  private void spill() throws RocksDBException {
-    if (spilled == null) {
-      RocksDB.loadLibrary();
-      spilled = new Spilled(folder);
-    }
-    for (String name : recent.keySet().stream().sorted().toList()) {
-      spilled.put(name, Objects.requireNonNull(recent.get(name)));
-    }
-    recent.clear();
-    recentBytes = 0;
+  private long after(long cell) {
+    return (cell + 1) & (cells.size() - 1);
   }
 
-  @Override
-  public void close() {
-    if (spilled != null) {
-      spilled.close();
+  private DiskLongs emptyCells(long size) throws IOException {
+    DiskLongs empty = scratch.longs();
+    while (empty.size() < size) {
+      empty.add(0);
     }
+    return empty;
   }
 
-  private static final class Spilled {
-    private final BloomFilter filter = new BloomFilter(10);
-    private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
-    private final Options options =
-        new Options()
-            .setCreateIfMissing(true)
-            .setCompressionType(CompressionType.NO_COMPRESSION)
-            .setAvoidFlushDuringShutdown(true)
-            .setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(filter));
-    private final RocksDB store;
-
-    Spilled(Path folder) throws RocksDBException {
-      store = RocksDB.open(options, folder.toString());
+  /** The very chars, since an encoder would give names with stray surrogates the same bytes. */
+  private static long[] wordsOf(String name) {
+    long[] words = new long[Math.ceilDiv(name.length(), CHARS_A_LONG)];
+    for (int i = 0; i < name.length(); i++) {
+      words[i / CHARS_A_LONG] = words[i / CHARS_A_LONG] << Character.SIZE | name.charAt(i);
     }
-
-    @Nullable Long get(String name) throws RocksDBException {
-      byte[] value = store.get(key(name));
-      return value == null ? null : ByteBuffer.wrap(value).getLong();
-    }
-
-    void put(String name, long number) throws RocksDBException {
-      store.put(unlogged, key(name), ByteBuffer.allocate(Long.BYTES).putLong(number).array());
-    }
-
-    /** The very chars, since an encoder would give names with stray surrogates the same key. */
-    private static byte[] key(String name) {
-      ByteBuffer key = ByteBuffer.allocate(name.length() * Character.BYTES);
-      key.asCharBuffer().put(name);
-      return key.array();
-    }
-
-    void close() {
-      store.close();
-      options.close();
-      unlogged.close();
-      filter.close();
-    }
+    return words;
   }
 }

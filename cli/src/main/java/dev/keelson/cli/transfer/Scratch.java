@@ -25,23 +25,14 @@ final class Scratch implements Closeable {
   }
 
   FileChannel file() throws IOException {
-    FileChannel file = FileChannel.open(nextPath(), CREATE_NEW, READ, WRITE);
+    Path path = folder.resolve(Integer.toString(opened.size()));
+    FileChannel file = FileChannel.open(path, CREATE_NEW, READ, WRITE);
     opened.add(file);
     return file;
   }
 
   DiskLongs longs() throws IOException {
     return new DiskLongs(file(), arena);
-  }
-
-  Names names() {
-    Names names = new Names(nextPath());
-    opened.add(names);
-    return names;
-  }
-
-  private Path nextPath() {
-    return folder.resolve(Integer.toString(opened.size()));
   }
 
   @Override
