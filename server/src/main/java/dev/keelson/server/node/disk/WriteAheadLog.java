@@ -63,6 +63,7 @@ final class WriteAheadLog implements Closeable {
   private List<WalRecord> appended = new ArrayList<>();
   private long lastTicket;
   private long appendedWeight;
+  private long groupedWeight;
 
   // Written by the log's thread.
   private volatile long durableWeight;
@@ -106,7 +107,12 @@ final class WriteAheadLog implements Closeable {
   long append(WalRecord record) {
     appended.add(record);
     appendedWeight += weight(record);
-    return ++lastTicket;
+    lastTicket++;
+    // A checkpoint logs all staged writes again in one step, which must not become one buffer.
+    if (appendedWeight - groupedWeight >= BATCH_BYTES) {
+      endGroup(null);
+    }
+    return lastTicket;
   }
 
   /** Hands what has been appended to the log's thread. */
@@ -153,6 +159,7 @@ final class WriteAheadLog implements Closeable {
   private void endGroup(@Nullable CompletableFuture<LogPosition> cut) {
     unsubmitted.add(new Group(appended, lastTicket, appendedWeight, cut));
     appended = new ArrayList<>();
+    groupedWeight = appendedWeight;
   }
 
   private void writeBatches() throws IOException, InterruptedException {

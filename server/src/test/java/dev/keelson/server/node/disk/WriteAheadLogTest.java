@@ -72,6 +72,18 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void aLargeStepIsNotEncodedIntoOneBuffer() throws Exception {
+    long last = 0;
+    for (int i = 0; i < 8; i++) {
+      last = log.append(record(1 << 20));
+    }
+    log.submit();
+    for (long ticket = 1; ticket <= last; ticket++) {
+      assertThat(durable.take()).isEqualTo(ticket);
+    }
+  }
+
+  @Test
   void aTornLastBatchIsDroppedWhicheverSectorWasLost() throws Exception {
     LogPosition start = write(700);
     List<String> kept = List.copyOf(written);
