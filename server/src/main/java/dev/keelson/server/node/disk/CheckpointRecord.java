@@ -39,6 +39,11 @@ public record CheckpointRecord(List<Place> runs, LogPosition cut, byte @Nullable
     return CODEC.decode(bytes, 1, end - 1);
   }
 
+  /** The heap that the runs' indexes take. */
+  long indexBytes() {
+    return runs.stream().mapToLong(Place::blocks).sum() * Run.INDEX_ENTRY_BYTES;
+  }
+
   void write(Path file) throws IOException {
     Output out = new Output();
     out.writeByte(VERSION);

@@ -113,7 +113,7 @@ public final class Disk implements Closeable {
     DataFolder folder = claim(settings, List.of());
     ObjectStore store = null;
     try {
-      store = ObjectStore.open(folder.store());
+      store = ObjectStore.open(folder.store(), Runtime.getRuntime().maxMemory());
       return new Disk(settings, folder, store, onDurable, halt);
     } catch (IOException | RuntimeException e) {
       if (store != null) {

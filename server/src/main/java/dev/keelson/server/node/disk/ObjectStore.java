@@ -44,6 +44,7 @@ final class ObjectStore implements Closeable {
 
   private final Path folder;
   private final Tables tables;
+  private final IndexRoom indexRoom;
   private final Set<Picture> pictures = ConcurrentHashMap.newKeySet();
   private final Semaphore changes = new Semaphore(0);
   private final AtomicLong checkpointedBytes = new AtomicLong();
@@ -66,8 +67,9 @@ final class ObjectStore implements Closeable {
   private final Map<List<Run>, Long> tierBytes = new HashMap<>();
   private long mergedExtent = -1;
 
-  private ObjectStore(Path folder) throws IOException {
+  private ObjectStore(Path folder, long heapBytes) throws IOException {
     this.folder = folder;
+    indexRoom = new IndexRoom(heapBytes);
     last = CheckpointRecord.read(recordIn(folder));
     tables = new Tables(folder);
     checkpointWriter = new TableWriter(tables);
@@ -79,8 +81,8 @@ final class ObjectStore implements Closeable {
     CheckpointRecord.NONE.write(recordIn(folder));
   }
 
-  static ObjectStore open(Path folder) throws IOException {
-    ObjectStore store = new ObjectStore(folder);
+  static ObjectStore open(Path folder, long heapBytes) throws IOException {
+    ObjectStore store = new ObjectStore(folder, heapBytes);
     try {
       store.recover();
       return store;
@@ -116,6 +118,7 @@ final class ObjectStore implements Closeable {
         () -> places.addAll(checkpointWriter.write(table, checkpoint.contents(), leisure)));
     List<Run> runs = load(places);
     FullDisk.outlast("a checkpoint", () -> commit(checkpoint.droppedShards(), runs, cut, state));
+    indexRoom.check(last.indexBytes());
     storedNanos = System.nanoTime();
     changes.release();
   }
@@ -176,11 +179,10 @@ final class ObjectStore implements Closeable {
   }
 
   List<Measure> gauges() {
-    Catalog now = catalog;
     return List.of(
         new Measure("store_bytes", bytes()),
         new Measure("store_tables", tables.all().size()),
-        new Measure("store_index_bytes", now.runs().mapToLong(Run::indexBytes).sum()),
+        new Measure("store_index_bytes", last.indexBytes()),
         new Measure("store_merge_lag", lag));
   }
 
@@ -192,6 +194,7 @@ final class ObjectStore implements Closeable {
 
   private void recover() throws IOException {
     DurableFiles.sync(folder); // The record's new name, if only the process crashed.
+    indexRoom.check(last.indexBytes());
     catalog = Catalog.EMPTY.with(load(last.runs()));
     tables.deleteUnopened();
   }

@@ -21,6 +21,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ObjectStoreTest {
   private static final long END = Ids.firstOf(Ids.MAX_SHARDS);
   private static final long EXTENT = Run.firstIdOf(1);
+  private static final long HEAP_BYTES = 1 << 30;
   private static final Space ROOMY = new Space(0, 1L << 40, 1L << 40);
   private static final Space FULL = new Space(0, 1L << 30, -1);
   private static final LogPosition CUT = new LogPosition(3, 8192, 17);
@@ -46,7 +49,7 @@ class ObjectStoreTest {
   @BeforeEach
   void create() throws IOException {
     ObjectStore.create(folder);
-    store = ObjectStore.open(folder);
+    store = ObjectStore.open(folder, HEAP_BYTES);
   }
 
   @AfterEach
@@ -118,6 +121,39 @@ class ObjectStoreTest {
     store.store(checkpoint("", List.of(), ship(4, 4, 0.5)), CUT);
     assertThat(store.bytes()).isEqualTo(usedBytes());
     assertThat(tables()).hasSameSizeAs(withSpares).isNotEqualTo(withSpares);
+  }
+
+  @Test
+  void askingWhatIsAtHandIsSafeWhileTheTableCloses() throws Exception {
+    Path file = Files.write(folder.resolve("closing"), new byte[1 << 18]);
+    for (int round = 0; round < 300; round++) {
+      Table table = new Table(file, 1);
+      CountDownLatch asking = new CountDownLatch(1);
+      CompletableFuture<Void> asker =
+          CompletableFuture.runAsync(
+              () -> {
+                do {
+                  asking.countDown();
+                } while (table.isCached(0, table.bytes()));
+              });
+      asking.await();
+      table.close();
+      assertThatCode(asker::join).doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void anIndexThatOutgrowsTheHeapStopsTheStoreAndLosesNothing() throws Exception {
+    NavigableMap<Long, Row> rows = new TreeMap<>();
+    LongStream.range(1, 100).forEach(page -> rows.put(Ids.of(page, 0), new Row(1, "a")));
+    store.close();
+    store = ObjectStore.open(folder, 3000);
+    assertThatThrownBy(() -> store.store(checkpoint("", List.of(), rows), CUT))
+        .hasMessageContainingAll("index", "heap", "-Xmx1g");
+    assertThatThrownBy(() -> ObjectStore.open(folder, 3000))
+        .hasMessageContainingAll("index", "heap", "-Xmx1g");
+    reopen();
+    assertShows(store.picture(), rows);
   }
 
   @Test
@@ -348,7 +384,7 @@ class ObjectStoreTest {
 
   private void reopen() throws IOException {
     store.close();
-    store = ObjectStore.open(folder);
+    store = ObjectStore.open(folder, HEAP_BYTES);
   }
 
   private static void flip(Path file, int at) throws IOException {
