@@ -16,6 +16,7 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Write;
@@ -365,11 +366,27 @@ class ScenarioTest {
           }
         });
 
+    // A bare session, since a client would change gateways, and each clears its own replica.
+    Probe probe = scene.open(gateway);
+    long client = ((Reply.Registered) scene.ask(probe, new Request.Register())).client();
+    long snapshot = gateway.status().commitNumber();
+    List<Write> write = List.of(new Write(id, Write.Kind.PUT, value));
+    List<Reason> refusals = new ArrayList<>();
+    for (int serial = 1; serial <= 4; serial++) {
+      TxId tx = new TxId(client, 0, serial);
+      var commit = new Request.Commit(tx, snapshot, ObjectSet.of(id), write, 0, new long[0]);
+      refusals.add(((Reply.Refused) scene.ask(probe, commit)).reason());
+    }
+    assertThat(refusals)
+        .containsExactly(
+            Reason.UNAVAILABLE, Reason.UNAVAILABLE, Reason.UNAVAILABLE, Reason.OVERLOADED);
+
     User user = scene.connect(gateway, Duration.ofSeconds(10));
-    scene.cluster.network().cut(user.workstation.site(), leader.id(), Cut.STALLS);
     assertThatThrownBy(() -> user.call(db -> db.write(tx -> tx.put(id, value))))
         .isInstanceOf(OverloadedException.class);
-    assertThat(leader.measure("staged_bytes")).isBetween(bound, bound + value.length);
+    for (Machine replica : List.of(leader, scene.followers().getLast())) {
+      assertThat(replica.measure("staged_bytes")).isBetween(bound, bound + value.length);
+    }
   }
 
   @Test

@@ -10,7 +10,7 @@ package dev.keelson.simulation.world;
  */
 public record Conditions(
     long latencyMicros, long fsyncMicros, double hiccups, double loss, double drift, boolean warm) {
-  public static final Conditions CALM = new Conditions(200, 500, 0, 0, 0, false);
+  public static final Conditions CALM = new Conditions(200, 500, 0, 0, 0, true);
 
   /** The same speeds, with nothing lost or late. */
   public Conditions calmed() {
