@@ -390,6 +390,39 @@ class ScenarioTest {
   }
 
   @Test
+  void aReplicaThatFallsBehindALoadKeepsFewOfItsIds() {
+    Scene scene = new Scene();
+    Machine slow = scene.followers().getFirst();
+    boolean[] starved = {true};
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            return !(starved[0] && to == slow.id())
+                || !(message instanceof PeerMessage.Stage
+                    || message instanceof PeerMessage.ReadResult);
+          }
+        });
+    User loader = scene.connect(scene.leader());
+    long[] ids = {};
+    for (int batch = 0; batch < 40; batch++) {
+      ids =
+          loader.call(
+              db ->
+                  db.update(
+                      tx -> LongStream.range(0, 2000).map(_ -> tx.create(new byte[1])).toArray()));
+      scene.world.run(SECONDS);
+      assertThat(slow.measure("unapplied_decisions")).isLessThan(20);
+    }
+
+    starved[0] = false;
+    scene.await(
+        "catching up",
+        () -> slow.status().waiting().isEmpty() && slow.measure("unapplied_decisions") == 0);
+    assertThat(scene.connect(slow).read(ids[0])).isZero();
+  }
+
+  @Test
   void aTransactionFetchesEachPageOnceEvenWithoutACache() {
     Scene scene = new Scene();
     long[] ids = scene.connect(scene.leader()).create(10);

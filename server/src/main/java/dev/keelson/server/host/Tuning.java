@@ -38,9 +38,15 @@ public record Tuning(
         300_000_000,
         (int) Long.highestOneBit(Math.min(1 << 23, heapBytes / 512)),
         Math.min(32L << 20, heapBytes / 64),
-        Math.max(3L * Limits.TRANSACTION_BYTES, heapBytes / 12),
+        Math.max(leastStagedBytes(heapBytes), heapBytes / 12),
         heapBytes / 32,
         8L << 30,
         300_000_000);
+  }
+
+  /** Room for three of the largest transactions, or on a small heap for one and a half. */
+  private static long leastStagedBytes(long heapBytes) {
+    long largest = Limits.TRANSACTION_BYTES;
+    return Math.clamp(heapBytes / 8, largest * 3 / 2, largest * 3);
   }
 }

@@ -77,6 +77,7 @@ final class Replica {
   private final Staging staging;
   private final ShardReader peers;
   private final ArrayDeque<Pending> queue = new ArrayDeque<>();
+  private long queuedIds;
   private State state = State.CATCHING_UP;
 
   /** While copying, the number up to which the replica was whole. */
@@ -142,6 +143,10 @@ final class Replica {
     return queue.size();
   }
 
+  long backlogIds() {
+    return queuedIds;
+  }
+
   long applied() {
     return appliedOr(feed.ledger().commitNumber());
   }
@@ -161,15 +166,21 @@ final class Replica {
 
   void onDecision(Decision decision) {
     queue.add(new Pending(decision, context.now()));
+    queuedIds += decision.size();
   }
 
   void onGap(long lastNumber) {
     resumeAfter(appliedOr(lastNumber));
   }
 
-  /** Gives up on a backlog that has grown past the bound, if the others have settled part of it. */
-  void boundBacklog() {
-    if (queue.size() > context.tuning().rememberedChanges() / 8
+  /**
+   * Gives up on a backlog that has grown past the bounds, if the others have settled part of it.
+   *
+   * @param nodeIds the ids in the backlogs of all this node's replicas
+   */
+  void boundBacklog(long nodeIds) {
+    long remembered = context.tuning().rememberedChanges();
+    if ((queue.size() > remembered / 8 || nodeIds > remembered * 4)
         && applied() < feed.ledger().shard(shard).floor()) {
       resumeAfter(applied());
     }
@@ -198,7 +209,7 @@ final class Replica {
         repair(next);
         break;
       }
-      queue.removeFirst();
+      queuedIds -= queue.removeFirst().decision.size();
     }
     return added;
   }
@@ -259,6 +270,7 @@ final class Replica {
     copyingRange = false;
     catchUpTo = Long.MAX_VALUE;
     queue.clear();
+    queuedIds = 0;
     feed.replay(shard, Math.max(applied, floor), this::onDecision);
   }
 

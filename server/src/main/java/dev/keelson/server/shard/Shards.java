@@ -166,7 +166,8 @@ public final class Shards implements Feed.Listener {
     if (collecting.isDue(context.now())) {
       pins.values().removeIf(lapse -> lapse < context.now());
       history.collect(pins.keySet());
-      replicas.values().forEach(Replica::boundBacklog);
+      long backlogIds = replicas.values().stream().mapToLong(Replica::backlogIds).sum();
+      replicas.values().forEach(replica -> replica.boundBacklog(backlogIds));
       staging.expire(
           shard ->
               replicas.get(shard) instanceof Replica replica
