@@ -72,6 +72,7 @@ final class Cache {
   private final ArrayDeque<Long> toTidy = new ArrayDeque<>();
 
   private final AtomicReference<@Nullable PageMasks> spareReadSet = new AtomicReference<>();
+  private final AtomicReference<@Nullable SeenVersions> spareSeen = new AtomicReference<>();
   private ObjectSet watched = ObjectSet.EMPTY;
   private boolean watchedChanged;
   private long lastHotRead;
@@ -173,6 +174,16 @@ final class Cache {
   void giveBack(PageMasks readSet) {
     readSet.clear();
     spareReadSet.set(readSet);
+  }
+
+  /** Like {@link #takeReadSet}. */
+  SeenVersions takeSeenVersions() {
+    return spareSeen.getAndSet(null) instanceof SeenVersions spare ? spare : new SeenVersions();
+  }
+
+  void giveBack(SeenVersions seen) {
+    seen.clear();
+    spareSeen.set(seen);
   }
 
   long[] pins(long nowNanos) {

@@ -9,7 +9,6 @@ import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -29,16 +28,13 @@ final class Tx extends Run implements OpenTransaction {
   private final Client client;
   private final PageMasks overwritten = new PageMasks();
   private final boolean reserved;
-  private final boolean explainsConflicts;
   private @Nullable Placement placement;
   private int readCount;
   private boolean interrupted;
   private boolean over;
 
-  /** If conflicts are explained: the id and then the version of each object looked at. */
-  private long[] seen = {};
-
-  private int seenSize;
+  /** Null unless conflicts are explained, and once the transaction is closed. */
+  private @Nullable SeenVersions seen;
 
   /**
    * Begins where the cache stands.
@@ -50,7 +46,7 @@ final class Tx extends Run implements OpenTransaction {
     super(client.session, client.fetcher, cache, present);
     this.client = client;
     this.reserved = reserved;
-    this.explainsConflicts = explainsConflicts;
+    this.seen = explainsConflicts ? cache.takeSeenVersions() : null;
   }
 
   @Override
@@ -156,6 +152,17 @@ final class Tx extends Run implements OpenTransaction {
     end(false);
   }
 
+  /** Only the application closes one, so nothing looks at what it read after this. */
+  @Override
+  public void close() {
+    abort();
+    if (seen != null) {
+      cache.giveBack(reads);
+      cache.giveBack(seen);
+      seen = null;
+    }
+  }
+
   /** An ordinary transaction that cannot advance cannot commit, so it needs no old versions. */
   @Override
   public boolean needsPin(long nowNanos) {
@@ -215,10 +222,7 @@ final class Tx extends Run implements OpenTransaction {
 
   ConflictException conflict() {
     Version newer = conflicts.getFirst();
-    long versionRead = snapshot();
-    for (int i = 0; i < seenSize; i += 2) {
-      versionRead = seen[i] == newer.id() ? seen[i + 1] : versionRead;
-    }
+    long versionRead = seen == null ? snapshot() : seen.versionOf(newer.id(), snapshot());
     return new ConflictException(newer.id(), versionRead, newer.number());
   }
 
@@ -255,12 +259,8 @@ final class Tx extends Run implements OpenTransaction {
   }
 
   private void remember(long id) {
-    if (explainsConflicts) {
-      if (seenSize == seen.length) {
-        seen = Arrays.copyOf(seen, Math.max(32, seenSize * 2));
-      }
-      seen[seenSize++] = id;
-      seen[seenSize++] = at.number;
+    if (seen != null) {
+      seen.add(id, at.number);
     }
   }
 

@@ -208,6 +208,23 @@ class ConsistencyTest extends ScriptedTest {
   }
 
   @Test
+  void closingATransactionAgainLeavesTheNextOneItsReads() {
+    Database db = cluster.connect();
+    OpenTransaction first = db.begin();
+    value(first, NEAR_X);
+    first.close();
+    try (OpenTransaction next = db.begin()) {
+      value(next, X);
+      first.close();
+      assertThatThrownBy(() -> first.get(NEAR_X)).isInstanceOf(IllegalStateException.class);
+      set(1, NEAR_X);
+      assertThat(next.isDoomed()).isFalse();
+      set(1, X);
+      assertThat(next.isDoomed()).isTrue();
+    }
+  }
+
+  @Test
   void aLongTransactionOutlivesItsGatewayAndItsSnapshot() {
     Database db = cluster.connect();
     try (OpenTransaction tx = db.begin()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import dev.keelson.client.Database;
+import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.View;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Request;
@@ -60,6 +61,12 @@ class TrafficTest extends ScriptedTest {
     Database db = cluster.connect();
     db.read(readAll);
     assertThat(db.<Long>read(readAll)).isZero();
+    try (OpenTransaction first = db.begin()) {
+      var _ = readAll.apply(first);
+    }
+    try (OpenTransaction second = db.begin()) {
+      assertThat(readAll.apply(second)).isZero();
+    }
   }
 
   @Test
