@@ -88,9 +88,13 @@ final class Caller implements AutoCloseable {
 
   /** Sends an HTTP request, and returns the whole response. */
   String http(String request, String host) throws IOException {
+    sendHttp(request, host);
+    return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+  }
+
+  void sendHttp(String request, String host) throws IOException {
     String head = request + " HTTP/1.1\r\nHost: " + host + "\r\nConnection: close\r\n\r\n";
     write(head.getBytes(StandardCharsets.UTF_8));
-    return new String(in.readAllBytes(), StandardCharsets.UTF_8);
   }
 
   @Override

@@ -112,9 +112,10 @@ class TlsTest {
         Caller unknown = new Caller(node, withoutCertificate())) {
       assertThat(known.http("GET /", "db.example")).startsWith("HTTP/1.1 200");
       try {
-        assertThat(unknown.http("GET /", "localhost")).isEmpty();
+        unknown.sendHttp("GET /", "localhost");
+        unknown.expectEnd();
       } catch (SocketException | SSLException reset) {
-        // The node's close is a reset if the request reached it first.
+        // The node closed before the request was sent.
       }
     }
     Puppet.await(() -> node.measure("connections_dropped") == 1);
