@@ -34,15 +34,16 @@ pages were not tried. One whole series, on an overloaded host, gave 1,656 to 2,9
 
 | Ignite, 64 in flight, on a busy host | `peak-a` | `peak-b` |
 |---|---|---|
-| primaries spread over the nodes | 270 (465 on a quieter host, with 64 workstations) | 135 |
+| primaries spread over the nodes (kept) | 270 (465 on a quieter host, with 64 workstations) | 135 |
 | with three stripes | 226 | |
 | with an on-heap cache | 322 | |
-| one primary (kept) | 429, stopped before its audit | 182 |
+| one primary (`c2bc1df`) | 429, stopped before its audit | 182 |
 
 Unsolved: 5 of 11 runs with one primary hung while the workers connected and filled their caches,
 and none of 6 with spread primaries. Both runs with one primary and an on-heap cache were among
-them, so that cache was left off. One primary stays, since a run that hangs gives no figure and a
-weaker peer would give a flattering one.
+them, so that cache was left off. Six more runs with one primary, on five cores with 80 or 200 workstations,
+all got through, so there was no hung process to examine. The driver went back to spread primaries.
+A weaker peer would flatter us, so the figures that we quote are still those with one primary.
 
 ## One cache for both
 

@@ -25,8 +25,26 @@ public final class ServerProcesses implements Servers {
   private final List<Integer> ports = new ArrayList<>();
   private final List<Process> processes = new CopyOnWriteArrayList<>();
 
-  /** Chooses a free port for each node. Starts nothing. */
-  public ServerProcesses(Path folder, ServerSpec spec) throws IOException {
+  /** Starts a peer's nodes. */
+  public interface Setup {
+    void start(ServerProcesses servers) throws IOException, InterruptedException;
+  }
+
+  /** Leaves nothing running if the setup fails. */
+  public static Servers startAll(Path folder, ServerSpec spec, Setup setup)
+      throws IOException, InterruptedException {
+    var servers = new ServerProcesses(folder, spec);
+    try {
+      setup.start(servers);
+      return servers;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      servers.close();
+      throw e;
+    }
+  }
+
+  /** Chooses a free port for each node. */
+  private ServerProcesses(Path folder, ServerSpec spec) throws IOException {
     this.folder = folder;
     this.spec = spec;
     while (ports.size() < spec.nodes()) {

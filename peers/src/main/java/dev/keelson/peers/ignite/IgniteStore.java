@@ -42,29 +42,27 @@ public final class IgniteStore implements Store {
 
   @Override
   public Servers start(Path folder, ServerSpec spec) throws IOException, InterruptedException {
-    var servers = new ServerProcesses(folder, spec);
     long shareMegabytes = (Machine.memoryBytes() >> 20) / 4 / spec.nodes();
     int heap = spec.heapMegabytes();
     List<String> options = new ArrayList<>(jvmArguments());
     options.addAll(List.of("-XX:+UseParallelGC", "-Xms" + heap + "m", "-Xmx" + heap + "m"));
     options.addAll(List.of("-XX:+IgnoreUnrecognizedVMOptions", "-XX:+UseTransparentHugePages"));
     options.addAll(spec.jvmArguments());
-    try {
-      for (int node = 0; node < spec.nodes(); node++) {
-        List<String> arguments =
-            List.of(
-                folder.toAbsolutePath().resolve("node" + node).toString(),
-                Integer.toString(servers.port(node)),
-                Long.toString(shareMegabytes),
-                String.join(",", servers.addresses()));
-        servers.start(Jvm.command(options, IgniteNode.class, arguments));
-        servers.await(node, IgniteNode.READY);
-      }
-      return servers;
-    } catch (IOException | InterruptedException | RuntimeException e) {
-      servers.close();
-      throw e;
-    }
+    return ServerProcesses.startAll(
+        folder,
+        spec,
+        servers -> {
+          for (int node = 0; node < spec.nodes(); node++) {
+            List<String> arguments =
+                List.of(
+                    folder.toAbsolutePath().resolve("node" + node).toString(),
+                    Integer.toString(servers.port(node)),
+                    Long.toString(shareMegabytes),
+                    String.join(",", servers.addresses()));
+            servers.start(Jvm.command(options, IgniteNode.class, arguments));
+            servers.await(node, IgniteNode.READY);
+          }
+        });
   }
 
   @Override

@@ -27,14 +27,8 @@ public final class PostgresStore implements Store {
 
   @Override
   public Servers start(Path folder, ServerSpec spec) throws IOException, InterruptedException {
-    var servers = new ServerProcesses(folder, spec);
-    try {
-      new PostgresSetup(folder, spec, servers).start();
-      return servers;
-    } catch (IOException | InterruptedException | RuntimeException e) {
-      servers.close();
-      throw e;
-    }
+    return ServerProcesses.startAll(
+        folder, spec, servers -> new PostgresSetup(folder, spec, servers).start());
   }
 
   @Override
