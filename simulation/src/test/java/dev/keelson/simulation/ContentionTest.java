@@ -89,7 +89,9 @@ class ContentionTest {
     }
     long began = world.nowMicros();
     long written = writer.increment(ids[0]);
-    assertThat(world.nowMicros() - began).isBetween(100 * MILLIS, 2 * SECONDS);
+    // The reservation stands until most of its lease has run, or until its leader dies.
+    long heldMillis = failOverMillis == NEVER ? 700 : Math.min(failOverMillis, 700);
+    assertThat(world.nowMicros() - began).isBetween((heldMillis + 10) * MILLIS, 2 * SECONDS);
     holder.workstation.program().thaw();
     assertThat(copying.get()).isGreaterThan(written);
     assertThat(writer.read(ids[1])).isEqualTo(2);
