@@ -61,7 +61,9 @@ public sealed interface Reply {
   @Tag(14)
   record Refused(Reason reason, String message) implements Reply {}
 
-  /** Sent unasked: the gateway at this address is nearer to what the client writes. */
+  /**
+   * Sent unasked: the gateway at this address is nearer to what the client writes, or less busy.
+   */
   @Tag(15)
   record Nearer(String address) implements Reply {}
 

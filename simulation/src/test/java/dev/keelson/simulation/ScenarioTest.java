@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.keelson.client.ClientOptions;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.OverloadedException;
@@ -332,6 +333,25 @@ class ScenarioTest {
 
     user.increment(id);
     assertThat(user.read(id)).isEqualTo(1);
+  }
+
+  @Test
+  void aNodeThatRestartsGetsItsShareOfWorkstationsBack() {
+    Scene scene = new Scene();
+    List<String> all = scene.cluster.machines().stream().map(Machine::address).toList();
+    Machine restarted = scene.followers().getFirst();
+    for (int i = 0; i < 90; i++) {
+      scene.connect(restarted, _ -> ClientOptions.of(all.toArray(String[]::new)));
+    }
+    restarted.crash();
+    scene.world.run(5 * SECONDS);
+    restarted.start();
+    assertThat(scene.total("sessions")).isEqualTo(90);
+    scene.world.run(30 * SECONDS);
+    assertThat(restarted.measure("sessions")).isBetween(20L, 35L);
+    long moves = scene.total("sessions_referred");
+    scene.world.run(10 * SECONDS);
+    assertThat(scene.total("sessions_referred")).isEqualTo(moves);
   }
 
   @Test

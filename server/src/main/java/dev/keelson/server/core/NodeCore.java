@@ -46,6 +46,7 @@ public final class NodeCore implements NodeLogic {
   private final Checkpointer checkpointer;
   private final Period ticking = new Period(Context.TICK_MICROS);
   private final Period reporting = new Period(REPORT_MICROS);
+  private final Period offering = new Period(PeerMessage.Crowd.PERIOD_MICROS);
   private @Nullable Sequencer sequencer;
   private int announcedLeader;
   private boolean announcedReady;
@@ -102,6 +103,7 @@ public final class NodeCore implements NodeLogic {
       case PeerMessage.ToQuorumRead toRead -> quorumRead.onMessage(from, toRead);
       case PeerMessage.ToShards toShards -> shards.onMessage(from, toShards);
       case PeerMessage.Hurry _ -> context.host().hurry();
+      case PeerMessage.Shed shed -> gateway.onShed(shed);
       case PeerMessage.StageResult staged -> gateway.onStaged(from, staged);
       case PeerMessage.Result result -> context.onResult(from, result);
       case PeerMessage.ToSequencer request -> {
@@ -235,6 +237,9 @@ public final class NodeCore implements NodeLogic {
     checkpointer.tick();
     if (sequencer() instanceof Sequencer current) {
       current.tick();
+    }
+    if (offering.isDue(context.now()) && announcedReady) {
+      gateway.offerRoom();
     }
     if (reporting.isDue(context.now())) {
       announceChanges();

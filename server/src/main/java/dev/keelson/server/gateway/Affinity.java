@@ -61,6 +61,24 @@ final class Affinity {
     }
   }
 
+  /** Refers workstations to a node that has too few, unless that takes them from their shard. */
+  void shed(int toNode, int count) {
+    Topology topology = feed.ledger().topology();
+    topology
+        .node(toNode)
+        .ifPresent(
+            node ->
+                sessions.all().stream()
+                    .filter(session -> session.open && !session.referred)
+                    .filter(
+                        session ->
+                            !topology.hasShard(session.homeShard)
+                                || topology.shards().get(session.homeShard).isOn(toNode))
+                    .limit(count)
+                    .toList()
+                    .forEach(session -> referTo(node, session)));
+  }
+
   /** Only to a replica that has just answered, and not to the leader, which has enough to do. */
   private void refer(Session session, Part home) {
     Topology topology = feed.ledger().topology();
@@ -73,11 +91,15 @@ final class Affinity {
         .min(Comparator.comparingInt(node -> referredTo.get(node.id())))
         .ifPresent(
             node -> {
-              session.referred = true;
               referred++;
               referredTo.addTo(node.id(), 1);
-              context.count(Counter.SESSIONS_REFERRED);
-              sessions.tell(session, new Reply.Nearer(node.address()));
+              referTo(node, session);
             });
+  }
+
+  private void referTo(Topology.Node node, Session session) {
+    session.referred = true;
+    context.count(Counter.SESSIONS_REFERRED);
+    sessions.tell(session, new Reply.Nearer(node.address()));
   }
 }

@@ -95,7 +95,8 @@ final class Commits {
       Sessions sessions,
       Forwarder forwarder,
       Contention contention,
-      Admission admission) {
+      Admission admission,
+      Affinity affinity) {
     this.admission = admission;
     this.context = context;
     this.raft = raft;
@@ -104,7 +105,7 @@ final class Commits {
     this.forwarder = forwarder;
     this.contention = contention;
     this.stager = new Stager(context);
-    this.affinity = new Affinity(context, raft, feed, sessions);
+    this.affinity = affinity;
   }
 
   int inFlight() {

@@ -44,6 +44,7 @@ public final class Gateway implements Feed.Listener {
   private final RemotePages remotePages;
   private final Fetches fetches;
   private final Contention contention = new Contention();
+  private final Affinity affinity;
   private final Admission admission;
   private final Commits commits;
   private final Presence presence;
@@ -69,8 +70,10 @@ public final class Gateway implements Feed.Listener {
     this.forwarder = new Forwarder(context, raft);
     this.remotePages = new RemotePages(feed, shards, context.tuning().valueCacheBytes());
     this.fetches = new Fetches(context, feed, sessions, values, reader, remotePages);
+    this.affinity = new Affinity(context, raft, feed, sessions);
     this.admission = new Admission(context);
-    this.commits = new Commits(context, raft, feed, sessions, forwarder, contention, admission);
+    this.commits =
+        new Commits(context, raft, feed, sessions, forwarder, contention, admission, affinity);
     this.presence = new Presence(context, quorumRead, sessions, admission::onSynced);
     this.heartbeats = new Heartbeats(context, feed, sessions, forwarder);
   }
@@ -127,6 +130,17 @@ public final class Gateway implements Feed.Listener {
 
   public void onStaged(int from, PeerMessage.StageResult result) {
     commits.onStaged(from, result);
+  }
+
+  /** Tells the sequencer how busy this gateway is, which lets it send more workstations here. */
+  public void offerRoom() {
+    if (!draining) {
+      forwarder.hint(new PeerMessage.Crowd(sessions.all().size()));
+    }
+  }
+
+  public void onShed(PeerMessage.Shed shed) {
+    affinity.shed(shed.toNode(), shed.sessions());
   }
 
   public void step() {

@@ -35,8 +35,10 @@ final class Session {
   /** By object, the newest change that it has not been told of; null for none. */
   @Nullable Long2LongOpenHashMap pending;
 
-  /** The shard that it seems to work in, how strongly so, and whether it has been sent there. */
-  int homeShard;
+  /**
+   * The shard that it seems to work in or -1, how strongly so, and whether it has been referred.
+   */
+  int homeShard = -1;
 
   int homeEvidence;
   boolean referred;

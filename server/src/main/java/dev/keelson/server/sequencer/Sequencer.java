@@ -47,6 +47,7 @@ public final class Sequencer {
   private final Tip tip;
   private final Turns turns;
   private final Placer placer;
+  private final Balancer balancer;
   private final LongOpenHashSet heardLockHolders = new LongOpenHashSet();
   private final Period lapsing = new Period(50_000);
   private final Period renewing = new Period(250_000);
@@ -57,6 +58,7 @@ public final class Sequencer {
     this.feed = feed;
     this.tip = new Tip(context, raft, feed.ledger());
     this.turns = new Turns(context, this::hurry);
+    this.balancer = new Balancer(context);
     this.placer = new Placer(context, raft, tip);
   }
 
@@ -87,6 +89,7 @@ public final class Sequencer {
       }
       case PeerMessage.Renew renew -> renew(renew);
       case PeerMessage.Release release -> turns.release(release.name(), release.reservation());
+      case PeerMessage.Crowd crowd -> balancer.onCrowd(from, crowd);
       case PeerMessage.Report report -> placer.onReport(from, report);
     }
   }
@@ -110,6 +113,7 @@ public final class Sequencer {
       heardLockHolders.clear();
     }
     placer.tick();
+    balancer.tick();
   }
 
   private void decide(int from, Decide request, boolean hasTurn) {

@@ -159,6 +159,16 @@ public sealed interface PeerMessage {
   record Report(long identity, boolean diskIsFull, List<ReplicaReport> replicas)
       implements ToSequencer {}
 
+  /** How many sessions a gateway has. Only one that is ready for more says. */
+  @Tag(15)
+  record Crowd(int sessions) implements ToSequencer {
+    public static final long PERIOD_MICROS = 500_000;
+  }
+
+  /** Asks a gateway to refer this many workstations to another. */
+  @Tag(16)
+  record Shed(int toNode, int sessions) implements PeerMessage {}
+
   /** One replica: whether it has caught up, and up to what number it has checkpointed. */
   record ReplicaReport(int shard, boolean ready, long checkpointed, long bytes) {}
 
