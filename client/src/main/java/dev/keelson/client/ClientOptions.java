@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param name what others see as the holder of this client's locks, where no certificate names it
  * @param cacheBytes the most that the cache holds. An open transaction keeps up to 4 MiB more
  * @param cacheFile where the cache is kept between runs, or null for nowhere
- * @param timeout how long each step of a call, such as a fetch or a commit, waits and retries
+ * @param timeout how long a call waits and retries in all, outside its body; and each fetch inside
  * @param credentials the folder with this workstation's certificate, or null on loopback
  */
 public record ClientOptions(
