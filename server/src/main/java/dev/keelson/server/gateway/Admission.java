@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * wait for a turn or for a dead shard keep nobody out.
  */
 final class Admission {
-  private static final int LEAST = 16;
+  private static final int LEAST = 64;
   private static final int MOST = 2048;
 
   /** The room that a quiet gateway has for a sudden burst. */

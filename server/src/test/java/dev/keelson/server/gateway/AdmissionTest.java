@@ -16,7 +16,7 @@ class AdmissionTest {
   @Test
   void keepsTheQueueShortWhereMoreInFlightOnlyTakeLonger() {
     flood(30, inFlight -> Math.max(1_000, inFlight * 50L));
-    assertThat(admission.limit()).isBetween(32, 100);
+    assertThat(admission.limit()).isBetween(64, 150);
   }
 
   @Test
