@@ -146,7 +146,11 @@ final class Overlay {
       long head = buffer.getLong(start + from);
       int length =
           (head & 1) == 0 ? buffer.getInt(endAt) - from - Long.BYTES : ObjectVisitor.DELETED;
-      return visitor.visit(id, head >>> 1, buffer.array(), start + from + Long.BYTES, length);
+      byte[] bytes = buffer.array();
+      if (length > Table.READ_BYTES) {
+        buffer = NOTHING; // It holds nothing else, and a merge has dozens of cursors.
+      }
+      return visitor.visit(id, head >>> 1, bytes, start + from + Long.BYTES, length);
     }
 
     private void load() {

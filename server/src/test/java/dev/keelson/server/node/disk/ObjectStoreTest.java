@@ -10,6 +10,7 @@ import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.StoredObjects;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -154,6 +155,23 @@ class ObjectStoreTest {
         .hasMessageContainingAll("index", "heap", "-Xmx1g");
     reopen();
     assertShows(store.picture(), rows);
+  }
+
+  @Test
+  void aScanOfManyRunsHoldsOneLargeObjectAtATime() throws Exception {
+    for (long page = 1; page <= 4; page++) {
+      Row large = new Row(page, "x".repeat(2 << 20));
+      store.store(checkpoint("", List.of(), Map.of(Ids.of(page, 0), large)), CUT);
+    }
+    List<WeakReference<byte[]>> earlier = new ArrayList<>();
+    ObjectVisitor visitor =
+        (_, _, bytes, _, _) -> {
+          System.gc();
+          assertThat(earlier).allMatch(buffer -> buffer.refersTo(null) || buffer.refersTo(bytes));
+          return earlier.add(new WeakReference<>(bytes));
+        };
+    store.picture().scan(0, END, visitor);
+    assertThat(earlier).hasSize(4);
   }
 
   @Test
