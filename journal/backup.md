@@ -6,7 +6,7 @@ The alternatives named here were reasoned about and not built.
 ## One logical format
 
 Copying each shard's store files would be faster than reading a snapshot through a gateway. But the stores are at different commit
-numbers, and their layout would tie a backup to a placement and to RocksDB. A backup is therefore the objects of one pinned
+numbers, and their layout would tie a backup to a placement and to the store's format. A backup is therefore the objects of one pinned
 snapshot, which needs nothing of the server that an export does not.
 
 | step | time |

@@ -26,12 +26,13 @@ A page is one array plus patches, so 2 GiB is some 80,000 arrays.
 |---|---|---|
 | `read`, 32 objects a page | 38 ± 5, 0.3 B | 154 ± 27, 0.4 B |
 | `read`, scattered | 184 ± 68, 0.3 B | 1,114 ± 247, 1.1 B |
-| `begin`, 32 objects a page | 85 ± 19, 33 B | 130 ± 19, 33 B |
-| `begin`, scattered | 208 ± 74, 38 B | 1,078 ± 233, 80 B |
+| `begin` at first, 32 objects a page | 85 ± 19, 33 B | 130 ± 19, 33 B |
+| `begin` at first, scattered | 208 ± 74, 38 B | 1,078 ± 233, 80 B |
 
 JMH's 99.9% intervals over 20 iterations in two JVMs (`begin`: 10 in one), default JVM options, whole transactions of 2,048
 reads. What `read` allocates is the transaction's own 650 bytes: its read set is the last one's, emptied, and `TrafficTest` shows
-that the reads allocate nothing. `begin` also keeps each version that it saw, for its `ConflictException`.
+that the reads allocate nothing. `begin` also keeps each version that it saw, for its `ConflictException`. It now hands that list and its
+read set on when it is closed, and allocates 0.4 B a read. In 5 MB it then took 41 ± 13 ns at 32 objects a page (five iterations).
 
 **Scattered reads miss both targets.** On this machine, that hour, one dependent load took 175 ns in 8 MB and 570 ns in 1 GB (350
 with huge pages). A bare copy of 400 random bytes took 200 to 300 ns in 2 GB, because several overlap. A read follows table,

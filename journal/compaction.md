@@ -105,10 +105,32 @@ deck plan's writers queued for up to 5.8 s, and we did not establish why.
 - **Paced merges fell behind a flood** on a small disk, and the node counted as full of what it could have cleared. They now hurry as the
   excess nears the free room. Under a limit of 2,500 MB the peak fell from 2,398 to 2,135 MB, for 27% more merging.
 - **A small heap rewrites a load once.** Its checkpoints were 33 MB, so an extent collected more than 12 runs. No merge lagged when the load ended.
-- One of those three nodes ran out of its 900 MB heap during the load. The store's index was 13 MB at the end; the cause was not looked for.
+- One of those three nodes ran out of its 900 MB heap during the load: see below.
 
 Nothing above 19 GB a node was measured. The index takes 18 bytes for each page of each run: 0.07% of loaded data, and by calculation 1% if
 every page is in a dozen runs.
+
+## A load on a small heap
+
+The store's index was 13 MB, so that was not it. Three nodes that keep pace load 5 million objects with 256 MB heaps. The trouble starts
+when one falls behind, which we caused by freezing it for 0.4 s of every 0.55. It then lacks some writes, and the later ones wait.
+
+| what grew | to | now |
+|---|---|---|
+| Staged writes, on any heap | 192 MB | An eighth of a small heap, and at least 96 MB |
+| The log's buffer, since a checkpoint logs them all again in one step | 256 MB, beside the 128 MB that it was copied from | A step is cut into batches |
+| The decisions that wait. Their count was bounded, but a load's have 2,600 ids each | 8 bytes an object: 360 MB for that load | Ids are bounded too. Past that the replica copies |
+| A merge's buffers | 16 MB for each run, with the largest objects | One large object at a time |
+
+The second killed the node in our run. The sizes are by calculation. Single runs of 30 to 50 s:
+
+| heap, MB | before | with the first three mended |
+|---|---|---|
+| 256 | not run | survived, with 1 full collection |
+| 400 | out of memory, in the log's buffer | survived, with 1 |
+| 900 | survived, with 7 | survived, with 1 |
+
+The load of 45 million objects was not repeated, so which of these ended that node is not known.
 
 ## Earlier, with RocksDB
 

@@ -90,6 +90,9 @@ only once created, so an object that refers to a later batch is written twice. B
 keeps those to the parents, and keeps an assembly's parts on one page even when they link to other
 assemblies' parts. A killed import leaves unreachable objects, and nothing collects them.
 
+**Names are numbered by a hash table in scratch files.** They used to spill to RocksDB, which came with the server. Once the server
+had [its own store](compaction.md), that one map cost 92 MB of the download.
+
 **Import does not interpret values.** Of 56 respellings of a sample file, none was misread: text
 stays as typed, and ids must match exactly. Two led to changes. An empty file, as a failed export
 leaves, had "succeeded", and the error for `NaN` gave advice meant for users of the parser.
