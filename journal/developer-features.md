@@ -91,7 +91,8 @@ keeps those to the parents, and keeps an assembly's parts on one page even when 
 assemblies' parts. A killed import leaves unreachable objects, and nothing collects them.
 
 **Names are numbered by a hash table in scratch files.** They used to spill to RocksDB, which came with the server. Once the server
-had [its own store](compaction.md), that one map cost 92 MB of the download.
+had [its own store](compaction.md), that one map cost 92 MB of the download. With `-Xmx128m`, an import of 1,000,000 objects
+in 80 MB took 14 s and 132 MB of scratch before, and 11 s and 216 MB after (one run each).
 
 **Import does not interpret values.** Of 56 respellings of a sample file, none was misread: text
 stays as typed, and ids must match exactly. Two led to changes. An empty file, as a failed export
