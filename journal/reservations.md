@@ -73,12 +73,9 @@ One object's writers go one at a time, each for a grant and two durable rounds. 
 20 ms run, at 45 ms a commit; the same build and command then held a p99 of 118 ms, at 7 ms a commit. With a plan of 1 MB, which its
 writers upload whole, two runs reached 52 and 27 changes a second, and both queued for seconds.
 
-`silent --cache-mb 10 --seconds 20 --kill-node leader` kept every writer's wait to 1.2 s, but there the leader dies after the frozen
-reservations have lapsed. With `--seconds 5` it dies within their lease, and both such runs failed: waits of 8 s and 20 s, at load
-averages of 32 and 77, with syncs of 35 and 350 ms. Whether the machine or the fail-over caused that is not known. On the
-simulation's clock one writer behind one frozen holder waits under 2 s, at each of four moments of the fail-over.
+## A fail-over while frozen clients hold reservations
 
-Two more such runs, at load averages of 35 to 45, had longest waits of 6.1 and 2.9 s. Nothing hung in them: a new leader stood within
-half a second, and the second run's worst wait then fell second by second as the writers' backlog drained, at 40 ms a commit. A fifth run, with
-1,000 workstations at a load average of 13 to 19, waited 9.0 s, and the plan made only 33 changes a second. So the 2 s aim across a fail-over
-is missed, the machine's load does not explain it, and the cause is still to be found.
+`silent --cache-mb 10 --seconds 5 --kill-node leader` kills the leader within the frozen reservations' lease. Five runs on the busy machine had longest
+waits of 2.9 to 20 s, and we looked for something that hung. Nothing did. A new leader stands within half a second and the lease adds one more; the rest was
+the deck plan's backlog, 75 changes that drained at little more than the 50 a second that kept arriving. On an idle machine the wait was 2.2 s, and with
+[shorter turns](server-cpu.md) 1.6 s.

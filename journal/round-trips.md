@@ -20,6 +20,16 @@ For updates we guessed the same and were wrong. In `peak-b` neighbours write all
 in overloaded runs, against 1.18 to 1.37 with a sync first. Each client now measures how often its stale starts fail, and syncs first
 above 40% for reads and 15% for updates (`f49d82a`). One threshold of 15% for both raised `peak-a` to 1.57 requests.
 
+That held only while the servers were overloaded. A stale commit is turned away at the gateway for about what a sync costs, so one threshold of 50% now
+serves both (`d7b941d`). `peak-b` at 12,000 a second, single runs:
+
+| updates | workstations | requests per transaction | attempts | per server core-second | update p50 | workstation CPU |
+|---|---|---|---|---|---|---|
+| mostly sync first (`aae1009`) | 800 | 2.18, 2.21 | 1.23, 1.24 | 4,386, 4,260 | 11.7, 11.9 ms | 702, 698 µs |
+| mostly start on the cache (kept) | 900 | 1.64 | 1.37 | 4,686 | 9.9 ms | 712 µs |
+
+The second row also has Netty's pooled allocator, and fewer transactions for each workstation, so not all of its gain is the policy's.
+
 ## An update: stage then order, or both at once
 
 `1104f92` asks the sequencer as soon as the stage is sent. That breaks I1, so it only bounds what a safe version could gain.

@@ -28,7 +28,7 @@ A node's loop and its log each leave a least interval between turns under load, 
 
 | turn / sync interval | `peak-a` offered | server cores | per core-second | read p50 | hot write p50 |
 |---|---|---|---|---|---|
-| 400 / 1,000 µs (kept) | 30,000 | 2.42 | 12,421 | 3.1 ms | 10 ms |
+| 400 / 1,000 µs | 30,000 | 2.42 | 12,421 | 3.1 ms | 10 ms |
 | 800 / 2,000 µs | 30,000 | 2.04 | 14,743 | 4.3 ms | 32 ms |
 | 400 / 1,000 µs, later build | 26,000 | 2.39 | 10,899 | 2.6 ms | 11 ms |
 | 500 / 2,000 µs, quorum reads 900 µs apart | 26,000 | 2.25 | 11,551 | 3.0 ms | 15 ms |
@@ -66,17 +66,45 @@ reader always held the plan, its writers waited, and a 200 ms stall took seconds
 The second row also counts a body as short up to 10 ms instead of 4; 8 was kept. Once a queue had formed, scanning every waiting turn
 after each release took 10% of server time. A waiting turn is now looked at only when its blocker ends.
 
-That did not cure it. Two of four later runs on the idle machine collapsed into a backlog of seconds, one at only 6,500 a second, and the cause
-is not known. One suspect is that quick turns go in order of arrival, so that short readers and the plan's writers alternate. `72dfd2d` makes
-short readers patient. At 5,000 a second with the leader killed, on a shared machine, hot write p99 was 860 and 766 ms with it and 2,490 and
-913 ms without; the 2,490 was beside other heavy work. Neither build collapsed, so that shows nothing, and the change was taken out. The next step is
-a way to provoke the collapse at will.
+That did not cure it: see [overload.md](overload.md) for the backlogs that never ended, and the next section for the rest.
 
 When a follower was killed under `peak-b` at 2,600 a second (shared machine), the deck plan's writers waited 983 ms. A commit that was lost
 with its gateway kept its turn until the lease ran out. The sequencer now ends a node's reservations when its link breaks, and the same
 fault cost 294 ms. One run each.
 
+## A shorter turn at the hot object
+
+With the loop two thirds busy, a writer held the deck plan for about 10 ms, so its 50 changes a second used half of its time and the short readers'
+reservations most of the rest. Two changes (`e4a69be`), at 9,000 a second with 700 workstations:
+
+- A grant waited, like any verdict, for everything before it in the log. Under load that is always a durable round, spent *holding* the turn. It now
+  waits only for the last change to its own objects. So does a conflict.
+- Short readers give way to the writers. We had tried that before (`72dfd2d`) and seen nothing, because stalls drowned it.
+
+| each second's p99, median over the seconds without a stall | updates | deck plan |
+|---|---|---|
+| before | about 47 ms | about 55 ms |
+| after | about 29 ms | about 26 ms |
+
+## Lazy, unless someone waits
+
+Only the hot object's queue had forbidden a slower pace. So the pace is now relaxed, and the sequencer hurries the nodes on a commit's path for 4 ms
+when one turn holds up another. That happens 15 to 40 times a second. Settings were switched every 5 s within one run, twice each, since separate runs
+differ by more than the effect. Cores are those of the three loops and the three logs.
+
+| turn / fsync interval, µs (hurried) | `peak-a` at 18,000: loops, logs | read p99 of the better seconds | `peak-b` at 9,000: loops, logs | deck plan p99 |
+|---|---|---|---|---|
+| 400 / 1,000 | 1.55, 0.44 | 8 to 9 ms | 1.80, 0.40 | 15 to 28 ms |
+| 400 (200) / 3,000 (500) | 1.47, 0.27 | 7 to 9 ms | 1.78, 0.32 | 14 to 43 ms |
+| 400 / 3,000, never hurried | | | 1.80, 0.29 | 23 to 61 ms |
+| 800 (200) / 3,000 (500) | 1.38, 0.28 | 10 to 12 ms | | |
+| 1,200 (200) / 4,000 (500) | 1.30, 0.26 | 11 to 16 ms | | |
+
+We kept 500 (250) / 3,000 (500). We had expected the loop's pace to be worth twice as much. Most of the loop's cost is for each request, and
+the largest part of that is the kernel waking the client.
+
 ## Not tried
 
-io_uring, letting one replica of three sync lazily, connections between nodes that carry both directions, and client sockets on more than
-one thread. From the profile, none is worth more than about a tenth.
+Carrying small writes in the sequencer's log would save a durable round, but only where the voters are the shard's replicas, so only in the
+smallest clusters. Also io_uring, letting one replica of three sync lazily, connections between nodes that carry both directions, and client sockets on more than
+one thread. From the profile, none of these is worth more than about a tenth.

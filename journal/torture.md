@@ -43,8 +43,8 @@ times that they committed almost nothing after five seconds, and had not recover
 Each gateway admitted 3,072 commits, over a second's work between them. Clients and gateways took the delay
 for a failure and dropped their sessions, and reopening and resolving used up the rest.
 
-5812063 makes the gateway's limit fall while even its quickest commits are slow, and gives each client a window
-that halves on a refusal. The quickest commit is the signal because commits that wait for a reservation or a dead
+5812063, which [admission](overload.md) has since replaced, made the gateway's limit fall while even its quickest commits are slow, and gave each client a window
+that halves on a refusal. The quickest commit was the signal because commits that wait for a reservation or a dead
 shard are slow without any overload.
 
 | set-up | capacity | at three times | recovery |

@@ -50,6 +50,7 @@ record Setup(
             largeObjects ? 16 << 20 : world.spread(12 << 10, 64 << 10),
             world.spread(64, 1 << 20),
             world.chance(0.8) ? 1 << 30 : world.spread(32 << 10, 1 << 20),
-            world.chance(0.6) ? 300 * SECONDS : world.spread(2 * SECONDS, 6 * SECONDS)));
+            world.chance(0.6) ? 300 * SECONDS : world.spread(2 * SECONDS, 6 * SECONDS),
+            world.chance(0.7) ? 64 : 1));
   }
 }

@@ -91,7 +91,8 @@ final class Scene {
             1 << 24,
             1 << 20,
             1 << 30,
-            300 * second);
+            300 * second,
+            64);
     cluster = new Cluster(world, Conditions.CALM, tuning);
     cluster.found(3, 2, 3);
     await(

@@ -30,6 +30,7 @@ class SimulationTest {
             "node conflicts",
             "node commits_resolved",
             "node commits_parked",
+            "node updates_deferred",
             "node reservations_lapsed",
             "node sessions_lapsed",
             "node snapshots_sent",

@@ -20,12 +20,7 @@ import org.jspecify.annotations.Nullable;
  * wait for a turn or for a dead shard keep nobody out.
  */
 final class Admission {
-  private static final int LEAST = 64;
   private static final int MOST = 2048;
-
-  /** The room that a quiet gateway has for a sudden burst. */
-  private static final int BURST = 128;
-
   private static final int MOST_WAITING = 1 << 14;
   private static final int MOST_PER_STEP = 64;
   private static final long LONGEST_WAIT_MICROS = 1_000_000;
@@ -40,13 +35,17 @@ final class Admission {
   private record Waiter(long arrivedMicros, Consumer<Pass> onAdmitted) {}
 
   private final Context context;
+  private final int least;
+
+  /** The room that a quiet gateway has for a sudden burst. */
+  private final int burst;
 
   /** The passes that count, the oldest first. */
   private final LinkedHashSet<Pass> passes = new LinkedHashSet<>();
 
   private final ArrayDeque<Waiter> waiting = new ArrayDeque<>();
   private final Period period = new Period(100_000);
-  private int limit = BURST;
+  private int limit;
   private long unloadedMicros;
 
   // Of this period.
@@ -55,6 +54,9 @@ final class Admission {
 
   Admission(Context context) {
     this.context = context;
+    least = context.tuning().leastUpdates();
+    burst = 2 * least;
+    limit = burst;
   }
 
   int limit() {
@@ -134,11 +136,14 @@ final class Admission {
 
   private void adapt(long medianMicros) {
     // With so few let in, what slowness remains is not of this gateway's making.
-    if (medianMicros < unloadedMicros || limit == LEAST) {
+    if (medianMicros < unloadedMicros || limit == least) {
       unloadedMicros = medianMicros;
     }
     boolean slow = medianMicros > unloadedMicros + Math.max(unloadedMicros / 2, SLACK_MICROS);
-    int next = slow ? limit * 7 / 8 : Math.min(limit * 9 / 8, Math.max(BURST, 2 * mostPasses));
-    limit = Math.clamp(next, LEAST, MOST);
+    int next =
+        slow
+            ? limit * 7 / 8
+            : Math.min(Math.ceilDiv(limit * 9, 8), Math.max(burst, 2 * mostPasses));
+    limit = Math.clamp(next, least, MOST);
   }
 }

@@ -16,6 +16,7 @@ import dev.keelson.protocol.Limits;
  *     pages
  * @param shardBytes a shard's soft size cap
  * @param deadNodeMicros the silence after which a node's replicas are rebuilt on others
+ * @param leastUpdates how many updates a gateway lets run at once, however slow the cluster is
  */
 public record Tuning(
     long checkpointBytes,
@@ -27,7 +28,8 @@ public record Tuning(
     long stagedBytes,
     long valueCacheBytes,
     long shardBytes,
-    long deadNodeMicros) {
+    long deadNodeMicros,
+    int leastUpdates) {
 
   /** The defaults for a node with this much heap. */
   public static Tuning forHeap(long heapBytes) {
@@ -41,7 +43,8 @@ public record Tuning(
         Math.max(leastStagedBytes(heapBytes), heapBytes / 12),
         heapBytes / 32,
         8L << 30,
-        300_000_000);
+        300_000_000,
+        64);
   }
 
   /** Room for three of the largest transactions, or on a small heap for one and a half. */
