@@ -1,5 +1,6 @@
 package dev.keelson.client.internal;
 
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.util.ArrayDeque;
@@ -8,8 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The room that a client has for new objects in one history. */
 final class Space {
-  /** Larger batches would fill one shard at a time. */
   private static final int MOST_PAGES_AT_ONCE = 256;
+
+  /**
+   * So many full batches come from one shard. What is created together is mostly changed together,
+   * and a commit to one shard takes half the messages of one to two.
+   */
+  private static final int BATCHES_A_SHARD = 8;
 
   private static final int MOST_HOMES = 1024;
   private static final int MOST_PAGES_A_HOME = 64;
@@ -23,6 +29,8 @@ final class Space {
   private final LinkedHashMap<Long, ArrayDeque<Long>> overflow = new LinkedHashMap<>();
 
   private int batchPages = 1;
+  private long fullBatches;
+  private long lastPage;
 
   Space(Session session, Cache cache, long timeoutNanos) {
     this.session = session;
@@ -36,18 +44,20 @@ final class Space {
 
   /** A page that is empty and that nobody else will ever be given. */
   long takeEmptyPage() {
-    int pages;
+    Request.Allocate request;
     synchronized (session) {
       if (!empty.isEmpty()) {
         return empty.removeFirst();
       }
-      pages = batchPages;
+      boolean stays = batchPages == MOST_PAGES_AT_ONCE && ++fullBatches % BATCHES_A_SHARD != 0;
+      request = new Request.Allocate(stays ? Ids.of(lastPage, 0) : 0, batchPages);
       batchPages = Math.min(batchPages * 2, MOST_PAGES_AT_ONCE);
     }
     Reply.Allocated allocated =
         new Caller(session, timeoutNanos)
-            .call(cache, new Request.Allocate(0, pages), Reply.Allocated.class);
+            .call(cache, request, Reply.Allocated.class);
     synchronized (session) {
+      lastPage = allocated.firstPage();
       for (int i = 1; i < allocated.pages(); i++) {
         empty.add(allocated.firstPage() + i);
       }
