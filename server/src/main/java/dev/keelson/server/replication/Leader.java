@@ -157,17 +157,25 @@ final class Leader {
             && progress.match >= Math.max(openingIndex, log.baseIndex()));
   }
 
+  /**
+   * A learner can do nothing with an entry until it is committed, so it is sent none before. That
+   * spares it a second message, and keeps short the turns in which the leader only proposes.
+   */
   void replicate(long commitIndex) {
     long now = context.now();
+    List<Integer> voters = log.voters();
     followers.forEach(
         (node, progress) -> {
           if (progress.next <= log.baseIndex()) {
             progress.probing = true;
           }
+          long last = voters.contains(node) ? log.lastIndex() : commitIndex;
           while (!progress.probing
-              && progress.next <= log.lastIndex()
+              && progress.next <= last
               && log.weightBetween(progress.match, progress.next - 1) < WINDOW_WEIGHT) {
-            send(node, progress, log.entriesFrom(progress.next, MESSAGE_WEIGHT), commitIndex);
+            List<LogEntry> entries = log.entriesFrom(progress.next, MESSAGE_WEIGHT);
+            int count = (int) Math.min(entries.size(), last - progress.next + 1);
+            send(node, progress, entries.subList(0, count), commitIndex);
           }
           boolean news =
               !progress.probing && progress.sentCommit < Math.min(commitIndex, progress.next - 1);
