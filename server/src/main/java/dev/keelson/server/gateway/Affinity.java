@@ -17,12 +17,14 @@ import java.util.List;
  * this every gateway talks to every node, and the larger the cluster, the less a message carries.
  *
  * <p>No node is referred more than an even share, so a shard that everyone writes draws no crowd.
+ * The exception is that the leader, for whose turns every commit waits, sends all its writers away.
  */
 final class Affinity {
   /** A commit to the shard adds one, and any other costs three, so it needs most of them. */
   private static final int CONVINCING = 8;
 
   private static final int AGAINST = 3;
+  private static final int NODES_TO_SPARE_LEADER = 6;
 
   private final Context context;
   private final Raft raft;
@@ -47,7 +49,7 @@ final class Affinity {
     }
     Part home = null;
     for (Part part : parts) {
-      if (part.isOn(context.node())) {
+      if (part.isOn(context.node()) && !sendsWritersAway()) {
         home = null;
         break;
       } else if (part.shard() == session.homeShard) {
@@ -79,12 +81,19 @@ final class Affinity {
                     .forEach(session -> referTo(node, session)));
   }
 
+  /** With fewer nodes, the others would gain more work than the leader's turns are worth. */
+  private boolean sendsWritersAway() {
+    return raft.leader() == context.node()
+        && feed.ledger().topology().nodes().size() >= NODES_TO_SPARE_LEADER;
+  }
+
   /** Only to a replica that has just answered, and not to the leader, which has enough to do. */
   private void refer(Session session, Part home) {
     Topology topology = feed.ledger().topology();
     int share = 1 + (sessions.all().size() + referred) / topology.nodes().size();
     home.holders()
-        .filter(node -> node != raft.leader() && referredTo.get(node) < share)
+        .filter(node -> node != raft.leader())
+        .filter(node -> sendsWritersAway() || referredTo.get(node) < share)
         .boxed()
         .flatMap(node -> topology.node(node).stream())
         .filter(node -> !node.draining())
