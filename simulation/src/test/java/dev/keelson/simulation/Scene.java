@@ -25,7 +25,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 
-/** A calm cluster of three nodes, for scripts in which one thing goes wrong at one moment. */
+/** A calm cluster, for scripts in which one thing goes wrong at one moment. */
 final class Scene {
   final World world = new World(1, null);
   final Cluster cluster;
@@ -79,6 +79,10 @@ final class Scene {
   }
 
   Scene(int rememberedChanges) {
+    this(3, rememberedChanges);
+  }
+
+  Scene(int nodes, int rememberedChanges) {
     long second = World.SECONDS;
     Tuning tuning =
         new Tuning(
@@ -94,7 +98,7 @@ final class Scene {
             300 * second,
             64);
     cluster = new Cluster(world, Conditions.CALM, tuning);
-    cluster.found(3, 2, 3);
+    cluster.found(nodes, 2, 3);
     await(
         "readiness",
         () -> cluster.machines().stream().allMatch(m -> m.status().waiting().isEmpty()));

@@ -54,8 +54,7 @@ final class Space {
       batchPages = Math.min(batchPages * 2, MOST_PAGES_AT_ONCE);
     }
     Reply.Allocated allocated =
-        new Caller(session, timeoutNanos)
-            .call(cache, request, Reply.Allocated.class);
+        new Caller(session, timeoutNanos).call(cache, request, Reply.Allocated.class);
     synchronized (session) {
       lastPage = allocated.firstPage();
       for (int i = 1; i < allocated.pages(); i++) {

@@ -1,0 +1,70 @@
+package dev.keelson.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.client.ClientOptions;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.NodeStatus;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Tap;
+import dev.keelson.simulation.world.World;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What keeps messages few where there are more nodes than replicas and voters. */
+final class LargerClusterTest {
+  private final Scene scene = new Scene(6, 1 << 12);
+
+  @Test
+  void whatIsCreatedInBulkLiesInLongRunsOnSeveralShards() {
+    scene.world.run(World.SECONDS); // Until the leader has heard that the shards have room.
+    long[] ids = scene.connect(scene.leader()).create(5_000);
+    int[] shards = Arrays.stream(ids).skip(256).mapToInt(Ids::shard).toArray();
+    assertThat(IntStream.range(1, shards.length).filter(i -> shards[i] != shards[i - 1]))
+        .hasSize(2);
+  }
+
+  @Test
+  void aLearnerIsSentOnlyWhatIsCommitted() {
+    NodeStatus.Member learner =
+        scene.leader().status().members().stream().filter(m -> !m.voter()).findAny().orElseThrow();
+    List<PeerMessage.Append> sent = new ArrayList<>();
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            if (to == learner.node()
+                && message instanceof PeerMessage.Append append
+                && !append.entries().isEmpty()) {
+              sent.add(append);
+            }
+            return true;
+          }
+        });
+    Scene.User user = scene.connect(scene.leader());
+    user.increment(user.create(1)[0]);
+    assertThat(sent)
+        .isNotEmpty()
+        .allMatch(
+            append -> append.previousIndex() + append.entries().size() <= append.commitIndex());
+  }
+
+  @Test
+  void theLeaderSendsItsWritersAway() {
+    String[] all = scene.cluster.machines().stream().map(Machine::address).toArray(String[]::new);
+    List<Scene.User> users = new ArrayList<>();
+    while (scene.leader().measure("sessions") < 4) {
+      users.add(scene.connect(scene.leader(), _ -> ClientOptions.of(all).withCacheBytes(1 << 22)));
+    }
+    for (Scene.User user : users) {
+      long id = user.create(1)[0];
+      IntStream.range(0, 12).forEach(_ -> user.increment(id));
+    }
+    scene.world.run(World.SECONDS);
+    assertThat(scene.leader().measure("sessions")).isZero();
+  }
+}
