@@ -69,6 +69,10 @@ final class BenchCommand implements Callable<Integer> {
 
   private Report run(Cleanup cleanup) throws IOException, InterruptedException {
     Store store = Store.named(serverOptions.store);
+    // Speeding a few workstations up would measure their conflicts with their neighbours.
+    if (trafficOptions.searches() && shipOptions.objects == null) {
+      size.raiseDefaultTo(WorkerOptions.ampleCaches(shipOptions.ship(size)));
+    }
     Traffic traffic = trafficOptions.traffic(size);
     Load load = trafficOptions.load(traffic, store);
     Load saturation = trafficOptions.saturation(traffic, store);

@@ -6,6 +6,8 @@ import picocli.CommandLine.Option;
 
 /** The options that both the ship and the traffic depend on. */
 final class FleetSize {
+  private static final int MOST_BY_DEFAULT = 1000;
+
   @Option(
       names = "--workload",
       paramLabel = "NAME",
@@ -15,7 +17,8 @@ final class FleetSize {
   @Option(
       names = "--workstations",
       paramLabel = "N",
-      description = "Default: 200; 2,500 in storm; 1,000 in spiral and silent.")
+      description =
+          "Default: 200, or with --rate max up to 1,000 as memory allows; 2,500 in storm; 1,000 in spiral and silent.")
   @Nullable Integer workstations;
 
   @Option(
@@ -30,6 +33,13 @@ final class FleetSize {
       paramLabel = "N",
       description = "Further tiny pages that each workstation caches and never reads.")
   int coldPages;
+
+  /** Unless their number was given, takes as many workstations as fit, within reason. */
+  void raiseDefaultTo(long fitting) {
+    if (workstations == null && workload.workstations() < MOST_BY_DEFAULT) {
+      workstations = Math.clamp(fitting, workload.workstations(), MOST_BY_DEFAULT);
+    }
+  }
 
   int workstations() {
     return workstations == null

@@ -5,6 +5,7 @@ import dev.keelson.bench.load.Caches;
 import dev.keelson.bench.run.Fleet;
 import dev.keelson.bench.run.Machine;
 import dev.keelson.bench.run.Roster;
+import dev.keelson.bench.ship.Ship;
 import dev.keelson.bench.store.Endpoint;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -51,6 +52,11 @@ final class WorkerOptions {
       paramLabel = "ARG",
       description = "Passed to each worker's JVM. Repeatable.")
   List<String> jvmArguments = new ArrayList<>();
+
+  /** How many caches that need never evict the memory has room for. */
+  static long ampleCaches(Ship ship) {
+    return (long) (MEMORY_SHARE * Machine.memoryBytes() / Caches.ampleBytes(ship));
+  }
 
   Caches caches(Roster roster, int coldPages) {
     Require.that(
