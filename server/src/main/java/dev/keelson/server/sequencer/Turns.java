@@ -1,23 +1,15 @@
 package dev.keelson.server.sequencer;
 
-import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Counter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -50,8 +42,7 @@ final class Turns {
   private static final long LIFE_MICROS = Limits.RESERVATION_LIFE_MILLIS * 1000;
   private static final long LONGEST_ROUND_MICROS = 1 << 21;
   private static final long SHORT_ROUND_MICROS = 1 << 16;
-  private static final long NO_PLACE = Long.MAX_VALUE;
-  private static final int MOST_PASSES = 32;
+
   private static final int MOST_READERS_SEEN = 64;
   private static final int MOST_CLAIMS = 1 << 20;
   private static final int MOST_TURNS = 1 << 14;
@@ -66,97 +57,17 @@ final class Turns {
     void onHoldingUp(int gateway, long[] writtenPages);
   }
 
-  private record Claim(Turn turn, long page, long shared, long exclusive) {
-    boolean clashesWith(Claim other) {
-      return (exclusive & (other.shared | other.exclusive)) != 0 || (shared & other.exclusive) != 0;
-    }
-  }
-
-  /**
-   * A page's claims in order of arrival. A hot object's many readers need not look at each other.
-   */
-  private record PageClaims(ArrayDeque<Claim> writing, ArrayDeque<Claim> reading) {
-    ArrayDeque<Claim> like(Claim claim) {
-      return claim.exclusive != 0 ? writing : reading;
-    }
-
-    /** Visits the claims that clash with this one. */
-    void forEachClash(Claim claim, Consumer<Turn> visitor) {
-      Consumer<Claim> ifClashing =
-          other -> {
-            if (claim.clashesWith(other)) {
-              visitor.accept(other.turn);
-            }
-          };
-      writing.forEach(ifClashing);
-      if (claim.exclusive != 0) {
-        reading.forEach(ifClashing);
-      }
-    }
-  }
-
-  private static final class Turn {
-    /** The reservation's number, or 0 for a commit, which needs its turn for an instant only. */
-    final long id;
-
-    final String owner;
-    final long arrival;
-    final List<Claim> claims = new ArrayList<>();
-
-    /** The waiting turns that need not be looked at again until this one ends. */
-    final List<Turn> blocked = new ArrayList<>(0);
-
-    /** For a patient turn, the time between its boundaries. For a quick one, 0. */
-    long roundMicros;
-
-    long placeMicros = NO_PLACE;
-
-    /** Whether its place is another's. It passes that on to nobody, so the place ends in time. */
-    boolean joined;
-
-    /** The node through which it was last asked for. */
-    int gateway;
-
-    int timesPassed;
-    Waiter waiter;
-    boolean granted;
-    boolean ended;
-    long leaseMicros = Long.MAX_VALUE;
-    long lifeMicros = Long.MAX_VALUE;
-
-    Turn(long id, String owner, long arrival, Waiter waiter) {
-      this.id = id;
-      this.owner = owner;
-      this.arrival = arrival;
-      this.waiter = waiter;
-    }
-
-    /** Of two turns that clash, whether this one must let the other end first. */
-    boolean waitsFor(Turn other) {
-      if (placeMicros != NO_PLACE) {
-        return other.granted || ORDER.compare(other, this) < 0;
-      }
-      return other.placeMicros != NO_PLACE
-          ? other.roundMicros != 0
-          : other.arrival < arrival && other.timesPassed >= MOST_PASSES;
-    }
-  }
-
-  private static final Comparator<Turn> ORDER =
-      Comparator.<Turn>comparingLong(turn -> turn.placeMicros)
-          .thenComparingLong(turn -> turn.arrival);
-
   private final Context context;
   private final Bottleneck bottleneck;
   private final Long2ObjectLinkedOpenHashMap<Turn> reservations =
       new Long2ObjectLinkedOpenHashMap<>();
-  private final Long2ObjectOpenHashMap<PageClaims> claimsByPage = new Long2ObjectOpenHashMap<>();
+  private final Claims claims = new Claims();
 
   /** The waiting turns that may have become free. */
-  private final PriorityQueue<Turn> unexamined = new PriorityQueue<>(ORDER);
+  private final PriorityQueue<Turn> unexamined = new PriorityQueue<>(Turn.ORDER);
 
   private long arrivals;
-  private int claimCount;
+
   private int turnCount;
 
   Turns(Context context, Bottleneck bottleneck) {
@@ -190,8 +101,7 @@ final class Turns {
   /** Whether a holder has reserved one of these objects. */
   boolean isReserved(long[] ids) {
     for (long id : ids) {
-      if (claimsByPage.get(Ids.page(id)) instanceof PageClaims claims
-          && (isHeld(id, claims.writing) || isHeld(id, claims.reading))) {
+      if (claims.isHeld(id)) {
         return true;
       }
     }
@@ -231,7 +141,7 @@ final class Turns {
         if (blocker.granted && blocker.blocked.size() == 1) {
           reportHoldingUp(blocker);
         }
-      } else if (turn.placeMicros == NO_PLACE) {
+      } else if (turn.placeMicros == Turn.NO_PLACE) {
         place(turn);
       } else {
         grant(turn);
@@ -259,36 +169,16 @@ final class Turns {
   }
 
   private boolean enqueue(Turn turn, ObjectSet shared, ObjectSet exclusive) {
-    if (claimCount + shared.pageCount() + exclusive.pageCount() > MOST_CLAIMS
+    if (claims.count() + shared.pageCount() + exclusive.pageCount() > MOST_CLAIMS
         || turnCount >= MOST_TURNS) {
       turn.waiter.onTurn(false);
       return false;
     }
-    for (int i = 0; i < exclusive.pageCount(); i++) {
-      turn.claims.add(
-          new Claim(
-              turn,
-              exclusive.page(i),
-              shared.maskOf(exclusive.page(i)) & ~exclusive.mask(i),
-              exclusive.mask(i)));
-    }
-    for (int i = 0; i < shared.pageCount(); i++) {
-      if (exclusive.maskOf(shared.page(i)) == 0) {
-        turn.claims.add(new Claim(turn, shared.page(i), shared.mask(i), 0));
-      }
-    }
-
-    for (Claim claim : turn.claims) {
-      claimsByPage
-          .computeIfAbsent(
-              claim.page, _ -> new PageClaims(new ArrayDeque<>(1), new ArrayDeque<>(1)))
-          .like(claim)
-          .add(claim);
-    }
+    claims.add(turn, shared, exclusive);
     if (turn.roundMicros == 0) {
       takePlace(turn, context.now());
     }
-    claimCount += turn.claims.size();
+
     turnCount++;
     unexamined.add(turn);
     return true;
@@ -303,10 +193,10 @@ final class Turns {
   /** Of the turns that this one must wait for, the one likely to end last; or null. */
   private @Nullable Turn lastBlockerOf(Turn turn) {
     @Nullable Turn[] last = {null};
-    forEachClash(
+    claims.forEachClash(
         turn,
         other -> {
-          if (turn.waitsFor(other) && (last[0] == null || ORDER.compare(other, last[0]) > 0)) {
+          if (turn.waitsFor(other) && (last[0] == null || Turn.ORDER.compare(other, last[0]) > 0)) {
             last[0] = other;
           }
         });
@@ -316,7 +206,7 @@ final class Turns {
   /** Gives a patient turn its place, ahead of any earlier ones that still cannot have theirs. */
   private void place(Turn turn) {
     Set<Turn> passed = new HashSet<>();
-    forEachClash(
+    claims.forEachClash(
         turn,
         other -> {
           if (other.arrival < turn.arrival && passed.add(other)) {
@@ -330,21 +220,18 @@ final class Turns {
 
   /** Its own place, or the earliest of an overdue turn that waits to read the same object. */
   private void takePlace(Turn turn, long ownMicros) {
-    long place = ownMicros;
-    for (Claim claim : turn.claims) {
-      Iterator<Claim> oldestFirst = claimsOn(claim).reading.iterator();
-      for (int i = 0; i < MOST_READERS_SEEN && oldestFirst.hasNext(); i++) {
-        Claim other = oldestFirst.next();
-        Turn reader = other.turn;
-        if ((claim.shared & other.shared) != 0
-            && !reader.granted
-            && !reader.joined
-            && reader.roundMicros >= turn.roundMicros
-            && reader.placeMicros < context.now()) {
-          place = Math.min(place, reader.placeMicros);
-        }
-      }
-    }
+    long now = context.now();
+    long place =
+        claims
+            .fellowReaders(turn, MOST_READERS_SEEN)
+            .filter(
+                reader ->
+                    !reader.granted
+                        && !reader.joined
+                        && reader.roundMicros >= turn.roundMicros
+                        && reader.placeMicros < now)
+            .mapToLong(reader -> reader.placeMicros)
+            .reduce(ownMicros, Math::min);
     turn.placeMicros = place;
     turn.joined = place != ownMicros;
   }
@@ -365,41 +252,20 @@ final class Turns {
       bottleneck.onHoldingUp(
           turn.gateway,
           turn.claims.stream()
-              .filter(claim -> claim.exclusive != 0)
-              .mapToLong(Claim::page)
+              .filter(claim -> claim.exclusive() != 0)
+              .mapToLong(Claims.Claim::page)
               .toArray());
     }
   }
 
   private void end(Turn turn) {
     reservations.remove(turn.id);
-    for (Claim claim : turn.claims) {
-      PageClaims claims = claimsOn(claim);
-      claims.like(claim).remove(claim);
-      if (claims.writing.isEmpty() && claims.reading.isEmpty()) {
-        claimsByPage.remove(claim.page);
-      }
-    }
-    claimCount -= turn.claims.size();
+    claims.remove(turn);
     turnCount--;
     turn.ended = true;
     unexamined.addAll(turn.blocked);
     if (!turn.granted) {
       turn.waiter.onTurn(false);
     }
-  }
-
-  private void forEachClash(Turn turn, Consumer<Turn> visitor) {
-    turn.claims.forEach(claim -> claimsOn(claim).forEachClash(claim, visitor));
-  }
-
-  private PageClaims claimsOn(Claim claim) {
-    return Objects.requireNonNull(claimsByPage.get(claim.page));
-  }
-
-  private static boolean isHeld(long id, ArrayDeque<Claim> claims) {
-    return claims.stream()
-        .anyMatch(
-            claim -> claim.turn.granted && ((claim.shared | claim.exclusive) & Ids.bit(id)) != 0);
   }
 }
