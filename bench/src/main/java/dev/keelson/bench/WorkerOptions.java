@@ -61,7 +61,15 @@ final class WorkerOptions {
   Caches caches(Roster roster, int coldPages) {
     Require.that(
         coldPages <= roster.ship().coldPages(), "The ship was loaded with fewer --cold-pages");
-    long working = Math.max(1, roster.slice().of(0, roster.traffic().working()).count());
+    int latecomers = roster.traffic().upheaval().latecomers();
+    long working =
+        Math.max(
+            1,
+            roster
+                .slice()
+                .of(0, roster.traffic().working())
+                .map(number -> number < latecomers ? 2 : 1)
+                .sum());
     long bytes =
         cacheMegabytes == null
             ? Math.min(
