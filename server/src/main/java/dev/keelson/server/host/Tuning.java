@@ -7,7 +7,7 @@ import dev.keelson.protocol.Limits;
  *
  * @param checkpointBytes applied or logged bytes that start a checkpoint
  * @param checkpointMicros the longest time between checkpoints while anything changes
- * @param historyBytes the memory for old versions; pinned ones may take as much again
+ * @param historyBytes the memory for old versions; with pinned ones, up to twice that
  * @param historyMicros how long old versions are kept unless pinned
  * @param rememberedChanges how many changed ids the gateway remembers, a power of two
  * @param retainedLogBytes how much of the sequencer's log is kept for nodes that lag

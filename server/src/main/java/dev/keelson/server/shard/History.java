@@ -8,7 +8,7 @@ import dev.keelson.server.support.Context;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -173,39 +173,41 @@ final class History {
     current.stored = stored;
   }
 
-  /** Drops generations past the caps on time and bytes, oldest first and pinned ones last. */
-  void collect(Collection<Long> pins) {
+  /**
+   * Drops generations past the caps on time and bytes, oldest first. Pinned ones are spared as far
+   * as there is room, in the order of the pins, and the rest of them go like any other.
+   */
+  void collect(List<Long> pins) {
     Tuning tuning = context.tuning();
-    List<Span> closed =
-        List.copyOf(spans.subList(0, spans.size() - (current.stored == null ? 2 : 1)));
-    long unpinnedBytes = bytes();
-    List<Span> pinned = closed.stream().filter(span -> isPinned(span, pins)).toList();
-    long pinnedBytes = pinned.stream().mapToLong(span -> span.generation.bytes()).sum();
-    unpinnedBytes -= pinnedBytes;
-    for (Span span : closed) {
-      if (!pinned.contains(span)
-          && (unpinnedBytes > tuning.historyBytes()
-              || context.now() - span.closedMicros > tuning.historyMicros())) {
-        unpinnedBytes -= drop(span);
+    List<Span> unpinned =
+        new ArrayList<>(spans.subList(0, spans.size() - (current.stored == null ? 2 : 1)));
+    long pinnedBytes = 0;
+    for (long pin : pins) {
+      for (Iterator<Span> each = unpinned.iterator(); each.hasNext(); ) {
+        Span span = each.next();
+        long withIt = pinnedBytes + span.generation.bytes();
+        if ((pinnedBytes == 0 || withIt <= tuning.historyBytes() * 3 / 2) && serves(span, pin)) {
+          pinnedBytes = withIt;
+          each.remove();
+        }
       }
     }
-    // The oldest pin is likely a backup or an export, which has the most to lose.
-    for (Span span : pinned.reversed()) {
-      if (pinnedBytes > tuning.historyBytes() && !span.equals(pinned.getFirst())) {
-        pinnedBytes -= drop(span);
+    long excessBytes =
+        bytes() - Math.min(pinnedBytes + tuning.historyBytes(), 2 * tuning.historyBytes());
+    for (Span span : unpinned) {
+      if (excessBytes > 0 || context.now() - span.closedMicros > tuning.historyMicros()) {
+        excessBytes -= drop(span);
       }
     }
   }
 
-  private boolean isPinned(Span span, Collection<Long> pins) {
+  /** Whether the snapshot is read from this span, for some shard. */
+  private boolean serves(Span span, long snapshot) {
     Span next = spans.get(spans.indexOf(span) + 1);
-    return pins.stream()
-        .anyMatch(
-            pin ->
-                span.from
-                    .keySet()
-                    .intStream()
-                    .anyMatch(shard -> span.covers(shard, pin) && !next.covers(shard, pin)));
+    return span.from
+        .keySet()
+        .intStream()
+        .anyMatch(shard -> span.covers(shard, snapshot) && !next.covers(shard, snapshot));
   }
 
   private long drop(Span span) {

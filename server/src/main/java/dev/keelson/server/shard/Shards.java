@@ -20,6 +20,7 @@ import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,9 @@ public final class Shards implements Feed.Listener {
   private static final int VERSIONS_PER_STEP = 10_000;
   private static final long MOST_LOG_BACKLOG_BYTES = 2L * Limits.TRANSACTION_BYTES;
   private static final long PIN_MICROS = Limits.SESSION_LEASE_MILLIS * 1000;
+
+  /** A pin that has not been heard of for this long is probably of a snapshot that was closed. */
+  private static final long PIN_RENEWED_MICROS = 3_500_000;
 
   /** What to store, and what to tell the shards once it is stored. */
   public record Cut(
@@ -165,7 +169,7 @@ public final class Shards implements Feed.Listener {
   public void tick() {
     if (collecting.isDue(context.now())) {
       pins.values().removeIf(lapse -> lapse < context.now());
-      history.collect(pins.keySet());
+      history.collect(pinsByPriority());
       long backlogIds = replicas.values().stream().mapToLong(Replica::backlogIds).sum();
       replicas.values().forEach(replica -> replica.boundBacklog(backlogIds));
       staging.expire(
@@ -264,6 +268,15 @@ public final class Shards implements Feed.Listener {
         new NodeStatus.Measure("pinned_snapshots", pins.size()),
         new NodeStatus.Measure(
             "unapplied_decisions", replicas.values().stream().mapToLong(Replica::backlog).sum()));
+  }
+
+  /** Those still being renewed come first, and of them the oldest, which has the most to lose. */
+  private List<Long> pinsByPriority() {
+    long renewedLapse = context.now() + PIN_MICROS - PIN_RENEWED_MICROS;
+    return pins.entrySet().stream()
+        .sorted(Comparator.comparing(pin -> pin.getValue() < renewedLapse))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private void open(ReplicaImage image) {

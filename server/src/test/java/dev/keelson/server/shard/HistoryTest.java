@@ -57,6 +57,21 @@ class HistoryTest {
     assertThat(pictures.get(1).released).isTrue();
   }
 
+  @Test
+  void pinsPastTheCapLastAsLongAsAnUnpinnedSnapshotWould() {
+    history.startShard(0, 0);
+    for (long number = 1; number <= 12; number++) {
+      history.add(ID, number, false, new byte[240 << 10]);
+      store(history.cut(Map.of(0, number)));
+    }
+    history.collect(LongStream.rangeClosed(1, 11).boxed().toList());
+    assertThat(history.bytes()).isLessThanOrEqualTo(2 << 20);
+    for (long kept : new long[] {1, 5, 11}) {
+      assertThat(read(kept).number()).isEqualTo(kept);
+    }
+    assertThat(history.at(0, 8)).isNull();
+  }
+
   /** Writes one version a commit, with a checkpoint after every fifth. */
   private void writeVersions(long first, long last) {
     history.startShard(0, first - 1);
