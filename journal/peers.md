@@ -12,7 +12,21 @@ machine, per server core-second at saturation:
 
 Ours have the study's 1,000,000 objects and 8 server cores, but 32 transactions in flight, and 2% of
 transactions still fetch a stray assembly. PostgreSQL's `peak-a` is 18% under the aim, and its worst
-run 28%. Every run is in `docs/benchmarks.md`.
+run 28%.
+
+Transactions per server core-second, for each run, with 8 server cores of a 32-core AMD EPYC virtual
+machine. 145 workstations have a ship of 1,000,000 objects. Ignite's two workloads ran at the same
+time, each on half of the machine.
+
+| peer | workstations | `peak-a` | `peak-b` |
+|---|---|---|---|
+| PostgreSQL | 145 | 3,575, 3,737, 3,146 | 909, 1,008, 893 |
+| | 400 | 3,445, 3,685, 3,456 | 912, 987, 863 |
+| with `--server-cores 4` | 400 | 3,656 | 1,019 |
+| Ignite | 145 | 501 | 196 |
+| | 400 | 589 | no figure: the run hung |
+
+Ignite's rows are from `c2bc1df`, with one primary. Spread primaries, which the driver now has, were up to 37% slower.
 
 ## Tuning
 
