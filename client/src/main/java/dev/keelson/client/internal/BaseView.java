@@ -119,7 +119,7 @@ abstract class BaseView implements View {
     }
     T value = decoder.decode(at.copyOfValue());
     if (holder != null && value != null) {
-      synchronized (session) {
+      try (var _ = session.lock()) {
         cache.keepDecoded(id, number, decoder, value);
       }
     }

@@ -179,7 +179,7 @@ final class CacheFile {
     Cache cache;
     List<Page> pages;
     boolean afresh;
-    synchronized (session) {
+    try (var _ = session.lock()) {
       cache = session.cache();
       afresh = cache != saving || file.size() > 2 * cache.bytes() + SLACK_BYTES;
       pages = cache.pages();
@@ -220,7 +220,7 @@ final class CacheFile {
   private void append(RecordFile to, Cache cache, List<Page> pages) throws IOException {
     for (Page page : pages) {
       SavedPages record;
-      synchronized (session) {
+      try (var _ = session.lock()) {
         page.saved = true;
         record = capture(cache, page);
       }
@@ -247,7 +247,7 @@ final class CacheFile {
   }
 
   private SavedPages index(Cache cache) {
-    synchronized (session) {
+    try (var _ = session.lock()) {
       List<Page> pages = cache.byRecency();
       return new SavedPages.Index(
           cache.identity(),

@@ -105,7 +105,7 @@ public final class Client implements Database {
         cache -> {
           fetcher.sync(cache, fetcher.newDeadline());
           PinnedView view = new PinnedView(session, fetcher, cache, timeoutNanos);
-          synchronized (session) {
+          try (var _ = session.lock()) {
             session.postHeartbeat();
           }
           session.flush();
@@ -158,13 +158,13 @@ public final class Client implements Database {
   }
 
   void count(Consumer<Counters> change) {
-    synchronized (session) {
+    try (var _ = session.lock()) {
       change.accept(session.counters);
     }
   }
 
   Space spaceIn(Cache cache) {
-    synchronized (session) {
+    try (var _ = session.lock()) {
       if (cache.isVoid()) {
         throw new HistoryChangedException();
       } else if (space == null || space.isVoid()) {

@@ -73,7 +73,7 @@ final class Committer {
       long[] lockIds = locks.covering(incarnation, tx.reads, tx.writes.ids());
       caller.checkTime();
       TxId id;
-      synchronized (session) {
+      try (var _ = session.lock()) {
         id = incarnation.takeId();
       }
       if (id == null) {
@@ -102,7 +102,7 @@ final class Committer {
           caller.pauseAfter(refused);
         }
         case Refused refused when refused.reason() == Reason.UNKNOWN_CLIENT -> {
-          synchronized (session) {
+          try (var _ = session.lock()) {
             incarnation.onForgotten();
           }
         }
@@ -120,7 +120,7 @@ final class Committer {
   }
 
   Outcome resolve(Cache cache, Doubt doubt) {
-    synchronized (session) {
+    try (var _ = session.lock()) {
       if (doubt.identity() != cache.identity()) {
         return new Outcome.Unknown();
       }
@@ -142,7 +142,7 @@ final class Committer {
     if (exchange.sent && (reply == null || reply instanceof Reply.Unknown)) {
       reply = settle(incarnation, commit.id(), onReply, caller);
     }
-    synchronized (session) {
+    try (var _ = session.lock()) {
       incarnation.settle(commit.id());
     }
     if (reply == null) {
@@ -165,7 +165,7 @@ final class Committer {
       failure = e;
     }
     InDoubtException inDoubt;
-    synchronized (session) {
+    try (var _ = session.lock()) {
       incarnation.retireLane();
       inDoubt = new InDoubtException(new Doubt(incarnation.cache.identity(), id).text());
     }

@@ -57,7 +57,7 @@ final class Fetcher {
       return sync(cache, new Request.Sync(List.of(), startsUpdate), deadline, null);
     }
     Copy base;
-    synchronized (session) {
+    try (var _ = session.lock()) {
       Page page = cache.page(Ids.page(id));
       base = page == null ? null : page.head(Ids.slot(id)).deltaBase();
     }
@@ -80,7 +80,7 @@ final class Fetcher {
     while (true) {
       Found found = latest[0];
       List<Ask> asks;
-      synchronized (session) {
+      try (var _ = session.lock()) {
         if (found == null) {
           found = look(cache, snapshot, id, false);
         }
@@ -103,7 +103,7 @@ final class Fetcher {
   /** Caches these objects' values: first their pages, then what is stale, then what is large. */
   void prefetch(Cache cache, long snapshot, PageMasks wanted) {
     List<Ask> asks = new ArrayList<>();
-    synchronized (session) {
+    try (var _ = session.lock()) {
       for (int i = 0; i < wanted.pageCount(); i++) {
         Page page = cache.page(wanted.page(i));
         if (page == null || page.verified() < snapshot) {
@@ -120,7 +120,7 @@ final class Fetcher {
   /** Has these pages tracked, as far as the gateway will. */
   void track(Cache cache, long snapshot, ObjectSet objects) {
     List<Ask> asks = new ArrayList<>();
-    synchronized (session) {
+    try (var _ = session.lock()) {
       for (int i = 0; i < objects.pageCount(); i++) {
         Page page = cache.page(objects.page(i));
         if (page == null || !page.isTracked()) {
@@ -140,7 +140,7 @@ final class Fetcher {
       Supplier<Deadline> deadlines,
       Consumer<Version> told) {
     List<Ask> asks = new ArrayList<>();
-    synchronized (session) {
+    try (var _ = session.lock()) {
       for (int i = 0; i < objects.pageCount(); i++) {
         Page page = cache.page(objects.page(i));
         asks.add(
@@ -230,7 +230,7 @@ final class Fetcher {
 
   private List<Ask> missingValues(Cache cache, long snapshot, PageMasks wanted, boolean alone) {
     List<Ask> asks = new ArrayList<>();
-    synchronized (session) {
+    try (var _ = session.lock()) {
       for (int i = 0; i < wanted.pageCount(); i++) {
         Page page = cache.page(wanted.page(i));
         if (page == null) {
@@ -254,7 +254,7 @@ final class Fetcher {
    * brought up in a call of their own, so that a dead shard among them delays nobody.
    */
   private void refreshOthers(Cache cache, long except) {
-    synchronized (session) {
+    try (var _ = session.lock()) {
       if (cache.isVoid() || !session.isOpen() || refreshingIn == session.counters.sessions) {
         return;
       }

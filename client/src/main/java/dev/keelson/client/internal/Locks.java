@@ -46,7 +46,7 @@ final class Locks implements Session.Tenant {
 
     @Override
     public boolean isHeld() {
-      synchronized (session) {
+      try (var _ = session.lock()) {
         if (!open.contains(this) || incarnation.cache.isVoid()) {
           return false;
         }
@@ -75,7 +75,7 @@ final class Locks implements Session.Tenant {
     while (true) {
       Incarnation incarnation = registrar.incarnation(cache, caller);
       Held held;
-      synchronized (session) {
+      try (var _ = session.lock()) {
         held = new Held(incarnation, ++lastLock, objects);
         open.add(held);
         updateLease();
@@ -84,7 +84,7 @@ final class Locks implements Session.Tenant {
       try {
         reply = caller.call(cache, new Request.Lock(incarnation.id, held.lock, objects));
       } finally {
-        synchronized (session) {
+        try (var _ = session.lock()) {
           held.granted = reply instanceof Reply.Done;
           if (!held.granted) {
             open.remove(held);
@@ -95,7 +95,7 @@ final class Locks implements Session.Tenant {
       }
       if (reply instanceof Reply.Refused refused
           && refused.reason() == Reply.Reason.UNKNOWN_CLIENT) {
-        synchronized (session) {
+        try (var _ = session.lock()) {
           incarnation.onForgotten();
         }
       } else if (reply instanceof Reply.Refused refused
@@ -115,7 +115,7 @@ final class Locks implements Session.Tenant {
 
   /** The open checkouts that a commit relies on. */
   long[] covering(Incarnation incarnation, PageMasks reads, PageMasks writes) {
-    synchronized (session) {
+    try (var _ = session.lock()) {
       List<Held> relied = new ArrayList<>();
       for (Held held : open) {
         if (held.granted && (reads.intersects(held.objects) || writes.intersects(held.objects))) {
@@ -133,7 +133,7 @@ final class Locks implements Session.Tenant {
   /** Releases every lock, without waiting long for a cluster in which they will lapse anyway. */
   void close(long patienceNanos) {
     List<Held> all;
-    synchronized (session) {
+    try (var _ = session.lock()) {
       all = List.copyOf(open);
     }
     long deadline = session.platform.nanoTime() + patienceNanos;
@@ -172,7 +172,7 @@ final class Locks implements Session.Tenant {
   }
 
   private void release(Held held, long patienceNanos) {
-    synchronized (session) {
+    try (var _ = session.lock()) {
       if (!open.remove(held)) {
         return;
       }
@@ -181,7 +181,7 @@ final class Locks implements Session.Tenant {
     try {
       new Caller(session, patienceNanos).call(held.incarnation.cache, held.unlock());
     } catch (KeelsonException e) {
-      synchronized (session) {
+      try (var _ = session.lock()) {
         releasing.add(held);
       }
     }

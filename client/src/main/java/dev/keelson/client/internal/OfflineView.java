@@ -18,7 +18,7 @@ final class OfflineView extends BaseView {
 
   @Override
   void locate(long id, Need need) {
-    synchronized (session) {
+    try (var _ = session.lock()) {
       page = cache.page(Ids.page(id));
       long number = page == null ? latest : Math.min(latest, page.verified());
       Copy copy = number < earliest ? null : cache.find(id, number);

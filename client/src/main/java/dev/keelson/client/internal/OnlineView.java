@@ -41,7 +41,7 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
     super(session, cache);
     this.fetcher = fetcher;
     this.beganNanos = session.platform.nanoTime();
-    synchronized (session) {
+    try (var _ = session.lock()) {
       this.snapshot = cache.through();
       this.clock = cache.open(this);
     }
@@ -146,7 +146,7 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
       pageId = NO_PAGE;
       page = null;
       fetched = null;
-      synchronized (session) {
+      try (var _ = session.lock()) {
         cache.close(this);
         session.counters.hits += hits;
         session.counters.misses += misses;

@@ -23,7 +23,7 @@ final class Registrar {
   Incarnation incarnation(Cache cache, Caller caller) {
     while (true) {
       Platform.Signal answered = null;
-      synchronized (session) {
+      try (var _ = session.lock()) {
         if (cache.isVoid()) {
           throw new HistoryChangedException();
         } else if (current != null && current.isUsable()) {
@@ -45,11 +45,11 @@ final class Registrar {
   private void ask(Cache cache, Caller caller) {
     try {
       long id = caller.call(cache, new Request.Register(), Reply.Registered.class).client();
-      synchronized (session) {
+      try (var _ = session.lock()) {
         current = new Incarnation(id, cache);
       }
     } finally {
-      synchronized (session) {
+      try (var _ = session.lock()) {
         asking = false;
         waiting.forEach(Platform.Signal::raise);
         waiting.clear();

@@ -281,7 +281,7 @@ class Run extends OnlineView {
 
   /** Takes the lock, since the reading may have ended. */
   private void findNewer(Page cached, long slots) {
-    synchronized (session) {
+    try (var _ = session.lock()) {
       for (; slots != 0; slots &= slots - 1) {
         int slot = Long.numberOfTrailingZeros(slots);
         if (cached.number(slot) > snapshot()) {

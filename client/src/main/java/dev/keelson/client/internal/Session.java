@@ -19,14 +19,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a session open with some gateway, carries calls over it, and applies its answers to the
- * cache in the order in which they arrive. Its monitor is <i>the client's lock</i>, which nobody
- * holds while waiting.
+ * cache in the order in which they arrive. It has <i>the client's lock</i>, which nobody holds
+ * while waiting.
  *
  * <p>A connection is opening, then open, then gone; the next one is a new session (I6). A call
  * waits in the queue until a session is open and is then sent once. If the session ends first the
@@ -50,10 +51,20 @@ final class Session {
     boolean isRelying();
   }
 
+  /** The client's lock while it is held. */
+  interface Held extends AutoCloseable {
+    @Override
+    void close();
+  }
+
   final Platform platform;
   final Leases leases = new Leases();
   final Counters counters = new Counters();
 
+  /** Not a monitor, which thousands of waiting virtual threads leave only slowly. */
+  private final ReentrantLock lock = new ReentrantLock();
+
+  private final Held held = lock::unlock;
   private final Hello.Client hello;
   private final Gateways gateways;
   private final Liveness liveness = new Liveness();
@@ -80,8 +91,17 @@ final class Session {
     this.cache = cache;
   }
 
-  synchronized void addTenant(Tenant tenant) {
-    tenants.add(tenant);
+  /** Takes the client's lock, for a try-with-resources. */
+  @SuppressWarnings("LockNotBeforeTry")
+  Held lock() {
+    lock.lock();
+    return held;
+  }
+
+  void addTenant(Tenant tenant) {
+    try (var _ = lock()) {
+      tenants.add(tenant);
+    }
   }
 
   Cache cache() {
@@ -89,25 +109,31 @@ final class Session {
   }
 
   /** Whether the cache has moved so lately that a transaction may well start on it. */
-  synchronized boolean isRecent() {
-    return isOpen() && platform.nanoTime() - movedAtNanos < RECENT_NANOS;
+  boolean isRecent() {
+    try (var _ = lock()) {
+      return isOpen() && platform.nanoTime() - movedAtNanos < RECENT_NANOS;
+    }
   }
 
-  synchronized boolean isOpen() {
-    Connection current = connection;
-    return current != null && current.open;
+  boolean isOpen() {
+    try (var _ = lock()) {
+      Connection current = connection;
+      return current != null && current.open;
+    }
   }
 
   /** In plain words, why a call may have gone unanswered. */
-  synchronized String trouble() {
-    Connection current = connection;
-    return current != null && current.open ? current.address + " has not answered" : trouble;
+  String trouble() {
+    try (var _ = lock()) {
+      Connection current = connection;
+      return current != null && current.open ? current.address + " has not answered" : trouble;
+    }
   }
 
   /** Sends a call as soon as a session is open. The first one starts the connecting. */
   Exchange submit(@Nullable Cache history, Request request, @Nullable Consumer<Reply> onReply) {
     Exchange exchange = new Exchange(request, history, onReply, platform.newSignal());
-    synchronized (this) {
+    try (var _ = lock()) {
       if (closed) {
         throw closedException();
       } else if (!started) {
@@ -129,7 +155,7 @@ final class Session {
     if (Objects.requireNonNull(exchange.signal).await(deadlineNanos)) {
       return exchange.reply;
     }
-    synchronized (this) {
+    try (var _ = lock()) {
       queued.remove(exchange);
       return exchange.reply;
     }
@@ -160,25 +186,31 @@ final class Session {
   }
 
   /** Leaves a gateway that has had this long to do better. */
-  synchronized void moveOn(long patienceNanos, String reason) {
-    Connection current = connection;
-    if (current != null && platform.nanoTime() - current.sinceNanos >= patienceNanos) {
-      drop(current, reason, false);
+  void moveOn(long patienceNanos, String reason) {
+    try (var _ = lock()) {
+      Connection current = connection;
+      if (current != null && platform.nanoTime() - current.sinceNanos >= patienceNanos) {
+        drop(current, reason, false);
+      }
     }
   }
 
-  synchronized ClientStats stats() {
-    Connection current = connection;
-    return counters.toStats(cache.bytes(), current == null ? null : current.link);
+  ClientStats stats() {
+    try (var _ = lock()) {
+      Connection current = connection;
+      return counters.toStats(cache.bytes(), current == null ? null : current.link);
+    }
   }
 
-  synchronized void close() {
-    closed = true;
-    Connection current = connection;
-    if (current != null) {
-      drop(current, "the client was closed", false);
+  void close() {
+    try (var _ = lock()) {
+      closed = true;
+      Connection current = connection;
+      if (current != null) {
+        drop(current, "the client was closed", false);
+      }
+      failQueued(Session::closedException);
     }
-    failQueued(Session::closedException);
   }
 
   static IllegalStateException closedException() {
@@ -202,7 +234,7 @@ final class Session {
     @Override
     public void onAnswer(Answer answer) {
       Exchange answered;
-      synchronized (Session.this) {
+      try (var _ = lock()) {
         if (connection != this) {
           return;
         }
@@ -216,7 +248,7 @@ final class Session {
 
     @Override
     public void onProgress() {
-      synchronized (Session.this) {
+      try (var _ = lock()) {
         if (connection == this) {
           liveness.onProgress();
         }
@@ -225,7 +257,7 @@ final class Session {
 
     @Override
     public void onClosed(String reason, boolean denied) {
-      synchronized (Session.this) {
+      try (var _ = lock()) {
         if (connection == this) {
           drop(this, reason, denied);
         }
@@ -233,13 +265,15 @@ final class Session {
     }
   }
 
-  private synchronized void connect() {
-    if (!closed) {
-      connection = new Connection(gateways.next());
-      liveness.onConnecting();
-      Request open = new Request.Open(cache.identity(), cache.epoch(), cache.through());
-      send(new Exchange(open, null, null, null));
-      flushLater();
+  private void connect() {
+    try (var _ = lock()) {
+      if (!closed) {
+        connection = new Connection(gateways.next());
+        liveness.onConnecting();
+        Request open = new Request.Open(cache.identity(), cache.epoch(), cache.through());
+        send(new Exchange(open, null, null, null));
+        flushLater();
+      }
     }
   }
 
@@ -411,16 +445,18 @@ final class Session {
   }
 
   /** An idle client rests until its next heartbeat or call. */
-  private synchronized void onTimer(long number) {
-    if (closed || number != lastTick) {
-      return;
-    }
-    resting = false;
-    try {
-      tick();
-    } finally {
-      boolean quiet = isOpen() && sent.isEmpty() && !cache.hasReaders() && !isRelying();
-      scheduleTick(quiet ? leases.skipIdleTicks() : 0);
+  private void onTimer(long number) {
+    try (var _ = lock()) {
+      if (closed || number != lastTick) {
+        return;
+      }
+      resting = false;
+      try {
+        tick();
+      } finally {
+        boolean quiet = isOpen() && sent.isEmpty() && !cache.hasReaders() && !isRelying();
+        scheduleTick(quiet ? leases.skipIdleTicks() : 0);
+      }
     }
   }
 

@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class SocketPlatform implements Platform {
   private static final SecureRandom SEEDS = new SecureRandom();
   private static final Timers TIMERS = new Timers();
+
+  /** Apart from the others, whose tasks may wait for a client's lock. */
+  private static final Timers WAKERS = new Timers();
+
   private static final String READER = "keelson-reader";
 
   /** A workstation's few links are read by platform threads, which the kernel wakes directly. */
@@ -101,7 +105,7 @@ final class SocketPlatform implements Platform {
       // A virtual thread's timed wait wakes the JDK's timer thread twice, and most waits are short.
       if (!raised && waiter.isVirtual() && deadlineNanos - System.nanoTime() > 2 * UNTIMED_NANOS) {
         untimed = true;
-        TIMERS.schedule(UNTIMED_NANOS, this::startTiming);
+        WAKERS.schedule(UNTIMED_NANOS, this::startTiming);
       }
       while (!raised) {
         long left = deadlineNanos - System.nanoTime();

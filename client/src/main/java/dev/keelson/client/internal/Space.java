@@ -45,7 +45,7 @@ final class Space {
   /** A page that is empty and that nobody else will ever be given. */
   long takeEmptyPage() {
     Request.Allocate request;
-    synchronized (session) {
+    try (var _ = session.lock()) {
       if (!empty.isEmpty()) {
         return empty.removeFirst();
       }
@@ -55,7 +55,7 @@ final class Space {
     }
     Reply.Allocated allocated =
         new Caller(session, timeoutNanos).call(cache, request, Reply.Allocated.class);
-    synchronized (session) {
+    try (var _ = session.lock()) {
       lastPage = allocated.firstPage();
       for (int i = 1; i < allocated.pages(); i++) {
         empty.add(allocated.firstPage() + i);
@@ -66,14 +66,14 @@ final class Space {
 
   /** Borrows a partly filled page, so that this client's transactions do not collide in it. */
   @Nullable Long takeOverflow(long home) {
-    synchronized (session) {
+    try (var _ = session.lock()) {
       ArrayDeque<Long> pages = overflow.get(home);
       return pages == null ? null : pages.pollLast();
     }
   }
 
   void offerOverflow(long home, long page) {
-    synchronized (session) {
+    try (var _ = session.lock()) {
       ArrayDeque<Long> pages = overflow.computeIfAbsent(home, _ -> new ArrayDeque<>(1));
       if (pages.size() < MOST_PAGES_A_HOME) {
         pages.add(page);

@@ -47,7 +47,7 @@ final class Watches implements Session.Tenant {
   Watch watch(Cache cache, ObjectSet objects, Consumer<List<Watch.Change>> listener) {
     Watcher watcher =
         new Watcher(objects, listener, cache, fetcher.sync(cache, fetcher.newDeadline()));
-    synchronized (session) {
+    try (var _ = session.lock()) {
       watchers.add(watcher);
       ObjectSet all = union();
       if (all.size() > Limits.WATCHED_OBJECTS) {
@@ -63,7 +63,7 @@ final class Watches implements Session.Tenant {
   }
 
   void close() {
-    synchronized (session) {
+    try (var _ = session.lock()) {
       watchers.forEach(Watcher::wake);
       watchers.clear();
     }
@@ -129,7 +129,7 @@ final class Watches implements Session.Tenant {
 
     @Override
     public void close() {
-      synchronized (session) {
+      try (var _ = session.lock()) {
         if (watchers.remove(this)) {
           wake();
           setWatched(union());
@@ -148,7 +148,7 @@ final class Watches implements Session.Tenant {
     void run() {
       while (true) {
         Platform.Signal next = session.platform.newSignal();
-        synchronized (session) {
+        try (var _ = session.lock()) {
           if (!watchers.contains(this)) {
             return;
           }
@@ -204,7 +204,7 @@ final class Watches implements Session.Tenant {
     }
 
     private void report(List<Change> changes) {
-      synchronized (session) {
+      try (var _ = session.lock()) {
         if (changes.isEmpty() || !watchers.contains(this)) {
           return;
         }
