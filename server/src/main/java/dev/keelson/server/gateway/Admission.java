@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class Admission {
   private static final int MOST = 2048;
   private static final int MOST_WAITING = 1 << 14;
-  private static final int BUSY_SYNCS = 30;
   private static final int MOST_PER_STEP = 64;
   private static final long LONGEST_WAIT_MICROS = 1_000_000;
   private static final long SLACK_MICROS = 3_000;
@@ -47,7 +46,6 @@ final class Admission {
   private final ArrayDeque<Waiter> waiting = new ArrayDeque<>();
   private final Period period = new Period(100_000);
   private int limit;
-  private boolean busy;
   private long unloadedMicros;
 
   // Of this period.
@@ -63,11 +61,6 @@ final class Admission {
 
   int limit() {
     return limit;
-  }
-
-  /** Whether workstations are at work here, by the syncs of the last period. */
-  boolean isBusy() {
-    return busy;
   }
 
   /** Whether a new update would be let in without waiting. */
@@ -134,7 +127,6 @@ final class Admission {
       passes.removeFirst();
     }
     if (period.isDue(now) && !syncMicros.isEmpty()) {
-      busy = syncMicros.size() >= BUSY_SYNCS;
       syncMicros.unstableSort(null);
       adapt(syncMicros.getLong(syncMicros.size() / 2));
       syncMicros.clear();

@@ -41,20 +41,7 @@ final class Fetches {
   /** A read that takes longer is waiting for a dead shard, and stops taking up the window. */
   private static final long WINDOW_MICROS = 250_000;
 
-  /**
-   * While others are at work, caches fill no faster than this, which leaves them most of the
-   * thread.
-   */
-  private static final long COLD_PAGE_MICROS = 125;
-
-  /**
-   * The pace is dropped for a read that has waited this long, so that its client does not give up.
-   */
-  private static final long LONGEST_PACED_MICROS = 15_000_000;
-
-  /** A read, of whose pages the client has nothing of the cold ones. */
-  private record Queued(
-      Session session, int pages, int coldPages, long arrivedMicros, Consumer<Runnable> start) {}
+  private record Queued(Session session, int pages, Consumer<Runnable> start) {}
 
   private static final class Running {
     final int pages;
@@ -75,7 +62,6 @@ final class Fetches {
   private final ArrayDeque<Queued> queued = new ArrayDeque<>();
   private final List<Running> window = new ArrayList<>();
   private int inFlight;
-  private long nextColdMicros = Long.MIN_VALUE;
 
   Fetches(
       Context context,
@@ -120,7 +106,6 @@ final class Fetches {
           session,
           call,
           WINDOW_PAGES / 4,
-          0,
           done ->
               reader.read(
                   shard,
@@ -137,7 +122,7 @@ final class Fetches {
     }
   }
 
-  void step(boolean othersAtWork) {
+  void step() {
     if (queued.isEmpty()) {
       return;
     }
@@ -146,14 +131,8 @@ final class Fetches {
     while (!queued.isEmpty()
         && window.stream().mapToInt(running -> running.pages).sum() < WINDOW_PAGES) {
       // A read of copies ends at once, so the window alone would not bound the step.
-      long now = context.now();
       if (startedPages >= WINDOW_PAGES) {
-        context.wakeBy(now);
-        return;
-      } else if (othersAtWork
-          && now < nextColdMicros
-          && now - queued.getFirst().arrivedMicros < LONGEST_PACED_MICROS) {
-        context.wakeBy(nextColdMicros);
+        context.wakeBy(context.now());
         return;
       }
       Queued next = queued.removeFirst();
@@ -161,14 +140,12 @@ final class Fetches {
         inFlight--;
       } else {
         startedPages += next.pages;
-        nextColdMicros = now + next.coldPages * COLD_PAGE_MICROS;
         start(next, true);
       }
     }
   }
 
-  private void admit(
-      Session session, long call, int pages, int coldPages, Consumer<Runnable> start) {
+  private void admit(Session session, long call, int pages, Consumer<Runnable> start) {
     if (inFlight >= MOST_QUEUED || session.fetchesQueued >= MOST_IN_FLIGHT_PER_SESSION) {
       sessions.refuse(
           session, call, Reason.OVERLOADED, "Too many reads are waiting at this gateway");
@@ -176,7 +153,7 @@ final class Fetches {
     }
     inFlight++;
     session.fetchesQueued++;
-    Queued read = new Queued(session, pages, coldPages, context.now(), start);
+    Queued read = new Queued(session, pages, start);
     if (pages <= SMALL_PAGES) {
       start(read, false);
     } else {
@@ -250,7 +227,6 @@ final class Fetches {
     private void plan() {
       Map<Integer, List<Integer>> byShard = new TreeMap<>();
       int pages = 0;
-      int coldPages = 0;
       long bytes = 0;
       for (PageQuery query : queries) {
         List<Version> versions = bytes < Limits.FETCH_BYTES ? fromMemory(query) : null;
@@ -259,7 +235,6 @@ final class Fetches {
               .computeIfAbsent(Ids.shardOfPage(query.page()), _ -> new ArrayList<>())
               .add(results.size());
           pages++;
-          coldPages += query.since() == 0 ? 1 : 0;
         } else {
           bytes += versions.stream().mapToLong(version -> version.bytes().length).sum();
         }
@@ -276,7 +251,6 @@ final class Fetches {
             session,
             call,
             pages,
-            coldPages,
             done -> byShard.forEach((shard, places) -> read(shard, places, done)));
       }
     }

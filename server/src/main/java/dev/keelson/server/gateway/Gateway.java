@@ -147,7 +147,7 @@ public final class Gateway implements Feed.Listener {
     commits.step();
     admission.step();
     sessions.step();
-    fetches.step(admission.isBusy());
+    fetches.step();
     values.step();
   }
 
