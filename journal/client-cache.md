@@ -127,3 +127,10 @@ with waits of over 10 s. The cause of the rest was not found.
 `read` and `update` start without a sync unless the cache is over a second old, bodies average over 5 ms, or over 40% of
 such starts fail. `peak-a` with 100 workstations then made 1.38 requests and 1.04 attempts a transaction. Syncing first
 needs at least 2 requests; it was not run for comparison. The thresholds are untuned.
+
+## The client's lock
+
+An [audit](audit.md) ran 3,000 virtual threads on one client, on busy cores, and calls outlasted a 3 s timeout by up to 7.9 s. A thread dump had 2,300 of
+them waiting for the session's monitor. Taking a monitor has no deadline, and each hand-over to an unmounted virtual thread goes through the JDK's
+one unblocking thread. `7f2df03` uses a `ReentrantLock`, and gives the wake-ups of waiting calls timers that never wait for it. In three floods on six shared
+cores the worst overruns were 0.26, 0.36 and 0.06 s, against 1.45, 0.08 and 0.5 s. The lock still has no deadline.

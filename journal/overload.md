@@ -46,3 +46,12 @@ Nothing has to tell a client to sync first. It already does once half of its sta
   left a backlog that had not cleared 12 s later.
 - `keelson torture overload`, with tiny updates on three shared cores, kept 75% of its capacity in two runs (14,596 of 19,234 and 16,505 of
   21,727 a second). The aim is 80%. The earlier limit kept 79 and 89% of a capacity of about 12,000.
+
+## A mass cold start, not cured
+
+Admission counts updates, and nothing limits what cold caches take of a node's thread: up to 256 pages, or 6.6 MB, in every turn. With 1,000 latecomers the deck
+plan's writers stalled for 19 s, and the nodes spent 9.6 s of the 36 in collections.
+
+`35daf64` allowed a cold page every 125 µs while others were at work. With 500 latecomers, and no run without it to compare, the worst wait was 2.4 s. Reads waited up to
+1.2 s for the first five seconds and 30 to 170 ms after that, and collections still took 132 ms a second. It was taken out. An answer of 64 pages is 1.7 MB, which is
+copied four times and may be a humongous array, so smaller answers are the next thing to try, together with that pace.

@@ -49,3 +49,9 @@ shared. The audit of 28.9 million writes passed. Medians of each five minutes:
 
 So versions, staged writes and logs are collected, and nothing drifts much. But the run missed the limits: 262 of its seconds had a p99
 over 50 ms, the worst wait was 15 s, and 1,501 transactions starved. The machine's load average reached 58 meanwhile; we did not establish that this was the whole cause.
+
+## Pins past the cap
+
+Pinned and unpinned generations each had their own cap, and pinned ones past theirs were dropped newest first. So under heavy writes, with a few old
+snapshots open, pinning a new snapshot *ended* it within half a second, and a backup failed. Closed snapshots made it worse, since a pin lingers for 10 s.
+An [audit](audit.md) found this. Since `9888b30` the two share one budget, a pin that does not fit is merely ignored, and open snapshots come first.
