@@ -13,6 +13,7 @@ import java.util.List;
  * @param reports how many further workstations it has that run long reports, one after another
  * @param freezeMillis how long the process freezes in the measured step, or 0. The latencies of a
  *     process that freezes are not recorded; its answers are checked like any others.
+ * @param late whether its workstations are latecomers, which only fill what their namesakes cache
  */
 public record Assignment(
     int run,
@@ -23,4 +24,5 @@ public record Assignment(
     double hotRate,
     int hotWriters,
     int reports,
-    long freezeMillis) {}
+    long freezeMillis,
+    boolean late) {}

@@ -48,7 +48,7 @@ public final class Crew implements AutoCloseable {
     seeds = new SplittableRandom(Part.weight(ship.seed()) + assignment.workstations().hashCode());
     var scripts = new Scripts(ship, traffic);
     Caches caches = assignment.caches();
-    var connected = new Workstation[assignment.workstations().size()];
+    var connected = new Workstation[assignment.late() ? 0 : assignment.workstations().size()];
     Parallel.run(
         connected.length,
         16,
@@ -137,13 +137,10 @@ public final class Crew implements AutoCloseable {
     }
     Freezer.sleepUntil(startNanos + step.faultSecond() * 1_000_000_000L);
     List<Runnable> atOnce = new ArrayList<>();
-    for (Workstation engineer : engineers) {
-      if (traffic.upheaval().restart()) {
-        atOnce.add(engineer.client::restart);
-      }
-      if (engineer.number < traffic.upheaval().latecomers()) {
-        atOnce.add(() -> comeLate(engineer.number));
-      }
+    if (assignment.late()) {
+      assignment.workstations().forEach(number -> atOnce.add(() -> comeLate(number)));
+    } else if (traffic.upheaval().restart()) {
+      engineers.forEach(engineer -> atOnce.add(engineer.client::restart));
     }
     Parallel.run(atOnce.size(), atOnce.size(), i -> atOnce.get(i).run());
   }

@@ -33,11 +33,11 @@ public final class Fleet implements AutoCloseable {
       throws IOException {
     List<String> extra = new ArrayList<>(Store.named(endpoint.store()).jvmArguments());
     extra.addAll(jvmArguments);
+    long working = assignments.stream().filter(assignment -> !assignment.late()).count();
+    int coresEach = (int) Math.ceilDiv(cores, working);
     try {
       for (Assignment assignment : assignments) {
-        var worker =
-            new WorkerProcess(
-                WorkerJvm.options(assignment, Math.ceilDiv(cores, assignments.size()), extra));
+        var worker = new WorkerProcess(WorkerJvm.options(assignment, coresEach, extra));
         synchronized (workers) {
           workers.add(worker);
         }

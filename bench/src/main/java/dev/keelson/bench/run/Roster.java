@@ -47,11 +47,21 @@ public record Roster(int run, Ship ship, Traffic traffic, Slice slice, long free
       int ownReports = (int) share.of(0, reports).count();
       List<Integer> own = dealt(others, share);
       assignments.add(
-          new Assignment(run, ship, traffic, caches, own, hotRate, ownWriters, ownReports, 0));
+          new Assignment(
+              run, ship, traffic, caches, own, hotRate, ownWriters, ownReports, 0, false));
     }
     for (int process = 0; process < freezing; process++) {
       List<Integer> own = dealt(frozen, new Slice(process, freezing));
-      assignments.add(new Assignment(run, ship, traffic, caches, own, 0, 0, 0, freezeMillis));
+      assignments.add(
+          new Assignment(run, ship, traffic, caches, own, 0, 0, 0, freezeMillis, false));
+    }
+    // Apart too, or their work and their garbage would hold up the others in their process.
+    List<Integer> late =
+        workstations().stream().filter(number -> number < traffic.upheaval().latecomers()).toList();
+    int arriving = Math.min(late.size(), processes);
+    for (int process = 0; process < arriving; process++) {
+      List<Integer> own = dealt(late, new Slice(process, arriving));
+      assignments.add(new Assignment(run, ship, traffic, caches, own, 0, 0, 0, 0, true));
     }
     return assignments;
   }

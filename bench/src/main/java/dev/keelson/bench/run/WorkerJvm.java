@@ -17,12 +17,11 @@ final class WorkerJvm {
   /** The extra options come last and so override the others; they may name another collector. */
   static List<String> options(Assignment assignment, int cores, List<String> extra) {
     Caches caches = assignment.caches();
-    int latecomers = assignment.traffic().upheaval().latecomers();
     long cached =
         assignment.reports() * caches.bytes()
             + assignment.workstations().stream()
                 .filter(number -> number < assignment.traffic().working() || caches.coldPages() > 0)
-                .mapToLong(number -> caches.bytesOf(number) * (number < latecomers ? 2 : 1))
+                .mapToLong(caches::bytesOf)
                 .sum();
     int workstations = assignment.workstations().size();
     boolean small = workstations <= SMALL_CREW && cached < 1 << 30;
