@@ -13,6 +13,10 @@ public record PageQuery(long page, long mask, long since, boolean track) {
     return Long.bitCount(mask) == 1;
   }
 
+  public boolean wantsWholePage() {
+    return mask == Ids.ALL_SLOTS && since == 0;
+  }
+
   /** The length above which a value is withheld. */
   public int longestValue() {
     return wantsOneSlot() ? Integer.MAX_VALUE : Limits.SMALL_OBJECT_BYTES;

@@ -15,7 +15,6 @@ import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Status;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,31 +26,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers fetches and scans. What the feed alone can tell is answered from memory: that a page has
- * not changed, or what a few changed objects now hold. The rest is read from the shards. Large
- * reads take turns in a narrow window, so that workstations filling their caches do not hold up the
- * single misses of those at work.
+ * not changed, or what a few changed objects now hold. The rest is read from the shards, when the
+ * {@link ReadQueue} lets it.
  */
 final class Fetches {
-  private static final int SMALL_PAGES = 8;
   private static final int FROM_MEMORY_OBJECTS = 16;
-  private static final int WINDOW_PAGES = 256;
-  private static final int MOST_QUEUED = 1 << 14;
-  private static final int MOST_IN_FLIGHT_PER_SESSION = 256;
 
-  /** A read that takes longer is waiting for a dead shard, and stops taking up the window. */
-  private static final long WINDOW_MICROS = 250_000;
-
-  private record Queued(Session session, int pages, Consumer<Runnable> start) {}
-
-  private static final class Running {
-    final int pages;
-    final long startMicros;
-
-    Running(int pages, long startMicros) {
-      this.pages = pages;
-      this.startMicros = startMicros;
-    }
-  }
+  /** About what one answer to a scan holds. */
+  private static final int SCAN_PAGES = 40;
 
   private final Context context;
   private final Feed feed;
@@ -59,9 +41,7 @@ final class Fetches {
   private final Values values;
   private final ShardReader reader;
   private final RemotePages remotePages;
-  private final ArrayDeque<Queued> queued = new ArrayDeque<>();
-  private final List<Running> window = new ArrayList<>();
-  private int inFlight;
+  private final ReadQueue queue;
 
   Fetches(
       Context context,
@@ -76,6 +56,7 @@ final class Fetches {
     this.sessions = sessions;
     this.values = values;
     this.reader = reader;
+    this.queue = new ReadQueue(context);
   }
 
   void fetch(Session session, long call, Request.Fetch request) {
@@ -105,7 +86,8 @@ final class Fetches {
       admit(
           session,
           call,
-          WINDOW_PAGES / 4,
+          SCAN_PAGES,
+          SCAN_PAGES,
           done ->
               reader.read(
                   shard,
@@ -123,55 +105,15 @@ final class Fetches {
   }
 
   void step() {
-    if (queued.isEmpty()) {
-      return;
-    }
-    window.removeIf(running -> running.startMicros < context.now() - WINDOW_MICROS);
-    int startedPages = 0;
-    while (!queued.isEmpty()
-        && window.stream().mapToInt(running -> running.pages).sum() < WINDOW_PAGES) {
-      // A read of copies ends at once, so the window alone would not bound the step.
-      if (startedPages >= WINDOW_PAGES) {
-        context.wakeBy(context.now());
-        return;
-      }
-      Queued next = queued.removeFirst();
-      if (next.session.closed) {
-        inFlight--;
-      } else {
-        startedPages += next.pages;
-        start(next, true);
-      }
-    }
+    queue.step();
   }
 
-  private void admit(Session session, long call, int pages, Consumer<Runnable> start) {
-    if (inFlight >= MOST_QUEUED || session.fetchesQueued >= MOST_IN_FLIGHT_PER_SESSION) {
+  private void admit(
+      Session session, long call, int pages, int wholePages, Consumer<Runnable> start) {
+    if (!queue.offer(session, pages, wholePages, start)) {
       sessions.refuse(
           session, call, Reason.OVERLOADED, "Too many reads are waiting at this gateway");
-      return;
     }
-    inFlight++;
-    session.fetchesQueued++;
-    Queued read = new Queued(session, pages, start);
-    if (pages <= SMALL_PAGES) {
-      start(read, false);
-    } else {
-      queued.add(read);
-    }
-  }
-
-  private void start(Queued read, boolean inWindow) {
-    Running running = new Running(read.pages, context.now());
-    if (inWindow) {
-      window.add(running);
-    }
-    read.start.accept(
-        () -> {
-          inFlight--;
-          read.session.fetchesQueued--;
-          window.remove(running);
-        });
   }
 
   private Reply scanned(int shard, ReadResult result) {
@@ -227,6 +169,7 @@ final class Fetches {
     private void plan() {
       Map<Integer, List<Integer>> byShard = new TreeMap<>();
       int pages = 0;
+      int wholePages = 0;
       long bytes = 0;
       for (PageQuery query : queries) {
         List<Version> versions = bytes < Limits.FETCH_BYTES ? fromMemory(query) : null;
@@ -235,6 +178,7 @@ final class Fetches {
               .computeIfAbsent(Ids.shardOfPage(query.page()), _ -> new ArrayList<>())
               .add(results.size());
           pages++;
+          wholePages += query.wantsWholePage() ? 1 : 0;
         } else {
           bytes += versions.stream().mapToLong(version -> version.bytes().length).sum();
         }
@@ -251,6 +195,7 @@ final class Fetches {
             session,
             call,
             pages,
+            wholePages,
             done -> byShard.forEach((shard, places) -> read(shard, places, done)));
       }
     }
@@ -376,6 +321,8 @@ final class Fetches {
         }
         images.add(new PageImage(query.page(), versions, tracked, later));
       }
+      // A fetch that queued is in the old generation, from where it would keep these alive.
+      results.clear();
       sessions.answer(session, call, new Reply.Pages(images));
     }
   }

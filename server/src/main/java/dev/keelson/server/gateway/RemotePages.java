@@ -60,9 +60,7 @@ final class RemotePages {
 
   /** Keeps a replica's answer, if it is the whole page with all its values. */
   void offer(PageQuery query, long snapshot, List<Version> versions) {
-    if (query.mask() != Ids.ALL_SLOTS
-        || query.since() != 0
-        || shards.hosts(Ids.shardOfPage(query.page()))) {
+    if (!query.wantsWholePage() || shards.hosts(Ids.shardOfPage(query.page()))) {
       return;
     }
     long size = OVERHEAD_BYTES;

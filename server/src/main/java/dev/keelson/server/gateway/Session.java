@@ -26,7 +26,8 @@ final class Session {
   int callsInFlight;
   int commitsInFlight;
   long commitBytesInFlight;
-  int fetchesQueued;
+  int readsQueued;
+  int wholePagesQueued;
   int interestWeight;
 
   /** The passes of its updates whose bodies are running. Some may have lapsed. */

@@ -33,7 +33,7 @@ final class Reads {
   private static final int MOST_PAGES_IN_FLIGHT = 8192;
 
   /** Replies are encoded and encrypted on the logic's thread, so large reads wait beyond this. */
-  private static final int MOST_PAGES_BEFORE_LARGE = 512;
+  private static final int MOST_PAGES_BEFORE_LARGE = 128;
 
   private static final int SMALL_READ_PAGES = 8;
 
