@@ -132,6 +132,7 @@ final class SyntheticGateway implements Platform {
     return switch (request) {
       case Request.Open _ -> new Reply.Welcome(1, true, List.of());
       case Request.Sync _ -> new Reply.Synced(List.of());
+      case Request.Refresh _ -> new Reply.Refreshed(List.of());
       case Request.Fetch fetch ->
           new Reply.Pages(fetch.queries().stream().map(this::image).toList());
       default -> Reply.DONE;

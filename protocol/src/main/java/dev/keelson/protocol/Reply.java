@@ -19,9 +19,18 @@ public sealed interface Reply {
   @Tag(2)
   record Welcome(long identity, boolean trusted, List<String> gateways) implements Reply {}
 
-  /** Holds those wanted objects that were at hand, as of the answer's {@code through}. */
+  /** The answer's changes are what was asked for. */
+  sealed interface Moved extends Reply {
+    /** Those wanted objects that were at hand, as of the answer's {@code through}. */
+    List<Version> wanted();
+  }
+
   @Tag(3)
-  record Synced(List<Version> wanted) implements Reply {}
+  record Synced(List<Version> wanted) implements Moved {}
+
+  /** Unlike {@link Synced}, it is no sign that the gateway reaches the sequencer. */
+  @Tag(16)
+  record Refreshed(List<Version> wanted) implements Moved {}
 
   @Tag(4)
   record Pages(List<PageImage> pages) implements Reply {}

@@ -28,13 +28,22 @@ public sealed interface Request {
    * Answered {@link Reply.Synced}.
    *
    * @param wanted a few objects whose newest values should come along if they are at hand
+   */
+  @Tag(3)
+  record Sync(List<Held> wanted) implements Request {
+    public static final Sync PLAIN = new Sync(List.of());
+  }
+
+  /**
+   * Asks for the changes that the gateway has seen so far. It asks no other node, so they may fall
+   * short of the present. Answered {@link Reply.Refreshed}.
+   *
+   * @param wanted as in a {@link Sync}
    * @param startsUpdate whether a commit will follow, so that an overloaded gateway may hold it
    *     back
    */
-  @Tag(3)
-  record Sync(List<Held> wanted, boolean startsUpdate) implements Request {
-    public static final Sync PLAIN = new Sync(List.of(), false);
-  }
+  @Tag(17)
+  record Refresh(List<Held> wanted, boolean startsUpdate) implements Request {}
 
   /** An object, and the number of the version whose value the client has, or 0. */
   record Held(long id, long number) {}

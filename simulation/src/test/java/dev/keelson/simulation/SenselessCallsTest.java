@@ -119,7 +119,12 @@ class SenselessCallsTest {
       return switch (random.nextInt(24)) {
         case 0 -> new Request.Open(small(), small(), number());
         case 1 -> new Request.Heartbeat(client(), longs(this::small), longs(this::number));
-        case 2 -> new Request.Sync(some(() -> new Request.Held(id(), number())), number() % 2 == 0);
+        case 2 -> {
+          List<Request.Held> wanted = some(() -> new Request.Held(id(), number()));
+          yield number() % 2 == 0
+              ? new Request.Sync(wanted)
+              : new Request.Refresh(wanted, number() % 2 == 0);
+        }
         case 3, 4, 5 -> new Request.Fetch(number(), some(this::query));
         case 6 -> new Request.Forget(longs(this::page));
         case 7 -> new Request.Watch(set());

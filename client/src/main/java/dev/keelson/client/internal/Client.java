@@ -96,7 +96,8 @@ public final class Client implements Database {
   @Override
   public OpenTransaction begin() {
     return inOneHistory(
-        cache -> new Tx(this, cache, fetcher.sync(cache, fetcher.newDeadline()), false, true));
+        cache ->
+            new Tx(this, cache, fetcher.sync(cache, fetcher.newDeadline()), Tx.Start.FRESH, true));
   }
 
   @Override

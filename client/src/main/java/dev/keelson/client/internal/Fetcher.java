@@ -14,14 +14,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Brings the cache to the present, and brings into it what a view lacks at its snapshot. */
 final class Fetcher {
-  private static final int PAGES_A_CALL = 64;
-  private static final int LARGE_OBJECTS_A_CALL = 4;
-  private static final int CALLS_AHEAD = 6;
   private static final int PAGES_TAKEN_ALONG = Limits.FETCH_PAGES / 2;
 
   /**
@@ -30,6 +28,16 @@ final class Fetcher {
    * @param page its page as it then was, which stays readable even if it is evicted at once
    */
   record Found(Copy copy, @Nullable Page page, boolean waited) {}
+
+  /** How many queries go in one call, and how many calls are in flight. */
+  private record Batching(int queries, int calls) {
+    /** A gateway sends an answer in one go, and its other workstations wait meanwhile. */
+    static final Batching WHOLE_PAGES = new Batching(16, 16);
+
+    static final Batching PARTS = new Batching(64, 6);
+    static final Batching LARGE_OBJECTS = new Batching(4, 6);
+    static final Batching CHECKS = new Batching(Limits.FETCH_PAGES, 6);
+  }
 
   private final Session session;
   private final long timeoutNanos;
@@ -48,29 +56,26 @@ final class Fetcher {
 
   /** Returns a number that covers every commit acknowledged before this call (I3). */
   long sync(Cache cache, Deadline deadline) {
-    return sync(cache, Request.Sync.PLAIN, deadline, null);
+    return sync(cache, 0, deadline);
   }
 
   /** Also asks for the newest value of one object, unless that is 0. */
-  long sync(Cache cache, long id, boolean startsUpdate, Deadline deadline) {
-    if (id == 0) {
-      return sync(cache, new Request.Sync(List.of(), startsUpdate), deadline, null);
-    }
-    Copy base;
-    try (var _ = session.lock()) {
-      Page page = cache.page(Ids.page(id));
-      base = page == null ? null : page.head(Ids.slot(id)).deltaBase();
-    }
-    Request.Held held = new Request.Held(id, base == null ? 0 : base.number());
-    return sync(
+  long sync(Cache cache, long id, Deadline deadline) {
+    move(cache, id, Request.Sync::new, Reply.Synced.class, deadline);
+    return cache.through();
+  }
+
+  /**
+   * Moves the cache as far as the gateway has come, which takes no quorum read and proves nothing.
+   * It suits an update, which is validated anyway.
+   */
+  void refresh(Cache cache, long id, boolean startsUpdate, Deadline deadline) {
+    move(
         cache,
-        new Request.Sync(List.of(held), startsUpdate),
-        deadline,
-        reply -> {
-          if (reply instanceof Reply.Synced synced) {
-            synced.wanted().forEach(v -> cache.offer(v.id(), Copy.of(v, base), cache.through()));
-          }
-        });
+        id,
+        held -> new Request.Refresh(held, startsUpdate),
+        Reply.Refreshed.class,
+        deadline);
   }
 
   /** Finds an object's version at the snapshot of a view that is open. */
@@ -111,10 +116,10 @@ final class Fetcher {
         }
       }
     }
-    fetchAll(cache, snapshot, asks, PAGES_A_CALL);
-    fetchAll(cache, snapshot, missingValues(cache, snapshot, wanted, false), PAGES_A_CALL);
+    fetchPages(cache, snapshot, asks);
+    fetchAll(cache, snapshot, missingValues(cache, snapshot, wanted, false), Batching.PARTS);
     List<Ask> alone = missingValues(cache, snapshot, wanted, true);
-    fetchAll(cache, snapshot, alone, LARGE_OBJECTS_A_CALL);
+    fetchAll(cache, snapshot, alone, Batching.LARGE_OBJECTS);
   }
 
   /** Has these pages tracked, as far as the gateway will. */
@@ -128,7 +133,7 @@ final class Fetcher {
         }
       }
     }
-    fetchAll(cache, snapshot, asks, PAGES_A_CALL);
+    fetchPages(cache, snapshot, asks);
   }
 
   /** Tells of at least those of these objects that changed after one number and up to another. */
@@ -150,19 +155,35 @@ final class Fetcher {
       }
     }
     fetchAll(
-        cache,
-        through,
-        asks,
-        Limits.FETCH_PAGES,
-        deadlines,
-        image -> image.versions().forEach(told));
+        cache, through, asks, Batching.CHECKS, deadlines, image -> image.versions().forEach(told));
   }
 
-  private long sync(
-      Cache cache, Request.Sync request, Deadline deadline, @Nullable Consumer<Reply> onReply) {
-    Caller caller = new Caller(session, deadline);
-    Caller.expect(caller.finish(session.submit(cache, request, onReply)), Reply.Synced.class);
-    return cache.through();
+  private void move(
+      Cache cache,
+      long id,
+      Function<List<Request.Held>, Request> request,
+      Class<? extends Reply.Moved> expected,
+      Deadline deadline) {
+    Copy base = id == 0 ? null : deltaBase(cache, id);
+    List<Request.Held> wanted =
+        id == 0 ? List.of() : List.of(new Request.Held(id, base == null ? 0 : base.number()));
+    Exchange exchange =
+        session.submit(
+            cache,
+            request.apply(wanted),
+            reply -> {
+              if (reply instanceof Reply.Moved moved) {
+                moved.wanted().forEach(v -> cache.offer(v.id(), Copy.of(v, base), cache.through()));
+              }
+            });
+    Caller.expect(new Caller(session, deadline).finish(exchange), expected);
+  }
+
+  private @Nullable Copy deltaBase(Cache cache, long id) {
+    try (var _ = session.lock()) {
+      Page page = cache.page(Ids.page(id));
+      return page == null ? null : page.head(Ids.slot(id)).deltaBase();
+    }
   }
 
   private static @Nullable Found look(Cache cache, long snapshot, long id, boolean waited) {
@@ -284,21 +305,26 @@ final class Fetcher {
     session.flush();
   }
 
-  private void fetchAll(Cache cache, long snapshot, List<Ask> asks, int perCall) {
-    fetchAll(cache, snapshot, asks, perCall, this::newDeadline, _ -> {});
+  private void fetchPages(Cache cache, long snapshot, List<Ask> asks) {
+    boolean anyWhole = asks.stream().anyMatch(ask -> ask.query().wantsWholePage());
+    fetchAll(cache, snapshot, asks, anyWhole ? Batching.WHOLE_PAGES : Batching.PARTS);
+  }
+
+  private void fetchAll(Cache cache, long snapshot, List<Ask> asks, Batching batching) {
+    fetchAll(cache, snapshot, asks, batching, this::newDeadline, _ -> {});
   }
 
   private void fetchAll(
       Cache cache,
       long snapshot,
       List<Ask> asks,
-      int perCall,
+      Batching batching,
       Supplier<Deadline> deadlines,
       Consumer<PageImage> told) {
     ArrayDeque<Exchange> ahead = new ArrayDeque<>();
     for (int next = 0; next < asks.size() || !ahead.isEmpty(); ) {
-      for (; next < asks.size() && ahead.size() < CALLS_AHEAD; next += perCall) {
-        List<Ask> some = asks.subList(next, Math.min(next + perCall, asks.size()));
+      for (; next < asks.size() && ahead.size() < batching.calls; next += batching.queries) {
+        List<Ask> some = asks.subList(next, Math.min(next + batching.queries, asks.size()));
         ahead.add(submit(cache, snapshot, some, () -> {}));
       }
       Reply reply = new Caller(session, deadlines.get()).finish(ahead.removeFirst());

@@ -41,7 +41,6 @@ class Run extends OnlineView {
   private long present;
 
   private @Nullable Deadline deadline;
-  private long syncedAtNanos;
   private long waitedNanos;
   private int pageIndex;
   private int pagesAtLastCheck;
@@ -50,7 +49,6 @@ class Run extends OnlineView {
   Run(Session session, Fetcher fetcher, Cache cache, long present) {
     super(session, fetcher, cache);
     this.present = present;
-    this.syncedAtNanos = beganNanos;
   }
 
   @Override
@@ -143,7 +141,7 @@ class Run extends OnlineView {
   /** Tells whether a run whose reading has ended stands. Either way a server has answered. */
   final boolean commitReadOnly() {
     if (isConfirmed()) {
-      fetcher.sync(cache, deadline());
+      fetcher.refresh(cache, 0, false, deadline()); // It has its place in the order already.
     } else if (!confirm()) {
       return false;
     }
@@ -218,9 +216,13 @@ class Run extends OnlineView {
     return !isConfirmed();
   }
 
-  /** Whether to sync before reading a hot object for the first time. */
-  boolean syncsForHotObject(long nanosSinceSync) {
-    return !isConfirmed();
+  /** Moves the cache, if that pays before a hot object's first read, and tells whether it did. */
+  boolean movesForHotObject(long id) {
+    if (isConfirmed()) {
+      return false;
+    }
+    onSynced(fetcher.sync(cache, id, deadline()));
+    return true;
   }
 
   /** What to throw when the snapshot's versions are gone and it cannot advance. */
@@ -237,8 +239,7 @@ class Run extends OnlineView {
       hotReads.add(id);
     }
     if (gainsByAdvancing() && !isKnownStale()) {
-      if (hot && syncsForHotObject(start - syncedAtNanos)) {
-        onSynced(fetcher.sync(cache, id, false, deadline()));
+      if (hot && movesForHotObject(id)) {
         advance(true);
       } else {
         advanceIfCheap(newer && first);
@@ -276,7 +277,6 @@ class Run extends OnlineView {
 
   private void onSynced(long number) {
     present = Math.min(present, number);
-    syncedAtNanos = session.platform.nanoTime();
   }
 
   /** Takes the lock, since the reading may have ended. */

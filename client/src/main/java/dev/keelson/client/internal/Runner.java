@@ -29,7 +29,8 @@ final class Runner {
   /** The second run starts from a sync sent after the call began, so there is no third. */
   <T extends @Nullable Object> T read(Cache cache, Function<View, T> body) {
     Deadline deadline = client.fetcher.newDeadline();
-    long present = start(cache, false, deadline);
+    long present =
+        asksFirst(reads) ? client.fetcher.sync(cache, cache.favourite(), deadline) : Run.NOT_SYNCED;
     for (boolean first = true; ; first = false) {
       Run run = new Run(session, client.fetcher, cache, present);
       Returned<T> returned = run(run, body, deadline);
@@ -53,18 +54,22 @@ final class Runner {
   <T extends @Nullable Object> Result<T> update(Cache cache, Function<? super Tx, T> body) {
     Deadline deadline = client.fetcher.newDeadline();
     long lastAttemptNanos = deadline.endNanos();
-    long present = start(cache, true, deadline);
+    long present = Run.NOT_SYNCED;
+    boolean askedFirst = asksFirst(updates);
+    if (askedFirst) {
+      client.fetcher.refresh(cache, cache.favourite(), true, deadline);
+    }
+    Tx.Start start = askedFirst ? Tx.Start.FRESH : Tx.Start.STALE;
     Needs needs = new Needs();
     PageMasks lastReads = new PageMasks();
     Reservation reservation = null;
     try {
       for (int attempt = 1; ; attempt++) {
         boolean mayBeLast = attempt >= SURE_ATTEMPTS;
-        Tx tx = new Tx(client, cache, present, reservation != null, mayBeLast);
+        Tx tx = new Tx(client, cache, present, start, mayBeLast);
         try {
           // While others wait, what has gone stale comes in one round trip instead of many.
           tx.refresh(lastReads);
-          boolean syncedFirst = tx.isConfirmed();
           Returned<T> returned = run(tx, body, deadline);
           if (returned != null) {
             // Of the commits that wait for a hot object only one can win. The rest would come back
@@ -73,10 +78,10 @@ final class Runner {
               needs.learnFrom(tx);
               reservation = reserve(cache, needs, deadline);
             }
-            boolean stale = !tx.isConfirmed();
+            boolean stale = !tx.wasRefreshed();
             long number = tx.tryCommit(reservation);
             if (attempt == 1) {
-              updates.record(tx.computeNanos(), syncedFirst, stale && number == Tx.CONFLICT);
+              updates.record(tx.computeNanos(), askedFirst, stale && number == Tx.CONFLICT);
             }
             if (number != Tx.CONFLICT) {
               return new Result<T>(returned.value(), number);
@@ -95,6 +100,7 @@ final class Runner {
           release(reservation);
           reservation = needs.wantsTurn() ? reserve(cache, needs, deadline) : null;
         }
+        start = reservation == null ? Tx.Start.FRESH : Tx.Start.RESERVED;
       }
     } finally {
       release(reservation);
@@ -125,17 +131,15 @@ final class Runner {
     }
   }
 
-  private long start(Cache cache, boolean updating, Deadline deadline) {
-    return (updating ? updates : reads).syncsFirst() || !session.isRecent()
-        ? client.fetcher.sync(cache, cache.favourite(), updating, deadline)
-        : Run.NOT_SYNCED;
+  private boolean asksFirst(StartPolicy policy) {
+    return policy.syncsFirst() || !session.isRecent();
   }
 
   private @Nullable Reservation reserve(Cache cache, Needs needs, Deadline deadline) {
     Caller caller = new Caller(session, deadline);
     Reservation reservation = Reservation.await(session, caller, cache, needs);
     if (reservation == null) {
-      client.fetcher.sync(cache, deadline);
+      client.fetcher.refresh(cache, 0, false, deadline);
     }
     return reservation;
   }

@@ -19,15 +19,25 @@ final class Tx extends Run implements OpenTransaction {
   /** What {@link #tryCommit} returns after a conflict. */
   static final long CONFLICT = -1;
 
-  private static final long RESYNC_NANOS = 5_000_000;
+  private static final long FRESH_NANOS = 5_000_000;
   private static final byte[] NO_VALUE = {};
+
+  /** What the cache has heard just before a transaction begins. */
+  enum Start {
+    STALE,
+    FRESH,
+    /** The grant of its reservation. */
+    RESERVED
+  }
 
   final WriteSet writes = new WriteSet();
   final PageMasks created = new PageMasks();
 
   private final Client client;
   private final PageMasks overwritten = new PageMasks();
-  private final boolean reserved;
+  private final Start start;
+  private boolean refreshed;
+  private long refreshedNanos;
   private @Nullable Placement placement;
   private int readCount;
   private boolean interrupted;
@@ -39,13 +49,14 @@ final class Tx extends Run implements OpenTransaction {
   /**
    * Begins where the cache stands.
    *
-   * @param reserved whether it runs under a reservation
    * @param explainsConflicts whether a {@link ConflictException} may reach the application
    */
-  Tx(Client client, Cache cache, long present, boolean reserved, boolean explainsConflicts) {
+  Tx(Client client, Cache cache, long present, Start start, boolean explainsConflicts) {
     super(client.session, client.fetcher, cache, present);
     this.client = client;
-    this.reserved = reserved;
+    this.start = start;
+    this.refreshed = start != Start.STALE;
+    this.refreshedNanos = beganNanos;
     this.seen = explainsConflicts ? cache.takeSeenVersions() : null;
   }
 
@@ -192,7 +203,7 @@ final class Tx extends Run implements OpenTransaction {
 
   /** Whether it met another writer of something that it writes, and not just a stale cache. */
   boolean lostARaceToWrite() {
-    return isConfirmed() && conflicts.stream().anyMatch(newer -> writes.get(newer.id()) != null);
+    return refreshed && conflicts.stream().anyMatch(newer -> writes.get(newer.id()) != null);
   }
 
   boolean writesHotObject() {
@@ -200,7 +211,12 @@ final class Tx extends Run implements OpenTransaction {
   }
 
   boolean ranReserved() {
-    return reserved;
+    return start == Start.RESERVED;
+  }
+
+  /** Whether the cache has heard from its gateway since the update was called. */
+  boolean wasRefreshed() {
+    return refreshed;
   }
 
   boolean wasEmpty(long page) {
@@ -248,8 +264,15 @@ final class Tx extends Run implements OpenTransaction {
   }
 
   @Override
-  boolean syncsForHotObject(long nanosSinceSync) {
-    return !reserved && (!isConfirmed() || nanosSinceSync > RESYNC_NANOS);
+  boolean movesForHotObject(long id) {
+    if (ranReserved()
+        || (refreshed && session.platform.nanoTime() - refreshedNanos <= FRESH_NANOS)) {
+      return false;
+    }
+    fetcher.refresh(cache, id, false, deadline());
+    refreshed = true;
+    refreshedNanos = session.platform.nanoTime();
+    return true;
   }
 
   @Override

@@ -150,7 +150,9 @@ class ConsistencyTest extends ScriptedTest {
     for (int i = 0; i < 20; i++) {
       read(db, X);
     }
-    assertThat(cluster.requests).hasSizeBetween(20, 25).allMatch(Request.Sync.class::isInstance);
+    assertThat(cluster.requests)
+        .hasSizeBetween(20, 25)
+        .allMatch(request -> request instanceof Request.Sync || request instanceof Request.Refresh);
   }
 
   @Test

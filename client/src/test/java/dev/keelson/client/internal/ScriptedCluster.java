@@ -265,11 +265,8 @@ final class ScriptedCluster implements Platform, AutoCloseable {
         boolean trusted = open.identity() == model.identity && open.number() <= model.number;
         yield new Reply.Welcome(model.identity, trusted, List.of(ADDRESSES));
       }
-      case Request.Sync sync ->
-          new Reply.Synced(
-              sync.wanted().stream()
-                  .map(held -> from.session.shortened(current(held.id()), held.number()))
-                  .toList());
+      case Request.Sync sync -> new Reply.Synced(newest(from, sync.wanted()));
+      case Request.Refresh refresh -> new Reply.Refreshed(newest(from, refresh.wanted()));
       case Request.Fetch fetch when fetch.snapshot() < model.floor -> tooOld();
       case Request.Fetch fetch -> {
         List<PageImage> images =
@@ -291,6 +288,12 @@ final class ScriptedCluster implements Platform, AutoCloseable {
           outcomes.computeIfAbsent(resolve.id(), _ -> new Reply.Fenced());
       default -> Reply.DONE;
     };
+  }
+
+  private List<Version> newest(Connection from, List<Request.Held> wanted) {
+    return wanted.stream()
+        .map(held -> from.session.shortened(current(held.id()), held.number()))
+        .toList();
   }
 
   private Reply decide(Connection from, Request.Commit commit) {

@@ -68,6 +68,11 @@ final class Admission {
     return waiting.isEmpty() && passes.size() < limit;
   }
 
+  /** Whether so many updates run that the limit may matter. */
+  boolean isBusy() {
+    return mostPasses >= least / 2;
+  }
+
   /** Whether a new update should be refused, since it would wait too long. */
   boolean isBacklogged() {
     return waiting.size() >= MOST_WAITING

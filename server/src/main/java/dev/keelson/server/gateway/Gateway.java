@@ -157,7 +157,7 @@ public final class Gateway implements Feed.Listener {
     forwarder.tick();
     commits.tick();
     admission.tick();
-    presence.tick(now);
+    presence.tick(now, admission.isBusy());
     if (housekeeping.isDue(now)) {
       sessions.lapseSilent();
       heartbeats.renewPins();
@@ -231,7 +231,8 @@ public final class Gateway implements Feed.Listener {
                   : new Reply.Refused(
                       Reason.INVALID, "This node's disk is empty, so nobody can vouch for it"));
       case Request.Open open when !session.open -> open(session, call, open);
-      case Request.Sync sync when session.open -> admitAndSync(session, call, sync);
+      case Request.Sync sync when session.open -> sync(session, call, sync);
+      case Request.Refresh refresh when session.open -> admitAndRefresh(session, call, refresh);
       case Request.Fetch fetch when session.open -> fetches.fetch(session, call, fetch);
       case Request.Scan scan when session.open -> fetches.scan(session, call, scan);
       case Request.Commit commit when session.open -> commits.commit(session, call, commit);
@@ -298,9 +299,9 @@ public final class Gateway implements Feed.Listener {
   }
 
   /** An update that must wait is best held before it reads, so that it has nothing to go stale. */
-  private void admitAndSync(Session session, long call, Request.Sync request) {
+  private void admitAndRefresh(Session session, long call, Request.Refresh request) {
     if (!request.startsUpdate() || admission.isOpen()) {
-      sync(session, call, request);
+      refresh(session, call, request);
     } else if (admission.isBacklogged()) {
       sessions.refuse(
           session, call, Reason.OVERLOADED, "Too many updates are waiting at this gateway");
@@ -308,9 +309,14 @@ public final class Gateway implements Feed.Listener {
       admission.await(
           pass -> {
             admission.keepFor(session, pass);
-            sync(session, call, request);
+            refresh(session, call, request);
           });
     }
+  }
+
+  private void refresh(Session session, long call, Request.Refresh request) {
+    context.count(Counter.REFRESHES);
+    sessions.answer(session, call, new Reply.Refreshed(atHand(request.wanted())));
   }
 
   private void sync(Session session, long call, Request.Sync request) {
@@ -320,14 +326,14 @@ public final class Gateway implements Feed.Listener {
         () -> {
           context.count(Counter.SYNCS);
           context.count(Counter.SYNC_MICROS, context.now() - arrivedMicros);
-          sessions.answer(
-              session,
-              call,
-              new Reply.Synced(request.wanted().isEmpty() ? List.of() : atHand(request.wanted())));
+          sessions.answer(session, call, new Reply.Synced(atHand(request.wanted())));
         });
   }
 
   private List<Version> atHand(List<Request.Held> wanted) {
+    if (wanted.isEmpty()) {
+      return List.of();
+    }
     List<Version> found = new ArrayList<>();
     long bytes = 0;
     for (Request.Held held : wanted.subList(0, Math.min(wanted.size(), MOST_WANTED))) {

@@ -45,11 +45,18 @@ final class Presence {
     }
   }
 
-  void tick(long now) {
+  /**
+   * Updates need no syncs, so the probes may be all that shows how long one takes.
+   *
+   * @param eager whether to probe at every tick
+   */
+  void tick(long now, boolean eager) {
     if (isStalled(now)) {
       sessions.closeAll(
           session -> session.open || session.callsInFlight > 0, Counter.SESSIONS_DROPPED);
-    } else if (probeMicros == Long.MAX_VALUE && !sessions.all().isEmpty() && probing.isDue(now)) {
+    } else if (probeMicros == Long.MAX_VALUE
+        && !sessions.all().isEmpty()
+        && (probing.isDue(now) || eager)) {
       probeMicros = now;
       timeWait(() -> probeMicros = Long.MAX_VALUE);
     }

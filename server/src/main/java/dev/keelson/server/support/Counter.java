@@ -4,6 +4,7 @@ package dev.keelson.server.support;
 public enum Counter {
   SYNCS,
   SYNC_MICROS,
+  REFRESHES,
   COMMITS,
   COMMIT_MICROS,
   CONFLICTS,
