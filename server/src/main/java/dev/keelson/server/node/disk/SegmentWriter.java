@@ -8,6 +8,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 
@@ -26,6 +27,9 @@ final class SegmentWriter implements Closeable {
   private final ByteBuffer buffer =
       ByteBuffer.allocateDirect(BUFFER_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
 
+  /** Direct writes must be whole blocks of the file system too, and ZFS's are 128 KiB. */
+  private final boolean blocksAlign;
+
   private long bufferOffset;
   private Segment segment;
   private FileChannel channel;
@@ -34,6 +38,7 @@ final class SegmentWriter implements Closeable {
   SegmentWriter(Segment segment, LogPosition end) throws IOException {
     this.segment = segment;
     this.end = end;
+    blocksAlign = BLOCK_BYTES % Files.getFileStore(segment.file()).getBlockSize() == 0;
     channel = open(segment.file());
     bufferOffset = end.offset() & -BLOCK_BYTES;
     channel.read(buffer.limit(BLOCK_BYTES), bufferOffset);
@@ -95,7 +100,10 @@ final class SegmentWriter implements Closeable {
     bufferOffset += whole;
   }
 
-  private static FileChannel open(Path file) throws IOException {
+  private FileChannel open(Path file) throws IOException {
+    if (!blocksAlign) {
+      return FileChannel.open(file, READ, WRITE);
+    }
     try {
       return FileChannel.open(file, READ, WRITE, direct());
     } catch (IOException | ReflectiveOperationException | UnsupportedOperationException e) {
