@@ -137,6 +137,7 @@ final class DataFolder implements Closeable {
       throw inUse();
     }
     if (isUsed(path)) {
+      DurableFiles.sync(path); // The marker's name, if only the process crashed.
       checkMarker();
       return;
     }
