@@ -24,6 +24,10 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,6 +96,54 @@ class ObjectStoreTest {
     assertThat(store.bytes()).isEqualTo(usedBytes());
     assertThat(store.bytes(0)).isPositive();
     assertThat(store.bytes(5)).isZero();
+  }
+
+  @Test
+  void checkpointsMergesAndReadsRunSideBySide() throws Exception {
+    NavigableMap<Long, Row> model = new TreeMap<>();
+    List<Future<?>> readers = new ArrayList<>();
+    AtomicBoolean storing = new AtomicBoolean(true);
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      Future<?> merger = threads.submit(() -> mergeWhile(storing));
+      try {
+        for (int round = 1; round <= 150; round++) {
+          List<Integer> dropped = round % 31 == 0 ? List.of(0) : List.of();
+          dropped.forEach(_ -> model.clear());
+          Map<Long, Row> changes = ship(round, 3, random.nextDouble());
+          store.store(checkpoint("state " + round, dropped, changes), CUT);
+          model.putAll(changes);
+          StoredObjects picture = store.picture();
+          NavigableMap<Long, Row> rows = new TreeMap<>(model);
+          readers.add(threads.submit(() -> readAndRelease(picture, rows)));
+        }
+        for (Future<?> reader : readers) {
+          reader.get();
+        }
+      } finally {
+        storing.set(false);
+      }
+      merger.get();
+    }
+    assertThat(counter("store_merged_bytes")).isPositive();
+    reopen();
+    assertThat(store.last().state()).asString().isEqualTo("state 150");
+    assertShows(store.picture(), model);
+  }
+
+  private int mergeWhile(AtomicBoolean storing) throws IOException, InterruptedException {
+    int plans = 0;
+    while (storing.get()) {
+      mergeAll(plans++ % 5 == 0 ? FULL : ROOMY);
+      Thread.sleep(1);
+    }
+    return plans;
+  }
+
+  private void readAndRelease(StoredObjects picture, NavigableMap<Long, Row> rows) {
+    for (int pass = 0; pass < 5; pass++) {
+      assertThat(scan(picture, 0, END)).isEqualTo(rows);
+    }
+    picture.release();
   }
 
   @Test
