@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.CRC32C;
 
@@ -45,7 +46,8 @@ public final class BackupWriter implements AutoCloseable {
     this.header = header;
     this.meter = meter;
     String unique = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
-    partial = file.resolveSibling(file.getFileName() + "." + unique + ".partial");
+    Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent()).toRealPath();
+    partial = folder.resolve(file.getFileName() + "." + unique + ".partial");
     channel = PrivateFiles.newFile(partial);
     partial.toFile().deleteOnExit();
     write(ByteBuffer.wrap(Section.MAGIC.getBytes(StandardCharsets.US_ASCII)));
