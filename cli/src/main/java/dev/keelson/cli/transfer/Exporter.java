@@ -26,11 +26,11 @@ public final class Exporter {
     this.reporter = reporter;
   }
 
-  /** Exports the present, keeping lists of ids in a folder under this one. */
+  /** Exports the present, keeping lists of ids in the scratch folder. */
   public static Result run(
-      Database database, OutputStream output, Path scratchParent, Reporter reporter)
+      Database database, OutputStream output, Path scratchFolder, Reporter reporter)
       throws IOException {
-    try (Scratch scratch = new Scratch(scratchParent);
+    try (Scratch scratch = new Scratch(scratchFolder);
         Snapshot snapshot = database.snapshot()) {
       return new Exporter(snapshot, reporter).write(output, scratch);
     }

@@ -1,10 +1,9 @@
 package dev.keelson.cli.transfer;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.keelson.cli.deploy.FileTrees;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -14,19 +13,22 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A private folder for whatever grows with the input, so that memory does not. For one thread. */
+/**
+ * Private files for whatever grows with the input, so that memory does not. For one thread. They
+ * lose their names as they are opened, so even a killed process leaves none behind.
+ */
 final class Scratch implements Closeable {
   private final Path folder;
   private final Arena arena = Arena.ofConfined();
   private final List<Closeable> opened = new ArrayList<>();
 
-  Scratch(Path parent) throws IOException {
-    folder = Files.createTempDirectory(parent, "keelson-");
+  Scratch(Path folder) throws IOException {
+    this.folder = folder.toRealPath();
   }
 
   FileChannel file() throws IOException {
-    Path path = folder.resolve(Integer.toString(opened.size()));
-    FileChannel file = FileChannel.open(path, CREATE_NEW, READ, WRITE);
+    Path path = Files.createTempFile(folder, "keelson-", null);
+    FileChannel file = FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE);
     opened.add(file);
     return file;
   }
@@ -41,6 +43,5 @@ final class Scratch implements Closeable {
     for (Closeable resource : opened) {
       resource.close();
     }
-    FileTrees.delete(folder);
   }
 }
