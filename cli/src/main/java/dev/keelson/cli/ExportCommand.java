@@ -2,6 +2,7 @@ package dev.keelson.cli;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import dev.keelson.cli.deploy.PrivateFiles;
 import dev.keelson.cli.transfer.Exporter;
 import dev.keelson.cli.transfer.Reporter;
 import dev.keelson.client.Database;
@@ -9,16 +10,13 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(name = "export", description = "Write one snapshot of the database as JSON Lines.")
 final class ExportCommand extends Subcommand {
@@ -33,7 +31,6 @@ final class ExportCommand extends Subcommand {
 
   @Mixin private TransferOptions transfer;
   @Mixin private ConnectionOptions connection;
-  @Spec private CommandSpec command;
 
   @Override
   public Integer call() throws IOException {
@@ -45,14 +42,15 @@ final class ExportCommand extends Subcommand {
               ? export(new FileOutputStream(FileDescriptor.out), job)
               : exportToFile(job);
     }
-    PrintWriter err = command.commandLine().getErr();
-    err.printf(
-        "Exported %s as of commit %d.%n",
-        TransferOptions.summary(result.objects(), result.roots()), result.commitNumber());
+    err()
+        .printf(
+            "Exported %s as of commit %d.%n",
+            TransferOptions.summary(result.objects(), result.roots()), result.commitNumber());
     if (result.plainObjects() > 0) {
-      err.printf(
-          "%,d of them are plain bytes. An import gives objects new ids, and cannot update ids inside those.%n",
-          result.plainObjects());
+      err()
+          .printf(
+              "%,d of them are plain bytes. An import gives objects new ids, and cannot update ids inside those.%n",
+              result.plainObjects());
     }
     return 0;
   }
@@ -75,6 +73,7 @@ final class ExportCommand extends Subcommand {
         output.getFD().sync();
       }
       Files.move(partial, file, ATOMIC_MOVE);
+      PrivateFiles.syncFolderOf(file);
       return result;
     } finally {
       Files.deleteIfExists(partial);

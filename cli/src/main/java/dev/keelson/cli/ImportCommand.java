@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import dev.keelson.cli.transfer.ImportJournal;
 import dev.keelson.cli.transfer.Importer;
 import dev.keelson.client.Database;
 import java.io.IOException;
@@ -31,6 +32,12 @@ final class ImportCommand extends Subcommand {
         InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file);
         Database database =
             Database.connect(connection.clientOptions().withCacheBytes(Importer.CACHE_BYTES))) {
+      for (ImportJournal other : ImportJournal.all(database)) {
+        err()
+            .printf(
+                "Another import is unfinished. Unless it is still running, run `keelson discard-import %s`.%n",
+                other.root());
+      }
       Importer.Result result =
           new Importer(database, replaceRoots, job).run(input, transfer.scratch);
       out().printf("Imported %s.%n", TransferOptions.summary(result.objects(), result.roots()));

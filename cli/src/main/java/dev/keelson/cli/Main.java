@@ -37,6 +37,7 @@ import picocli.CommandLine.ScopeType;
       RootsCommand.class,
       GetCommand.class,
       ImportCommand.class,
+      DiscardImportCommand.class,
       ExportCommand.class,
       SalvageCommand.class,
     },

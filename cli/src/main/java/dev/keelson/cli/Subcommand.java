@@ -17,11 +17,15 @@ abstract class Subcommand implements Callable<Integer> {
     return spec.commandLine().getOut();
   }
 
+  final PrintWriter err() {
+    return spec.commandLine().getErr();
+  }
+
   final ParameterException misuse(String message) {
     return new ParameterException(spec.commandLine(), message);
   }
 
   final Progress progress() {
-    return new Progress(spec.commandLine().getErr());
+    return new Progress(err());
   }
 }

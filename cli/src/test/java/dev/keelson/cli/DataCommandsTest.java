@@ -40,6 +40,7 @@ class DataCommandsTest {
     assertThat(run(0, "roots")).contains("no roots");
     assertThat(run(0, "import", file)).contains("Imported 3 objects and 1 root.");
     assertThat(run(1, "import", file)).contains("\"deck-b\" exists", "--replace-roots");
+    assertThat(run(1, "discard-import", "deck-b")).contains("No unfinished import");
 
     assertThat(run(0, "roots")).containsPattern("deck-b +\\d+ +Deck");
     String deck = run(0, "get", "--json", "deck-b");

@@ -9,6 +9,8 @@ import dev.keelson.client.View;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Adds the graph in a file to a database, all or nothing as far as any root can tell. */
 public final class Importer {
@@ -17,6 +19,8 @@ public final class Importer {
 
   /** What was imported. */
   public record Result(long objects, int roots) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Importer.class);
 
   private final Database database;
   private final boolean replaceRoots;
@@ -28,41 +32,45 @@ public final class Importer {
     this.reporter = reporter;
   }
 
-  /** Checks the whole input before it writes anything, keeping it in a folder under this one. */
-  public Result run(InputStream input, Path scratchParent) throws IOException {
-    try (Scratch scratch = new Scratch(scratchParent)) {
+  /** Checks the whole input before it writes anything, keeping it in the scratch folder. */
+  public Result run(InputStream input, Path scratchFolder) throws IOException {
+    try (Scratch scratch = new Scratch(scratchFolder)) {
       Graph graph = Graph.read(input, scratch, reporter);
       database.write(tx -> checkRootsAreFree(tx, graph));
-      store(graph, new Loader(database, graph, scratch, reporter));
+      ImportJournal journal = ImportJournal.fresh(database);
+      store(graph, new Loader(database, graph, journal, scratch, reporter), journal);
+      removeAfterSuccess(journal);
       return new Result(graph.size() - graph.deletedCount(), graph.roots().size());
     }
   }
 
-  private void store(Graph graph, Loader loader) {
+  private void store(Graph graph, Loader loader, ImportJournal journal) {
     boolean complete = false;
     try {
+      journal.begin();
       loader.storeObjects();
       complete = true;
       database.write(
           tx -> {
+            journal.markComplete(tx);
             checkRootsAreFree(tx, graph);
             graph.roots().forEach((name, object) -> tx.setRoot(name, loader.idOf(object)));
           });
     } catch (InDoubtException doubt) {
       Outcome outcome = settle(doubt);
       if (outcome instanceof Outcome.Unknown) {
-        throw new CommandException(
+        String state =
             complete
-                ? "All objects are stored, but the cluster did not say whether the roots were set."
-                    + " See `keelson roots` once it answers: they are all there, or none is."
-                : "The cluster stopped answering. No root was set, so the objects stored so far"
-                    + " are unreachable. Import the file again once it answers.");
+                ? "All objects are stored, but the cluster did not say whether the roots were set:"
+                    + " they are all there, or none is. "
+                : "The cluster stopped answering. No root was set. ";
+        throw new CommandException(state + journal.advice());
       }
       if (!complete || outcome instanceof Outcome.Aborted) {
-        throw undo(loader, new CommandException("The cluster did not confirm a commit in time."));
+        throw undo(journal, new CommandException("The cluster did not confirm a commit in time."));
       }
     } catch (RuntimeException failure) {
-      throw undo(loader, failure);
+      throw undo(journal, failure);
     }
   }
 
@@ -74,13 +82,24 @@ public final class Importer {
     }
   }
 
-  private static CommandException undo(Loader loader, RuntimeException failure) {
+  private static void removeAfterSuccess(ImportJournal journal) {
+    try {
+      journal.remove(Reporter.SILENT);
+    } catch (KeelsonException e) {
+      LOG.warn(
+          "The import is complete, but its journal stays ({}). {}",
+          e.getMessage(),
+          journal.advice());
+    }
+  }
+
+  private static CommandException undo(ImportJournal journal, RuntimeException failure) {
     String state = "Nothing was imported.";
     try {
-      loader.undo();
+      journal.remove(Reporter.SILENT);
     } catch (KeelsonException e) {
       failure.addSuppressed(e);
-      state = "No root was set, but some unreachable objects could not be deleted again.";
+      state = "No root was set, but some objects could not be deleted again. " + journal.advice();
     }
     String cause = String.valueOf(failure.getMessage());
     var error = new CommandException(cause + (cause.endsWith(".") ? " " : ". ") + state);

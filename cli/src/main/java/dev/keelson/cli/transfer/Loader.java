@@ -3,7 +3,6 @@ package dev.keelson.cli.transfer;
 import dev.keelson.client.Database;
 import dev.keelson.client.Transaction;
 import dev.keelson.objects.Document;
-import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ final class Loader {
 
   private final Database database;
   private final Graph graph;
+  private final ImportJournal journal;
   private final Layout layout;
   private final Reporter reporter;
 
@@ -32,9 +32,11 @@ final class Loader {
   /** The positions that the second pass must fill in or delete. */
   private final DiskLongs unfinished;
 
-  Loader(Database database, Graph graph, Scratch scratch, Reporter reporter) throws IOException {
+  Loader(Database database, Graph graph, ImportJournal journal, Scratch scratch, Reporter reporter)
+      throws IOException {
     this.database = database;
     this.graph = graph;
+    this.journal = journal;
     this.reporter = reporter;
     layout = new Layout(graph, scratch);
     ids = scratch.longs();
@@ -49,22 +51,6 @@ final class Loader {
   /** The id that an object of the graph has been given. */
   long idOf(long object) {
     return ids.get(layout.positionOf(object));
-  }
-
-  /** Deletes whatever has been stored. No commit of the load may still be in doubt. */
-  void undo() {
-    for (long from = 0; from < ids.size(); from += BATCH_OBJECTS) {
-      long[] batch =
-          LongStream.range(from, Math.min(ids.size(), from + BATCH_OBJECTS))
-              .map(ids::get)
-              .filter(Ids::isValid)
-              .toArray();
-      database.write(
-          tx -> {
-            tx.prefetch(batch);
-            LongStream.of(batch).filter(id -> tx.read(id, new byte[0]) >= 0).forEach(tx::delete);
-          });
-    }
   }
 
   private interface Batch {
@@ -110,7 +96,6 @@ final class Loader {
         needed = Math.max(needed, layout.positionOf(target));
       }
       byte[] bytes = needed < position ? linked(object) : new byte[graph.length(object)];
-      // A batch uses only new pages, so an id from a failed attempt never becomes another's.
       boolean apart = position == from || layout.beginsPage(position);
       ids.set(position, apart ? tx.createApart(bytes) : tx.create(bytes, ids.get(position - 1)));
       if (needed >= to || graph.kind(object) == Graph.Kind.DELETED) {
@@ -120,6 +105,7 @@ final class Loader {
       }
     }
     fillNow.forEach(position -> tx.put(ids.get(position), linked(layout.objectAt(position))));
+    journal.add(tx, LongStream.range(from, to).map(ids::get));
     return later;
   }
 
@@ -127,6 +113,7 @@ final class Loader {
     long[] positions = LongStream.range(from, to).map(unfinished::get).toArray();
     database.write(
         tx -> {
+          journal.checkLoading(tx);
           tx.prefetch(LongStream.of(positions).map(ids::get).toArray());
           for (long position : positions) {
             long object = layout.objectAt(position);

@@ -1,5 +1,6 @@
 package dev.keelson.cli.transfer;
 
+import static dev.keelson.cli.transfer.Reporter.SILENT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -35,6 +36,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransferTest {
   record Link(String name, Ref<Link> next) {}
@@ -55,7 +58,6 @@ class TransferTest {
       Index<String, Link> links) {}
 
   private static final Root<Ref<Link>> FIRST = Root.of("first", Link.class);
-  private static final Reporter QUIET = _ -> {};
 
   @TempDir Path scratch;
   @AutoClose final TestDatabase database = TestDatabase.start();
@@ -71,7 +73,7 @@ class TransferTest {
   }
 
   private Importer.Result load(String file) throws IOException {
-    return load(db, file.getBytes(UTF_8), QUIET);
+    return load(db, file.getBytes(UTF_8), SILENT);
   }
 
   private String export(Keelson from, Reporter reporter) throws IOException {
@@ -117,12 +119,12 @@ class TransferTest {
           tx.raw().setRoot("plain", tx.raw().create(lookalike));
           tx.raw().create(new byte[0]);
         });
-    String file = export(db, QUIET);
+    String file = export(db, SILENT);
 
     try (var other = TestDatabase.start()) {
       Keelson copy = Keelson.of(other.connect());
       copy.write(tx -> tx.createApart(new Link("so that ids differ", null)));
-      load(copy, file.getBytes(UTF_8), QUIET);
+      load(copy, file.getBytes(UTF_8), SILENT);
       try (var view = copy.snapshot()) {
         Odd read = view.get(view.root(root));
         assertThat(read)
@@ -143,7 +145,7 @@ class TransferTest {
             .allMatch(entry -> view.get(entry.getValue()).name().equals(entry.getKey()));
         assertThat(view.raw().get(view.raw().root("plain").orElseThrow())).isEqualTo(lookalike);
       }
-      assertThat(withoutIds(export(copy, QUIET)).filter(line -> !line.contains("ids differ")))
+      assertThat(withoutIds(export(copy, SILENT)).filter(line -> !line.contains("ids differ")))
           .isEqualTo(withoutIds(file).toList());
     }
   }
@@ -176,7 +178,7 @@ class TransferTest {
   @Test
   void anExportIsOneSnapshot() throws IOException {
     load(ring(3));
-    String before = export(db, QUIET);
+    String before = export(db, SILENT);
     String during =
         export(db, _ -> db.write(tx -> tx.setRoot(FIRST, tx.create(new Link("late", null)))));
     assertThat(during.lines().skip(1)).isEqualTo(before.lines().skip(1).toList());
@@ -241,15 +243,15 @@ class TransferTest {
                 .isInstanceOf(CommandException.class)
                 .hasMessageStartingWith("line 3: " + problem));
     assertThatThrownBy(
-            () -> load(db, (link("a", "a") + link("rør", "a")).getBytes(ISO_8859_1), QUIET))
+            () -> load(db, (link("a", "a") + link("rør", "a")).getBytes(ISO_8859_1), SILENT))
         .hasMessageStartingWith("line 2: invalid JSON: Invalid UTF-8");
-    assertThat(export(db, QUIET)).hasLineCount(2);
+    assertThat(export(db, SILENT)).hasLineCount(2);
   }
 
   @Test
   void anExportThatWasCutShortIsRefused() throws IOException {
     load(ring(3));
-    String cut = export(db, QUIET).lines().limit(4).collect(Collectors.joining("\n"));
+    String cut = export(db, SILENT).lines().limit(4).collect(Collectors.joining("\n"));
     assertThatThrownBy(() -> load(cut)).hasMessageStartingWith("line 4: the export is cut short");
     assertThatThrownBy(() -> load("")).hasMessageStartingWith("The file holds no objects");
   }
@@ -258,7 +260,7 @@ class TransferTest {
   void filesSavedOnWindowsAreRead() throws IOException {
     String file = ring(2).replace("\n", "\r\n\r\n");
     assertThat(load("\uFEFF" + file).objects()).isEqualTo(2);
-    assertThat(load(db, file.replace("first", "second").getBytes(UTF_16), QUIET).objects())
+    assertThat(load(db, file.replace("first", "second").getBytes(UTF_16), SILENT).objects())
         .isEqualTo(2);
   }
 
@@ -267,13 +269,73 @@ class TransferTest {
     Reporter failing =
         status -> {
           if (status.get().startsWith("Stored 16")) {
-            assertThat(db.raw().read(View::roots)).isEmpty();
+            assertThat(db.raw().read(View::roots)).containsOnlyKeys(journalIn(db).root());
             throw new CommandException("Interrupted.");
           }
         };
     assertThatThrownBy(() -> load(db, ring(20_000).getBytes(UTF_8), failing))
         .hasMessage("Interrupted. Nothing was imported.");
-    assertThat(export(db, QUIET)).hasLineCount(2);
+    assertThat(export(db, SILENT)).hasLineCount(2);
+  }
+
+  @Test
+  void aKilledImportCanBeDiscardedWithoutTouchingAnythingElse() throws IOException {
+    db.write(tx -> tx.setRoot(Root.of("other", Link.class), tx.create(new Link("other", null))));
+    String before = export(db, SILENT);
+    loadAndDieHalfWay();
+    assertThat(journalIn(db).remove(SILENT)).isEqualTo(new ImportJournal.Removal(false, 16_384));
+    assertThat(export(db, SILENT).lines().skip(1)).isEqualTo(before.lines().skip(1).toList());
+  }
+
+  @Test
+  void anExportedJournalListsTheCopiesAndNotWhatHasTheOldIds() throws IOException {
+    loadAndDieHalfWay();
+    try (var other = TestDatabase.start()) {
+      Keelson copy = Keelson.of(other.connect());
+      load(copy, ring(20_000).getBytes(UTF_8), SILENT);
+      String before = export(copy, SILENT);
+      load(copy, export(db, SILENT).getBytes(UTF_8), SILENT);
+      journalIn(copy).remove(SILENT);
+      assertThat(export(copy, SILENT).lines().skip(1)).isEqualTo(before.lines().skip(1).toList());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Stored 8", "Stored 20", "Linked"})
+  void discardingARunningImportStopsIt(String stage) throws IOException {
+    Reporter operator =
+        status -> {
+          if (status.get().startsWith(stage)) {
+            journalIn(db).remove(SILENT);
+          }
+        };
+    assertThatThrownBy(() -> load(db, ring(20_000).getBytes(UTF_8), operator))
+        .hasMessage("Someone has discarded this import. Nothing was imported.");
+    assertThat(export(db, SILENT)).hasLineCount(2);
+  }
+
+  @Test
+  void anImportThatWasKilledAfterItSetItsRootsKeepsItsObjects() throws IOException {
+    loadAndDieHalfWay();
+    db.raw().write(journalIn(db)::markComplete);
+    assertThat(journalIn(db).remove(SILENT)).isEqualTo(new ImportJournal.Removal(true, 0));
+    assertThat(export(db, SILENT)).hasLineCount(2 + 16_384);
+  }
+
+  /** An error gives the import no chance to clean up. */
+  private void loadAndDieHalfWay() {
+    Reporter killer =
+        status -> {
+          if (status.get().startsWith("Stored 16")) {
+            assertThat(scratch).isEmptyDirectory();
+            throw new InternalError("killed");
+          }
+        };
+    assertThatThrownBy(() -> load(db, ring(20_000).getBytes(UTF_8), killer)).hasMessage("killed");
+  }
+
+  private static ImportJournal journalIn(Keelson keelson) {
+    return ImportJournal.all(keelson.raw()).getFirst();
   }
 
   @Test
@@ -286,6 +348,6 @@ class TransferTest {
         };
     assertThatThrownBy(() -> load(db, ring(5).getBytes(UTF_8), rival))
         .hasMessageContaining("--replace-roots");
-    assertThat(export(db, QUIET)).hasLineCount(4).contains("rival");
+    assertThat(export(db, SILENT)).hasLineCount(4).contains("rival");
   }
 }
