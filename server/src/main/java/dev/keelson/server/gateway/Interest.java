@@ -27,6 +27,9 @@ final class Interest {
     long[] entries = new long[2];
     int size;
 
+    /** Its index in the list of extents. */
+    int place;
+
     Extent(long key) {
       this.key = key;
     }
@@ -69,6 +72,7 @@ final class Interest {
       if (extent == null) {
         extent = new Extent(page >>> EXTENT_BITS);
         byKey.put(extent.key, extent);
+        extent.place = extents.size();
         extents.add(extent);
         weight += EXTENT_WEIGHT;
       } else if (extent.size == extent.entries.length) {
@@ -91,7 +95,7 @@ final class Interest {
       if ((int) extent.entries[index] == 0) {
         remove(extent, index);
         session.interestWeight--;
-        needsSweep |= extent.size == 0;
+        dropIfEmpty(extent);
       }
     }
   }
@@ -113,7 +117,7 @@ final class Interest {
     needsSweep |= session.interestWeight > 0;
   }
 
-  /** Does a bounded part of a pass that frees closed sessions' entries and empty extents. */
+  /** Does a bounded part of a pass that frees closed sessions' entries. */
   void sweep() {
     if (sweepCursor == 0 && needsSweep) {
       needsSweep = false;
@@ -127,12 +131,20 @@ final class Interest {
           remove(extent, i);
         }
       }
-      if (extent.size == 0) {
-        byKey.remove(extent.key);
-        extents.set(sweepCursor, extents.getLast());
-        extents.removeLast();
-        weight -= EXTENT_WEIGHT;
-      }
+      dropIfEmpty(extent);
+    }
+  }
+
+  /** The last extent takes its place, so a sweep may see that one twice but misses none. */
+  private void dropIfEmpty(Extent extent) {
+    if (extent.size == 0) {
+      byKey.remove(extent.key);
+      Extent last = extents.getLast();
+      last.place = extent.place;
+      extents.set(extent.place, last);
+      extents.removeLast();
+      sweepCursor = Math.min(sweepCursor, extents.size());
+      weight -= EXTENT_WEIGHT;
     }
   }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QuorumRead {
   /** The least time between rounds, which bounds their cost however many syncs arrive. */
-  private static final long PACE_MICROS = 300;
+  private static final long PACE_MICROS = 200;
 
   /** On a slow network, the next round starts after this without waiting for the last. */
   private static final long OVERLAP_MICROS = 900;

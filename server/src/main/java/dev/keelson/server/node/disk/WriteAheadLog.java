@@ -38,7 +38,7 @@ final class WriteAheadLog implements Closeable {
   private static final int OVERRUN_BYTES = 256 << 20;
 
   /** Under load, syncs start at least this far apart. Each costs as much CPU as a few commits. */
-  private static final long PACE_MICROS = 3000;
+  private static final long PACE_MICROS = 2000;
 
   private static final long HURRIED_PACE_MICROS = 500;
 
