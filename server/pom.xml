@@ -9,8 +9,7 @@
   <artifactId>keelson-server</artifactId>
   <description>The node: gateway, sequencer and shard replicas</description>
 
-  <dependencies><dependency><groupId>io.netty</groupId><artifactId>netty-transport-classes-io_uring</artifactId></dependency>
-<dependency><groupId>io.netty</groupId><artifactId>netty-transport-native-io_uring</artifactId><classifier>linux-x86_64</classifier></dependency>
+  <dependencies>
     <dependency>
       <groupId>dev.keelson</groupId>
       <artifactId>keelson-protocol</artifactId>

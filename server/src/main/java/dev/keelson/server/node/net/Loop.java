@@ -59,7 +59,6 @@ public final class Loop {
    */
   public void turn(long deadlineNanos) {
     slowTurns += System.nanoTime() - polledNanos > SLOW_NANOS ? 1 : 0;
-    io.runNow(); // Submits the sends.
     pace.await();
     long now = System.nanoTime();
     if (deadlineNanos - now > 0 && events.isEmpty()) {

@@ -14,7 +14,6 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.uring.*;
 import jdk.net.ExtendedSocketOptions;
 
 /** Sockets on epoll where there is epoll, and on NIO elsewhere. */
@@ -24,15 +23,15 @@ final class Transport {
   private Transport() {}
 
   static IoHandlerFactory handlers() {
-    return EPOLL ? IoUringIoHandler.newFactory(new IoUringIoHandlerConfig().setRingSize(4096).setBufferRingConfig(IoUringBufferRingConfig.builder().bufferGroupId((short)0).bufferRingSize((short)1024).batchSize(256).allocator(new IoUringFixedBufferRingAllocator(32768)).build())) : NioIoHandler.newFactory();
+    return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
   static ChannelFactory<ServerChannel> listeners() {
-    return EPOLL ? IoUringServerSocketChannel::new : NioServerSocketChannel::new;
+    return EPOLL ? EpollServerSocketChannel::new : NioServerSocketChannel::new;
   }
 
   static ChannelFactory<Channel> sockets() {
-    return EPOLL ? IoUringSocketChannel::new : NioSocketChannel::new;
+    return EPOLL ? EpollSocketChannel::new : NioSocketChannel::new;
   }
 
   /**
@@ -40,13 +39,12 @@ final class Transport {
    * Otherwise TCP backs off for minutes, and a link stays dead long after a partition has healed.
    */
   static void breakAfterSilence(Channel channel, int seconds) {
-    channel.setOption(IoUringChannelOption.IO_URING_BUFFER_GROUP_ID, (short)0);
     int probeSeconds = seconds / 3 + 1;
     channel.setOption(ChannelOption.SO_KEEPALIVE, true);
     if (EPOLL) {
-      channel.setOption(IoUringChannelOption.TCP_USER_TIMEOUT, seconds * 1000);
-      channel.setOption(IoUringChannelOption.TCP_KEEPIDLE, probeSeconds);
-      channel.setOption(IoUringChannelOption.TCP_KEEPINTVL, probeSeconds);
+      channel.setOption(EpollChannelOption.TCP_USER_TIMEOUT, seconds * 1000);
+      channel.setOption(EpollChannelOption.TCP_KEEPIDLE, probeSeconds);
+      channel.setOption(EpollChannelOption.TCP_KEEPINTVL, probeSeconds);
     } else {
       channel.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), probeSeconds);
       channel.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), probeSeconds);
