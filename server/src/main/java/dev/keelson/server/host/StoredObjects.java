@@ -8,11 +8,16 @@ public interface StoredObjects {
   /** Visits, in order, the objects from one id up to but not including another. */
   void scan(long fromId, long toId, ObjectVisitor visitor);
 
-  /** Visits one object, if it is there. */
-  void get(long id, ObjectVisitor visitor);
+  /** The same, but it need not read or visit the versions up to a commit number. */
+  default void scanNewer(long fromId, long toId, long since, ObjectVisitor visitor) {
+    scan(fromId, toId, visitor);
+  }
 
-  /** Whether reading this page now would be quick, and all but surely not wait. Never waits. */
-  default boolean isAtHand(long page) {
+  /**
+   * Whether reading this page's versions after a commit number would now be quick, and all but
+   * surely not wait. Never waits.
+   */
+  default boolean isAtHand(long page, long since) {
     return false;
   }
 

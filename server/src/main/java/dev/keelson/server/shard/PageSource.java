@@ -1,6 +1,7 @@
 package dev.keelson.server.shard;
 
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.StoredObjects;
@@ -35,12 +36,11 @@ record PageSource(long page, List<Generation.Chain> newestFirst, StoredObjects s
       chain.walk(collector);
     }
     long rest = collector.missing;
-    if (Long.bitCount(rest) == 1) {
-      stored.get(Ids.of(page, Long.numberOfTrailingZeros(rest)), collector);
-    } else if (rest != 0) {
-      stored.scan(
+    if (rest != 0) {
+      stored.scanNewer(
           Ids.of(page, Long.numberOfTrailingZeros(rest)),
           Ids.of(page + 1, 0) - Long.numberOfLeadingZeros(rest),
+          since,
           collector);
     }
     List<Version> versions = new ArrayList<>();
@@ -50,6 +50,11 @@ record PageSource(long page, List<Generation.Chain> newestFirst, StoredObjects s
       }
     }
     return versions;
+  }
+
+  /** Whether the query can be answered without waiting for the disk. */
+  boolean isAtHand(PageQuery query) {
+    return stored.isAtHand(page, query.since());
   }
 
   /** One object's version at the snapshot, with its value, or null if it had none. */

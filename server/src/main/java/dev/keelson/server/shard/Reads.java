@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -121,7 +122,7 @@ final class Reads {
     List<PageSource> sources =
         pages.queries().stream().map(query -> picture.page(query.page())).toList();
     Supplier<ReadResult> work = () -> gatherPages(request.read.call(), pages, sources);
-    if (mayReadOnTheSpot(sources)) {
+    if (mayReadOnTheSpot(pages, sources)) {
       pagesOnTheSpot += sources.size();
       context.send(request.from, work.get());
       picture.close();
@@ -130,13 +131,14 @@ final class Reads {
     }
   }
 
-  private boolean mayReadOnTheSpot(List<PageSource> sources) {
+  private boolean mayReadOnTheSpot(PagesAt pages, List<PageSource> sources) {
     if (ticking.isDue(context.now())) {
       pagesOnTheSpot = 0;
     }
     return sources.size() <= SMALL_READ_PAGES
         && pagesOnTheSpot < MOST_PAGES_ON_THE_SPOT
-        && sources.stream().allMatch(source -> source.stored().isAtHand(source.page()));
+        && IntStream.range(0, sources.size())
+            .allMatch(i -> sources.get(i).isAtHand(pages.queries().get(i)));
   }
 
   private static ReadResult gatherPages(long call, PagesAt pages, List<PageSource> sources) {

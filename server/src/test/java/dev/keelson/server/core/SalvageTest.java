@@ -169,11 +169,6 @@ class SalvageTest {
     }
 
     @Override
-    public void get(long id, ObjectVisitor visitor) {
-      throw new AssertionError("Salvage only scans");
-    }
-
-    @Override
     public void release() {}
   }
 }

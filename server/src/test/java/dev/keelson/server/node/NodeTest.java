@@ -53,7 +53,7 @@ class NodeTest {
       assertThat(second.recovered.state()).containsExactly(9);
       assertThat(second.recoveredLog).containsExactly(new WalRecord.Term(2));
       List<Long> numbers = new ArrayList<>();
-      second.recovered.objects().get(64, (_, number, _, _, _) -> numbers.add(number));
+      second.recovered.objects().scan(64, 65, (_, number, _, _, _) -> numbers.add(number));
       assertThat(numbers).containsExactly(5L);
       assertThat((long) second.ask(host -> host.append(new WalRecord.Term(3)))).isOne();
     }

@@ -117,11 +117,6 @@ class HistoryTest {
     }
 
     @Override
-    public void get(long id, ObjectVisitor visitor) {
-      scan(id, id + 1, visitor);
-    }
-
-    @Override
     public void release() {
       released = true;
     }

@@ -132,12 +132,7 @@ public final class Disk {
     }
 
     @Override
-    public void get(long id, ObjectVisitor visitor) {
-      scan(id, id + 1, visitor);
-    }
-
-    @Override
-    public boolean isAtHand(long page) {
+    public boolean isAtHand(long page, long since) {
       checkHeld();
       return warm && (page + objects.size()) % 2 == 0;
     }

@@ -41,21 +41,21 @@ final class Catalog {
     return shardBytes.getOrDefault(shard, 0L);
   }
 
-  void scan(long fromId, long toId, ObjectVisitor visitor) {
+  void scan(long fromId, long toId, long since, ObjectVisitor visitor) {
     if (fromId >= toId) {
       return;
     }
     for (List<Run> stack :
         stacks.subMap(Run.extentOf(fromId), Run.extentOf(toId - 1) + 1).values()) {
-      if (!Overlay.scan(stack, fromId, toId, visitor)) {
+      if (!Overlay.scan(stack, fromId, toId, since, visitor)) {
         return;
       }
     }
   }
 
-  boolean isAtHand(long page) {
+  boolean isAtHand(long page, long since) {
     long id = Ids.of(page, 0);
-    return Overlay.isAtHand(stacks.getOrDefault(Run.extentOf(id), List.of()), id);
+    return Overlay.isAtHand(stacks.getOrDefault(Run.extentOf(id), List.of()), id, since);
   }
 
   /** Puts runs on top of their stacks, the last one first. */

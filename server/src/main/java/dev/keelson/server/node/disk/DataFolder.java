@@ -29,7 +29,7 @@ final class DataFolder implements Closeable {
     void furnish(DataFolder folder) throws IOException;
   }
 
-  static final int FORMAT = 2;
+  static final int FORMAT = 3;
 
   private static final Pattern VERSION = Pattern.compile("keelson data folder, format (\\d+)\n");
   private static final Pattern OWNER =

@@ -12,26 +12,33 @@ import java.util.List;
  * tell which run has each object, so a page costs one read for each run that it still draws on.
  */
 final class Overlay {
+  /** As {@code since}, it passes over nothing. */
+  static final long ALL_VERSIONS = -1;
+
   private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
 
   private Overlay() {}
 
   /** Visits all the objects, in order. */
   static void scan(List<Run> newestFirst, ObjectVisitor visitor) {
-    scan(newestFirst, 0, Long.MAX_VALUE, visitor);
+    scan(newestFirst, 0, Long.MAX_VALUE, ALL_VERSIONS, visitor);
   }
 
   /**
    * Visits, in order, the objects from one id up to but not including another. The range must touch
    * the extent. Returns whether the visitor would go on.
+   *
+   * @param since a block with no version after this commit number is passed over unread
    */
-  static boolean scan(List<Run> newestFirst, long fromId, long toId, ObjectVisitor visitor) {
+  static boolean scan(
+      List<Run> newestFirst, long fromId, long toId, long since, ObjectVisitor visitor) {
     long extent = newestFirst.getFirst().extent();
     long first = Math.max(fromId, Run.firstIdOf(extent));
     long last = Math.min(toId, Run.firstIdOf(extent + 1)) - 1;
     Cursor[] cursors = new Cursor[newestFirst.size()];
     for (int i = 0; i < cursors.length; i++) {
-      cursors[i] = new Cursor(newestFirst.get(i), Run.pageInExtent(first), Run.pageInExtent(last));
+      cursors[i] =
+          new Cursor(newestFirst.get(i), Run.pageInExtent(first), Run.pageInExtent(last), since);
     }
     Cursor[] owners = new Cursor[Ids.SLOTS];
     for (int page; (page = nextPage(cursors)) <= Run.pageInExtent(last); ) {
@@ -54,18 +61,19 @@ final class Overlay {
   }
 
   /** Whether a scan of this id's page is small, and would find all that it needs in memory. */
-  static boolean isAtHand(List<Run> newestFirst, long id) {
+  static boolean isAtHand(List<Run> newestFirst, long id, long since) {
     int page = Run.pageInExtent(id);
     long found = 0;
     long bytes = 0;
     for (Run run : newestFirst) {
       int first = run.firstBlockFrom(page);
       int end = first;
-      long before = found;
+      boolean needed = false;
       for (; end < run.blocks() && run.page(end) == page; end++) {
+        needed |= (run.mask(end) & ~found) != 0 && run.newest(end) > since;
         found |= run.mask(end);
       }
-      if (found != before) {
+      if (needed) {
         long length = run.offset(end) - run.offset(first);
         bytes += length;
         if (bytes > Table.READ_BYTES || !run.table().isCached(run.offset(first), length)) {
@@ -103,6 +111,7 @@ final class Overlay {
   private static final class Cursor {
     private final Run run;
     private final int lastPage;
+    private final long since;
     private int block;
     private int nextPageBlock;
     private int verifiedBlock = -1;
@@ -112,9 +121,10 @@ final class Overlay {
     private long bufferOffset;
     private int unreadBlock;
 
-    Cursor(Run run, int firstPage, int lastPage) {
+    Cursor(Run run, int firstPage, int lastPage, long since) {
       this.run = run;
       this.lastPage = lastPage;
+      this.since = since;
       nextPageBlock = run.firstBlockFrom(firstPage);
     }
 
@@ -135,7 +145,9 @@ final class Overlay {
       while ((run.mask(block) & Ids.bit(id)) == 0) {
         block++;
       }
-      if (block != verifiedBlock) {
+      if (run.newest(block) <= since) {
+        return true;
+      } else if (block != verifiedBlock) {
         load();
       }
       int start = (int) (run.offset(block) - bufferOffset);
@@ -170,6 +182,7 @@ final class Overlay {
       bufferOffset = run.offset(block);
       unreadBlock = block + 1;
       while (pageAt(unreadBlock) <= lastPage
+          && run.newest(unreadBlock) > since
           && run.offset(unreadBlock + 1) - bufferOffset <= Table.READ_BYTES) {
         unreadBlock++;
       }

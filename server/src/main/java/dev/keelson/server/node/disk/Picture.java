@@ -30,6 +30,11 @@ final class Picture implements StoredObjects {
 
   @Override
   public void scan(long fromId, long toId, ObjectVisitor visitor) {
+    scanNewer(fromId, toId, Overlay.ALL_VERSIONS, visitor);
+  }
+
+  @Override
+  public void scanNewer(long fromId, long toId, long since, ObjectVisitor visitor) {
     long[] nextId = {fromId};
     while (true) {
       Catalog tried = catalog;
@@ -37,6 +42,7 @@ final class Picture implements StoredObjects {
         tried.scan(
             nextId[0],
             toId,
+            since,
             (id, number, bytes, offset, length) -> {
               nextId[0] = id + 1;
               return visitor.visit(id, number, bytes, offset, length);
@@ -51,13 +57,8 @@ final class Picture implements StoredObjects {
   }
 
   @Override
-  public void get(long id, ObjectVisitor visitor) {
-    scan(id, id + 1, visitor);
-  }
-
-  @Override
-  public boolean isAtHand(long page) {
-    return catalog.isAtHand(page);
+  public boolean isAtHand(long page, long since) {
+    return catalog.isAtHand(page, since);
   }
 
   @Override

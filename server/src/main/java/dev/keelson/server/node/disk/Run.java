@@ -15,13 +15,13 @@ import java.util.Collection;
  * <pre>
  * block  for each object, its number doubled plus one if it is deleted (8 bytes), and its value;
  *        for each object, where it ends in the block (4); a checksum
- * index  for each block, its offset in the table (8), the mask of its slots (8), and its page
- *        within the extent (2); a checksum
+ * index  for each block, its offset in the table (8), the mask of its slots (8), its highest
+ *        commit number (8), and its page within the extent (2); a checksum
  * </pre>
  */
 final class Run {
   static final int EXTENT_PAGES = 4096;
-  static final int INDEX_ENTRY_BYTES = 2 * Long.BYTES + Character.BYTES;
+  static final int INDEX_ENTRY_BYTES = 3 * Long.BYTES + Character.BYTES;
 
   private final Table table;
   private final CheckpointRecord.Place place;
@@ -30,6 +30,7 @@ final class Run {
   private final long[] offsets;
 
   private final long[] masks;
+  private final long[] newest;
   private final char[] pages;
 
   /** Reads the index. */
@@ -38,6 +39,7 @@ final class Run {
     this.place = place;
     offsets = new long[place.blocks() + 1];
     masks = new long[place.blocks()];
+    newest = new long[place.blocks()];
     pages = new char[place.blocks()];
     ByteBuffer index = ByteBuffer.allocate(indexBytes()).order(Table.ORDER);
     table.read(place.indexOffset(), index.array(), index.capacity());
@@ -45,6 +47,7 @@ final class Run {
     for (int block = 0; block < blocks(); block++) {
       offsets[block] = index.getLong();
       masks[block] = index.getLong();
+      newest[block] = index.getLong();
       pages[block] = index.getChar();
     }
     offsets[blocks()] = place.indexOffset();
@@ -100,6 +103,11 @@ final class Run {
 
   long mask(int block) {
     return masks[block];
+  }
+
+  /** The highest commit number in the block, so that checking a cached page needs no read. */
+  long newest(int block) {
+    return newest[block];
   }
 
   /** Counted from the start of the extent. */

@@ -8,7 +8,6 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.node.disk.CheckpointRecord.Place;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -23,6 +22,8 @@ import java.util.zip.CRC32C;
 final class TableWriter {
   /** A table is synced in steps of this size, so that the log's syncs never queue behind much. */
   private static final int STEP_BYTES = 1 << 20;
+
+  private record IndexEntry(long offset, long mask, long newest, char page) {}
 
   private final Tables tables;
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(STEP_BYTES).order(Table.ORDER);
@@ -60,12 +61,13 @@ final class TableWriter {
     private long lastId = -1;
     private boolean lastWasLarge;
 
-    // The run under way: an offset, a mask and a page for each finished block.
-    private final LongArrayList index = new LongArrayList();
+    // The run under way: an entry for each finished block.
+    private final List<IndexEntry> index = new ArrayList<>();
 
     // The block under way.
     private final int[] ends = new int[Ids.SLOTS];
     private long mask;
+    private long newest;
 
     // The section under way, and where its bytes that the checksum lacks begin in the buffer.
     private final CRC32C crc = new CRC32C();
@@ -97,6 +99,7 @@ final class TableWriter {
       }
       ends[Long.bitCount(mask)] = (int) (position() - sectionOffset);
       mask |= Ids.bit(id);
+      newest = Math.max(newest, number);
       lastId = id;
       lastWasLarge = large;
       return true;
@@ -113,9 +116,8 @@ final class TableWriter {
       for (int object = 0; object < Long.bitCount(mask); object++) {
         room(Integer.BYTES).putInt(ends[object]);
       }
-      index.add(sectionOffset);
-      index.add(mask);
-      index.add(Run.pageInExtent(lastId));
+      index.add(new IndexEntry(sectionOffset, mask, newest, (char) Run.pageInExtent(lastId)));
+      newest = 0;
       mask = 0;
       endSection();
     }
@@ -125,12 +127,13 @@ final class TableWriter {
         return;
       }
       endBlock();
-      places.add(new Place(Run.extentOf(lastId), table, sectionOffset, index.size() / 3));
-      for (int at = 0; at < index.size(); at += 3) {
+      places.add(new Place(Run.extentOf(lastId), table, sectionOffset, index.size()));
+      for (IndexEntry entry : index) {
         room(Run.INDEX_ENTRY_BYTES)
-            .putLong(index.getLong(at))
-            .putLong(index.getLong(at + 1))
-            .putChar((char) index.getLong(at + 2));
+            .putLong(entry.offset)
+            .putLong(entry.mask)
+            .putLong(entry.newest)
+            .putChar(entry.page);
       }
       index.clear();
       endSection();

@@ -14,6 +14,7 @@ import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -232,8 +233,42 @@ class ObjectStoreTest {
     store.store(checkpoint("", List.of(), rows), CUT);
     StoredObjects picture = store.picture();
     assertThat(scan(picture, 0, END)).isEqualTo(rows);
-    assertThat(picture.isAtHand(1)).isTrue();
-    assertThat(picture.isAtHand(2)).isFalse();
+    assertThat(picture.isAtHand(1, 0)).isTrue();
+    assertThat(picture.isAtHand(2, 0)).isFalse();
+    assertThat(picture.isAtHand(2, 1)).as("checking it reads nothing").isTrue();
+  }
+
+  @Test
+  void whatHasNotChangedSinceANumberIsNotRead() throws Exception {
+    store.store(checkpoint("", List.of(), ship(1, 2, 1)), CUT);
+    Path loaded = tables().getFirst();
+    NavigableMap<Long, Row> changes = ship(2, 2, 0.1);
+    store.store(checkpoint("", List.of(), changes), CUT);
+    Files.write(loaded, new byte[(int) Files.size(loaded)], StandardOpenOption.WRITE);
+    Map<Long, Row> seen = new TreeMap<>();
+    store.picture().scanNewer(0, END, 1, into(seen));
+    assertThat(seen).isEqualTo(changes);
+  }
+
+  @Test
+  void everyNewerVersionIsFoundThroughMerges() throws Exception {
+    NavigableMap<Long, Row> model = new TreeMap<>();
+    for (int round = 1; round <= 40; round++) {
+      NavigableMap<Long, Row> changes = ship(round, 2, round == 1 ? 1 : 0.02);
+      changes.put(anyId(), new Row(round, null));
+      model.putAll(changes);
+      store.store(checkpoint("", List.of(), changes), CUT);
+      mergeAll(round % 3 == 0 ? FULL : ROOMY);
+      long since = random.nextInt(round + 1);
+      Map<Long, Row> seen = new TreeMap<>();
+      StoredObjects picture = store.picture();
+      picture.scanNewer(0, END, since, into(seen));
+      picture.release();
+      assertThat(model).containsAllEntriesOf(seen);
+      assertThat(model.keySet().stream().filter(id -> model.get(id).number > since))
+          .allMatch(seen::containsKey);
+    }
+    assertThat(counter("store_merged_bytes")).isPositive();
   }
 
   @Test
@@ -429,7 +464,7 @@ class ObjectStoreTest {
     long from = EXTENT - 70;
     assertThat(scan(picture, from, from + 100)).isEqualTo(rows.subMap(from, from + 100));
     Map<Long, Row> got = new TreeMap<>();
-    LongStream.range(from, from + 100).forEach(id -> picture.get(id, into(got)));
+    LongStream.range(from, from + 100).forEach(id -> picture.scan(id, id + 1, into(got)));
     assertThat(got).isEqualTo(rows.subMap(from, from + 100));
   }
 
