@@ -75,11 +75,25 @@ public class CachedRead {
     return transact(this::readScattered);
   }
 
+  /** The same, named in one call, which makes an array for each. */
+  @Benchmark
+  @OperationsPerInvocation(READS)
+  public int scatteredMany() {
+    return transact(view -> view.getMany(scatteredIds()).size());
+  }
+
   /** Half the objects of each page visited, with pages from all over the working set. */
   @Benchmark
   @OperationsPerInvocation(READS)
   public int assemblies() {
     return transact(this::readAssemblies);
+  }
+
+  /** The same, named in one call. */
+  @Benchmark
+  @OperationsPerInvocation(READS)
+  public int assembliesMany() {
+    return transact(view -> view.getMany(assemblyIds()).size());
   }
 
   private int transact(Function<View, Integer> body) {
@@ -99,6 +113,10 @@ public class CachedRead {
     return sum;
   }
 
+  private long[] scatteredIds() {
+    return random.longs(READS, 0, (long) pages * Ids.SLOTS).map(SyntheticGateway::id).toArray();
+  }
+
   private int readAssemblies(View view) {
     int sum = 0;
     for (int visit = 0; visit < READS / READS_AN_ASSEMBLY; visit++) {
@@ -109,6 +127,15 @@ public class CachedRead {
       }
     }
     return sum;
+  }
+
+  private long[] assemblyIds() {
+    long[] ids = new long[READS];
+    for (int i = 0; i < READS; i++) {
+      boolean turns = i % READS_AN_ASSEMBLY == 0;
+      ids[i] = turns ? SyntheticGateway.id(random.nextLong(pages) * Ids.SLOTS) : ids[i - 1] + 2;
+    }
+    return ids;
   }
 
   private int read(View view, int object) {

@@ -16,6 +16,9 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
   /** After this many reads in a row from one page, the rest of it and the next are read ahead. */
   private static final int DENSE_READS = 8;
 
+  /** {@link #getMany} has memory work on this many objects at once. */
+  private static final int OVERLAPPED_READS = Long.SIZE;
+
   final Fetcher fetcher;
   final long beganNanos;
 
@@ -118,7 +121,11 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
       }
       prefetch(wanted);
       while (values.size() < end) {
-        values.add(get(ids[values.size()]));
+        int to = Math.min(end, values.size() + OVERLAPPED_READS);
+        readAhead(ids, values.size(), to);
+        while (values.size() < to) {
+          values.add(get(ids[values.size()]));
+        }
       }
     }
     return values;
@@ -169,8 +176,32 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
   private void readAhead() {
     if (mayBeCold && page != null) {
       mayBeCold = false;
-      loaded += page.readAhead();
+      loaded += page.packed().readAhead();
     }
+  }
+
+  /**
+   * Loads those of these objects that are the first on their pages. Each pass takes one step for
+   * all of them, so that its loads do not wait for one another.
+   */
+  private void readAhead(long[] ids, int from, int to) {
+    long cold = 0;
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      boolean turns = i == from || Ids.page(ids[i]) != Ids.page(ids[i - 1]);
+      if (turns && cache.page(Ids.page(ids[i])) instanceof Page next && next.lastUsed != clock) {
+        cold |= 1L << (i - from);
+        sum += (int) next.packed().entry(Ids.slot(ids[i]));
+      }
+    }
+    for (; cold != 0; cold &= cold - 1) {
+      long id = ids[from + Long.numberOfTrailingZeros(cold)];
+      if (cache.page(Ids.page(id)) instanceof Page next) {
+        Packed packed = next.packed();
+        sum += packed.readAhead(packed.entry(Ids.slot(id)));
+      }
+    }
+    loaded += sum;
   }
 
   private static void want(PageMasks wanted, long id) {

@@ -112,9 +112,9 @@ final class Page {
     }
   }
 
-  /** See {@link Packed#readAhead}. */
-  int readAhead() {
-    return packed.readAhead();
+  /** The packed heads as they are now, to read ahead in. */
+  Packed packed() {
+    return packed;
   }
 
   /** Notes that the transaction which began at this tick of the cache's clock reads the page. */
