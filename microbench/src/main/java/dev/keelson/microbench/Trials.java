@@ -35,9 +35,16 @@ public final class Trials {
     switch (args.length == 0 ? "" : args[0]) {
       case "pauses" -> pauses();
       case "scans" -> scans();
-      case "cluster" -> cluster(ClientOptions.of(Arrays.copyOfRange(args, 1, args.length)));
-      default -> throw new IllegalArgumentException("Give pauses, scans, or cluster ADDRESS...");
+      case "cluster" -> cluster(addressed(args));
+      case "flood" -> Flood.run(addressed(args));
+      default ->
+          throw new IllegalArgumentException(
+              "Give pauses, scans, cluster ADDRESS... or flood ADDRESS...");
     }
+  }
+
+  private static ClientOptions addressed(String[] args) {
+    return ClientOptions.of(Arrays.copyOfRange(args, 1, args.length));
   }
 
   /** The collector's pauses while transactions copy objects out of a full cache that turns over. */

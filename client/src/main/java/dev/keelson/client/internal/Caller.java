@@ -99,6 +99,12 @@ final class Caller {
     }
   }
 
+  /** What to throw for an operation that was held back for this reason until its deadline. */
+  KeelsonException timedOutAfter(Refused refused) {
+    lastRefusal = refused;
+    return timedOut();
+  }
+
   /** What to throw for a call that got no reply. */
   RuntimeException unanswered(Exchange exchange) {
     return exchange.failure != null ? exchange.failure.get() : timedOut();

@@ -3,6 +3,7 @@ package dev.keelson.client.internal;
 import dev.keelson.client.OverloadedException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.Entrance.Visit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +22,36 @@ final class Runner {
   private final StartPolicy reads = new StartPolicy();
   private final StartPolicy updates = new StartPolicy();
 
+  // Apart, so that reads do not wait behind updates of a busy object.
+  private final Entrance readEntrance;
+  private final Entrance updateEntrance;
+
   Runner(Client client, Session session) {
     this.client = client;
     this.session = session;
+    readEntrance = new Entrance(session);
+    updateEntrance = new Entrance(session);
+    session.addTenant(readEntrance);
+    session.addTenant(updateEntrance);
+  }
+
+  <T extends @Nullable Object> T read(Cache cache, Function<View, T> body) {
+    Deadline deadline = client.fetcher.newDeadline();
+    try (var _ = readEntrance.enter(deadline)) {
+      return read(cache, body, deadline);
+    }
+  }
+
+  <T extends @Nullable Object> Result<T> update(Cache cache, Function<? super Tx, T> body) {
+    Deadline deadline = client.fetcher.newDeadline();
+    try (Visit visit = updateEntrance.enter(deadline)) {
+      return update(cache, body, deadline, visit);
+    }
   }
 
   /** The second run starts from a sync sent after the call began, so there is no third. */
-  <T extends @Nullable Object> T read(Cache cache, Function<View, T> body) {
-    Deadline deadline = client.fetcher.newDeadline();
+  private <T extends @Nullable Object> T read(
+      Cache cache, Function<View, T> body, Deadline deadline) {
     long present =
         asksFirst(reads) ? client.fetcher.sync(cache, cache.favourite(), deadline) : Run.NOT_SYNCED;
     for (boolean first = true; ; first = false) {
@@ -51,8 +74,8 @@ final class Runner {
     }
   }
 
-  <T extends @Nullable Object> Result<T> update(Cache cache, Function<? super Tx, T> body) {
-    Deadline deadline = client.fetcher.newDeadline();
+  private <T extends @Nullable Object> Result<T> update(
+      Cache cache, Function<? super Tx, T> body, Deadline deadline, Visit visit) {
     long lastAttemptNanos = deadline.endNanos();
     long present = Run.NOT_SYNCED;
     boolean askedFirst = asksFirst(updates);
@@ -76,7 +99,7 @@ final class Runner {
             // too late for the turn that they had waited for.
             if (reservation == null && tx.writesHotObject()) {
               needs.learnFrom(tx);
-              reservation = reserve(cache, needs, deadline);
+              reservation = reserve(cache, needs, deadline, visit);
             }
             boolean stale = !tx.wasRefreshed();
             long number = tx.tryCommit(reservation);
@@ -98,7 +121,7 @@ final class Runner {
         needs.onLost(tx);
         if (reservation == null || reservation.id() == 0 || tx.ranReserved()) {
           release(reservation);
-          reservation = needs.wantsTurn() ? reserve(cache, needs, deadline) : null;
+          reservation = needs.wantsTurn() ? reserve(cache, needs, deadline, visit) : null;
         }
         start = reservation == null ? Tx.Start.FRESH : Tx.Start.RESERVED;
       }
@@ -135,9 +158,11 @@ final class Runner {
     return policy.syncsFirst() || !session.isRecent();
   }
 
-  private @Nullable Reservation reserve(Cache cache, Needs needs, Deadline deadline) {
+  private @Nullable Reservation reserve(Cache cache, Needs needs, Deadline deadline, Visit visit) {
     Caller caller = new Caller(session, deadline);
-    Reservation reservation = Reservation.await(session, caller, cache, needs);
+    Reservation reservation =
+        visit.<@Nullable Reservation>awaitTurn(
+            () -> Reservation.await(session, caller, cache, needs));
     if (reservation == null) {
       client.fetcher.refresh(cache, 0, false, deadline);
     }

@@ -41,7 +41,7 @@ final class Session {
 
   /** A part of the client with business of its own. Called under the lock; it may post. */
   interface Tenant {
-    void onOpened();
+    default void onOpened() {}
 
     default void onAnswer() {}
 
@@ -115,11 +115,10 @@ final class Session {
     }
   }
 
+  /** Needs no lock, so that calls which time out together do not queue for it. */
   boolean isOpen() {
-    try (var _ = lock()) {
-      Connection current = connection;
-      return current != null && current.open;
-    }
+    Connection current = connection;
+    return current != null && current.open;
   }
 
   /** In plain words, why a call may have gone unanswered. */
@@ -221,7 +220,7 @@ final class Session {
     final String address;
     final long sinceNanos = platform.nanoTime();
     final Link link;
-    boolean open;
+    volatile boolean open;
 
     /** Where its gateway has referred the client, which goes once no call would be lost. */
     @Nullable String nearer;
