@@ -75,16 +75,23 @@ final class Packed {
     for (int slot = 0; slot < Ids.SLOTS; slot += LINE_BYTES / Long.BYTES) {
       sum += (int) entries[slot];
     }
-    return sum + (int) entries[Ids.SLOTS - 1] + loadLines(0, Math.min(end, Limits.PAGE_FILL_BYTES));
+    for (int at = 0, to = Math.min(end, Limits.PAGE_FILL_BYTES); at < to; at += LINE_BYTES) {
+      sum += bytes[at];
+    }
+    return sum + (int) entries[Ids.SLOTS - 1];
   }
 
-  /** Like {@link #readAhead()}, for one head. */
+  /** Like {@link #readAhead()}, for one head. Sharing that loop made whole pages slower. */
   int readAhead(long entry) {
     if (isLoose(entry)) {
       return 0;
     }
     int to = offset(entry) + sizeOf(length(entry));
-    return loadLines(offset(entry), to) + bytes[to - 1];
+    int sum = bytes[to - 1];
+    for (int at = offset(entry); at < to; at += LINE_BYTES) {
+      sum += bytes[at];
+    }
+    return sum;
   }
 
   // The rest is for the one writer.
@@ -138,14 +145,6 @@ final class Packed {
       }
     }
     return next;
-  }
-
-  private int loadLines(int from, int to) {
-    int sum = 0;
-    for (int at = from; at < to; at += LINE_BYTES) {
-      sum += bytes[at];
-    }
-    return sum;
   }
 
   private void write(int slot, Copy head, int offset) {
