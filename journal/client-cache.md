@@ -2,7 +2,8 @@
 
 All figures come from `microbench` (its README has the commands) or `./keelson bench`, on a 32-core AMD EPYC that
 other builds and clusters kept at a load average of 50 to 106, or 5 to 21 for the reads and the workstations' CPU.
-Counts and shares can be trusted. Times are upper bounds.
+Counts and shares can be trusted. Times are upper bounds. [Scattered reads again](#scattered-reads-again) and [floods](#floods) were measured
+on three of the cores, at a load average of 5 to 17.
 
 ## Checking a read set without a record of changes
 
@@ -34,7 +35,7 @@ reads. What `read` allocates is the transaction's own 650 bytes: its read set is
 that the reads allocate nothing. `begin` also keeps each version that it saw, for its `ConflictException`. It now hands that list and its
 read set on when it is closed, and allocates 0.4 B a read. In 5 MB it then took 41 ± 13 ns at 32 objects a page (five iterations).
 
-**Scattered reads miss both targets.** On this machine, that hour, one dependent load took 175 ns in 8 MB and 570 ns in 1 GB (350
+**Scattered reads missed both targets in these runs,** and [later](#scattered-reads-again) only the second. On this machine, that hour, one dependent load took 175 ns in 8 MB and 570 ns in 1 GB (350
 with huge pages). A bare copy of 400 random bytes took 200 to 300 ns in 2 GB, because several overlap. A read follows table,
 page, slot entry and value, and is too long to overlap much with the next.
 
@@ -48,10 +49,33 @@ page, slot entry and value, and is too long to overlap much with the next.
 Dense reads suffered from the same waiting: a third to a half of a worker's CPU was the reads, at about 300 ns each. After eight
 reads in a row from a page, a view now touches every cache line of that page, and of the next at its first read. In two short
 runs that took 2 GB from 284 to 138 ns, and from 247 to 188. Loading only the lines needed would take a call that names the objects
-first. In a bare loop it was no faster (72 against 66 µs for 34 pages), so there is none.
+first. For dense reads in a bare loop that was no faster (72 against 66 µs for 34 pages).
 
 With a full 2 GiB cache in a 4 GiB heap under G1, 48,000 transactions that replaced 68,000 pages in 20 s saw 39 pauses:
 median 21 ms, longest 108 ms. That is over the 10 ms limit for the transactions that they hit. No other collector was tried.
+
+## Scattered reads again
+
+In later runs, on a less busy machine, the same code took 28 to 32 ns for a scattered `read` in 5 MB and 390 to 600 ns in 2 GB. So the first target
+is met or missed by the hardware and its load, and **the second is still missed.** Separate JVMs differed by more than any change did, so
+the variants below ran `CachedRead`'s methods in one JVM, a class loader each, in alternating 40 ms slices. Figures are medians of 24 slices in
+nanoseconds, before and after.
+
+| tried | 5 MB | 2 GB | kept |
+|---|---|---|---|
+| entries inside the page's one array, which removes `Packed` and its `long[]` from the chain | 32 to 33 | 513 to 504 | no |
+| that, and the array in the page table, so that the entry loads beside the `Page` | 32 to 32 | 513 to 505; 480 to 478 | no |
+| that, and loading the value's likely place from the table too | | 480 to 499 | no |
+| `getMany` of scattered ids loads 64 entries, then 64 values, then reads | 49 to 58, 48 to 57, 51 to 60 | 455 to 371, 475 to 363, 448 to 365 | yes |
+| that, with the one array and 32 at a time | 59 to 78 | 478 to 331 | no: the layout saves about 30 more, only here |
+
+The guess that the chain of five loads was the cost was wrong: taking out two or three changed nothing. Address translation is the likelier cost.
+With `-XX:+UseTransparentHugePages`, one JMH run took 351 ns against 394 to 488 without. Keys in the table and a cheaper read set were not tried: the benchmark's
+pages hardly collide, and all bookkeeping is within the 30 ns that a read takes in 5 MB.
+
+`getMany` allocates an array for each object. Clustered ids cost it the same as before: 96 to 99 ns in 2 GB, against 96 to 97. Its loop over a value's lines
+first shared a method with the loop over a page's, and clustered `read` in 2 GB went from 67 to 77 ns. With two loops it is 71 to 73, against 68 to 74.
+`prefetch` only fetches pages, and loads no values into the processor's cache.
 
 ## A workstation's CPU
 
@@ -128,9 +152,38 @@ with waits of over 10 s. The cause of the rest was not found.
 such starts fail. `peak-a` with 100 workstations then made 1.38 requests and 1.04 attempts a transaction. Syncing first
 needs at least 2 requests; it was not run for comparison. The thresholds are untuned.
 
-## The client's lock
+## Floods
 
 An [audit](audit.md) ran 3,000 virtual threads on one client, on busy cores, and calls outlasted a 3 s timeout by up to 7.9 s. A thread dump had 2,300 of
-them waiting for the session's monitor. Taking a monitor has no deadline, and each hand-over to an unmounted virtual thread goes through the JDK's
-one unblocking thread. `7f2df03` uses a `ReentrantLock`, and gives the wake-ups of waiting calls timers that never wait for it. In three floods on six shared
-cores the worst overruns were 0.26, 0.36 and 0.06 s, against 1.45, 0.08 and 0.5 s. The lock still has no deadline.
+them waiting for the session's monitor. `7f2df03` made that a `ReentrantLock`, and overruns of 3.2 s remained.
+
+The audit's program was not kept, so `Trials flood` imitates it. With bodies that compute nothing, no overload that was tried gave an overrun above 0.25 s.
+With about a millisecond in each body, and the client's 12 carriers sharing one core with 12 busy loops, it was 6.4 s.
+
+The guess was work under the lock that grows with the calls in flight. It was wrong: in that run the lock was held for 2.2 s in all, preemption included, while threads
+waited 14,900 s for it, and the socket's reader up to 4.2 s at a time. The lock wakes one waiter, and the next only when that one has run. Each
+woken thread first stands behind the runnable ones, and those were thousands of bodies that could not commit in time. Deadlines fired up to 6.4 s late.
+
+| tried, in floods of 7 s | worst overrun, s | updates committed | kept |
+|---|---|---|---|
+| nothing | 6.4, 7.0 | 18, 16 | |
+| no monitors in `Timers` and `SocketLink` | 7.4 | 9 | no |
+| a lock that wakes all virtual waiters at once | 7.2; with no monitors 7.4, 5.2 | 45; 80, 75 | no |
+| virtual threads spin for the lock | hung for minutes | 10 | no |
+| at most 256 updates at once | 1.2 | 544 | |
+| 256 reads and 256 updates, not counting those in their bodies | 5.7 (0.4 with updates alone limited) | 11 (649) | no: a body that waits for a sync lets the next one in |
+| 256 of each, and a place lapses after 1 s | 2.0, 2.8, 1.6 | 108, 151, 221 | |
+| that, but not while its call waits for a turn | 1.8, 2.7, 2.6 | 261, 383, 86 | |
+| that with 128 (floods of 10 s) | 1.1, 2.1 | 520, 419 | no |
+| that with 64 (floods of 10 s) | 0.6, 0.5 | 440, 643 | yes |
+
+So `Entrance` lets 64 reads and 64 updates run at once. The rest wait before their bodies, and time out there with `OverloadedException` without
+taking the lock. They go in order until the oldest has used half its timeout, and then the newest first. Reads are limited too, since a flood of only reads overran by 4.7 s.
+
+| `Trials flood`, 10 s, with three nodes on the same three cores | worst overrun before, s | after | updates before | after |
+|---|---|---|---|---|
+| the client and 12 busy loops on one core | 10.0, 10.1, 6.4 | 0.51, 0.42, 0.56 | 5, 64, 12 | 658, 639, 639 |
+| the client on all three, no busy loops | 0.52, 1.04, 0.95 | 0.21, 0.18, 0.10 | 1,267, 1,300, 1,154 | 3,892, 3,885, 4,731 |
+
+The price, which was not measured: one client makes at most 64 calls of a kind in the time that one takes, or in about a second if they take longer.
+Updates of quiet objects also wait behind those of busy ones. `begin` and `snapshot` are not limited, and the lock still has no deadline.
