@@ -68,7 +68,10 @@ final class SocketLink implements Platform.Link {
   static InetSocketAddress parse(String address) {
     int colon = address.lastIndexOf(':');
     String port = address.substring(colon + 1);
-    if (colon < 1 || !port.matches("\\d{1,5}") || Integer.parseInt(port) > 0xFFFF) {
+    if (colon < 1
+        || address.contains("/")
+        || !port.matches("\\d{1,5}")
+        || Integer.parseInt(port) > 0xFFFF) {
       throw new IllegalArgumentException("\"" + address + "\" is not an address like host:7400");
     }
     return InetSocketAddress.createUnresolved(address.substring(0, colon), Integer.parseInt(port));

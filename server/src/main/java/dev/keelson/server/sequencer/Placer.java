@@ -88,9 +88,9 @@ final class Placer {
         < topology.replication()) {
       return new Refused(
           Reason.INVALID,
-          "Each shard needs "
+          "Too few nodes would remain for a replication of "
               + topology.replication()
-              + " nodes. Add a node before draining this one");
+              + ". Add a node before draining this one");
     }
     rearrange(topology.with(new Node(id, node.address(), node.zone(), true)));
     return Reply.DONE;

@@ -2,9 +2,6 @@ package dev.keelson.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.protocol.Answer;
-import dev.keelson.server.host.ClientLink;
-import dev.keelson.server.wire.Principal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -62,6 +59,24 @@ class InterestTest {
     assertThat(interest.bytes()).isZero();
   }
 
+  @Test
+  void pagesThatAreForgottenDuringASweepLeaveNothingUnswept() {
+    Interest interest = new Interest(1 << 24, sessions::get);
+    Session staying = connect(1);
+    Session leaving = connect(2);
+    for (long extent = 0; extent < 10_000; extent++) {
+      interest.track(extent % 2 == 0 ? staying : leaving, extent << 5);
+    }
+    interest.onSessionClosed(sessions.remove(2));
+    for (long extent = 0; extent < 10_000; extent += 2) {
+      interest.forget(staying, extent << 5);
+      if (extent % 500 == 0) {
+        interest.sweep();
+      }
+    }
+    assertThat(interest.bytes()).isZero();
+  }
+
   private static List<Session> holders(Interest interest, long page) {
     List<Session> holders = new ArrayList<>();
     interest.forEachHolder(page, holders::add);
@@ -69,19 +84,6 @@ class InterestTest {
   }
 
   private Session connect(int number) {
-    ClientLink link =
-        new ClientLink() {
-          @Override
-          public Principal principal() {
-            return new Principal("ann", Principal.Role.READER);
-          }
-
-          @Override
-          public void send(Answer answer) {}
-
-          @Override
-          public void close() {}
-        };
-    return sessions.computeIfAbsent(number, _ -> new Session(number, link, 0));
+    return sessions.computeIfAbsent(number, TestSessions::unheard);
   }
 }
