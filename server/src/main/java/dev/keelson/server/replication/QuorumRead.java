@@ -24,13 +24,18 @@ public final class QuorumRead {
   /** The least time between rounds, which bounds their cost however many syncs arrive. */
   private static final long PACE_MICROS = 200;
 
-  /** On a slow network, the next round starts after this without waiting for the last. */
-  private static final long OVERLAP_MICROS = 900;
+  /**
+   * The next round starts without waiting for the last, after half the time that rounds take. So a
+   * slow network costs little waiting, and a leader that many gateways have slowed is asked less.
+   */
+  private static final long LEAST_OVERLAP_MICROS = 900;
+
+  private static final long MOST_OVERLAP_MICROS = 5_000;
 
   private static final long RETRY_MICROS = 20_000;
   private static final int MOST_ROUNDS = 32;
 
-  private record Round(long number, List<Runnable> tasks) {}
+  private record Round(long number, long startMicros, List<Runnable> tasks) {}
 
   private final Context context;
   private final Raft raft;
@@ -47,6 +52,7 @@ public final class QuorumRead {
   private long lastRound;
   private long startMicros = Long.MIN_VALUE;
   private long retryMicros;
+  private long overlapMicros = LEAST_OVERLAP_MICROS;
 
   public QuorumRead(Context context, Raft raft) {
     this.context = context;
@@ -76,7 +82,9 @@ public final class QuorumRead {
             && present.identity() == raft.identity()) {
           answers.put(from, present);
           while (!open.isEmpty() && tryToFinish(open.getFirst())) {
-            open.removeFirst();
+            long half = (context.now() - open.removeFirst().startMicros) / 2;
+            overlapMicros +=
+                (Math.clamp(half, LEAST_OVERLAP_MICROS, MOST_OVERLAP_MICROS) - overlapMicros) / 8;
             retryMicros = context.now() + RETRY_MICROS;
           }
         }
@@ -87,7 +95,7 @@ public final class QuorumRead {
   public void step() {
     long now = context.now();
     if (!waitingForNext.isEmpty() && open.size() < MOST_ROUNDS) {
-      long dueMicros = startMicros + (open.isEmpty() ? PACE_MICROS : OVERLAP_MICROS);
+      long dueMicros = startMicros + (open.isEmpty() ? PACE_MICROS : overlapMicros);
       if (now >= dueMicros) {
         start(now);
       } else {
@@ -106,7 +114,7 @@ public final class QuorumRead {
       retryMicros = now + RETRY_MICROS;
     }
     startMicros = now;
-    open.add(new Round(++lastRound, waitingForNext));
+    open.add(new Round(++lastRound, now, waitingForNext));
     waitingForNext = new ArrayList<>();
     context.count(Counter.QUORUM_READS);
     ask();
