@@ -76,6 +76,7 @@ public final class Crew implements AutoCloseable {
       Client client = driver.connect("reporter-" + i, caches.bytes());
       reporters.add(new Workstation(i, client, 1, scripts::report));
     }
+    rehearseRecording();
   }
 
   /** Fills the caches and starts the watches. Returns the bytes of the objects fetched. */
@@ -101,10 +102,10 @@ public final class Crew implements AutoCloseable {
     runner.openLoop(hotWriters, assignment.hotRate(), true, split());
     runner.closedLoop(reporters, reporters.size());
 
-    Freezer.sleepUntil(runner.start);
-    countUse(runner.tally, -1);
     CompletableFuture<Void> upheaval =
         CompletableFuture.runAsync(() -> upset(step, runner.start), Thread::startVirtualThread);
+    Freezer.sleepUntil(runner.start);
+    countUse(runner.tally, -1);
     int frozenHolders = 0;
     if (freezes) {
       Freezer.sleepUntil(runner.start + (runner.end - runner.start) / 5);
@@ -201,6 +202,14 @@ public final class Crew implements AutoCloseable {
             findings.violation("Stale read: a watcher was told of changes out of order");
           }
         });
+  }
+
+  /** Or else a machine's hundred processes all load this code in the first measured second. */
+  private void rehearseRecording() {
+    long now = System.nanoTime();
+    var tally = new Tally(now, 1);
+    countUse(tally, 1);
+    tally.committed(Kind.HOT_WRITE, now, 0, 1);
   }
 
   /** Adds the running totals of this process to the tally, or takes them away. */
