@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.TxId;
+import dev.keelson.protocol.Write;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Tap;
@@ -51,6 +56,43 @@ final class LargerClusterTest {
         .isNotEmpty()
         .allMatch(
             append -> append.previousIndex() + append.entries().size() <= append.commitIndex());
+  }
+
+  @Test
+  void aGatewayWithoutTheShardIsSentAHotValueAndNeverOneThatLost() {
+    Scene.User writer = scene.connect(scene.leader());
+    long id = writer.create(1)[0];
+    List<Integer> replicas = scene.leader().status().shards().get(Ids.shard(id)).replicas();
+    Machine far =
+        scene.followers().stream().filter(m -> !replicas.contains(m.id())).findAny().orElseThrow();
+    Scene.User reader = scene.connect(far);
+    IntStream.range(0, 6).forEach(_ -> writer.increment(id));
+    assertThat(reader.read(id)).isEqualTo(6);
+    List<PeerMessage> reads = new ArrayList<>();
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            if (from == far.id() && message instanceof PeerMessage.Read) {
+              reads.add(message);
+            }
+            return true;
+          }
+        });
+    Probe loser = scene.open(scene.leader());
+    long client = ((Reply.Registered) scene.ask(loser, new Request.Register())).client();
+    List<Write> lost = List.of(new Write(id, Write.Kind.PUT, new byte[] {99}));
+    long[] noSuchLock = {1};
+    for (int value = 7; value < 20; value++) {
+      long number = writer.increment(id);
+      Request commit =
+          new Request.Commit(
+              new TxId(client, 0, value), number, ObjectSet.of(id), lost, 1, noSuchLock);
+      assertThat(scene.ask(loser, commit)).isInstanceOf(Reply.Refused.class);
+      assertThat(reader.read(id)).isEqualTo(value);
+    }
+    assertThat(far.measure("previews_used")).isGreaterThanOrEqualTo(13);
+    assertThat(reads).isEmpty();
   }
 
   @Test

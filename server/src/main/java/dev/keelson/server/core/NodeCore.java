@@ -103,6 +103,7 @@ public final class NodeCore implements NodeLogic {
       case PeerMessage.ToQuorumRead toRead -> quorumRead.onMessage(from, toRead);
       case PeerMessage.ToShards toShards -> shards.onMessage(from, toShards);
       case PeerMessage.Hurry _ -> context.host().hurry();
+      case PeerMessage.Preview preview -> gateway.onPreview(preview);
       case PeerMessage.Shed shed -> gateway.onShed(shed);
       case PeerMessage.StageResult staged -> gateway.onStaged(from, staged);
       case PeerMessage.Result result -> context.onResult(from, result);

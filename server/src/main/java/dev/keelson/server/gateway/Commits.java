@@ -71,6 +71,7 @@ final class Commits {
   private final Admission admission;
   private final Stager stager;
   private final Affinity affinity;
+  private final Previews previews;
 
   /** The commits that have a pass, and wait for room at the replicas. */
   private final Set<Commit> queued = new LinkedHashSet<>();
@@ -96,7 +97,8 @@ final class Commits {
       Forwarder forwarder,
       Contention contention,
       Admission admission,
-      Affinity affinity) {
+      Affinity affinity,
+      Previews previews) {
     this.admission = admission;
     this.context = context;
     this.raft = raft;
@@ -106,6 +108,7 @@ final class Commits {
     this.contention = contention;
     this.stager = new Stager(context);
     this.affinity = affinity;
+    this.previews = previews;
   }
 
   int inFlight() {
@@ -287,6 +290,7 @@ final class Commits {
         }
       }
       parts.forEach(Part::start);
+      previews.offer(key, request.writes());
       if (Staged.isBulk(weight)) {
         bulk.add(this);
       }

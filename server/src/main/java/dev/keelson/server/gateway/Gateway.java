@@ -39,6 +39,7 @@ public final class Gateway implements Feed.Listener {
   private final Feed feed;
   private final Supplier<NodeStatus> status;
   private final Values values;
+  private final Previews previews;
   private final Sessions sessions;
   private final Forwarder forwarder;
   private final RemotePages remotePages;
@@ -66,6 +67,7 @@ public final class Gateway implements Feed.Listener {
     this.feed = feed;
     this.status = status;
     this.values = new Values(context, shards, reader);
+    this.previews = new Previews(context, feed, values);
     this.sessions = new Sessions(context, feed, values);
     this.forwarder = new Forwarder(context, raft);
     this.remotePages = new RemotePages(feed, shards, context.tuning().valueCacheBytes());
@@ -73,7 +75,8 @@ public final class Gateway implements Feed.Listener {
     this.affinity = new Affinity(context, raft, feed, sessions);
     this.admission = new Admission(context);
     this.commits =
-        new Commits(context, raft, feed, sessions, forwarder, contention, admission, affinity);
+        new Commits(
+            context, raft, feed, sessions, forwarder, contention, admission, affinity, previews);
     this.presence = new Presence(context, quorumRead, sessions, admission::onSynced);
     this.heartbeats = new Heartbeats(context, feed, sessions, forwarder);
   }
@@ -103,6 +106,7 @@ public final class Gateway implements Feed.Listener {
 
   @Override
   public void onDecision(Decision decision) {
+    previews.onDecision(decision);
     sessions.onDecision(decision, commits.writerOf(decision.commit()));
   }
 
@@ -139,6 +143,10 @@ public final class Gateway implements Feed.Listener {
     }
   }
 
+  public void onPreview(PeerMessage.Preview preview) {
+    previews.onPreview(preview);
+  }
+
   public void onShed(PeerMessage.Shed shed) {
     affinity.shed(shed.toNode(), shed.sessions());
   }
@@ -154,6 +162,7 @@ public final class Gateway implements Feed.Listener {
   public void tick() {
     long now = context.now();
     sessions.tick();
+    previews.tick();
     forwarder.tick();
     commits.tick();
     admission.tick();

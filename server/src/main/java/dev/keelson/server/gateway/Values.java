@@ -97,8 +97,16 @@ final class Values {
   /** Starts to read a version from another node, since a workstation will soon want it. */
   void prefetch(long id, long number) {
     if (!shards.hosts(Ids.shard(id)) && loading.size() < MOST_LOADING) {
-      waitersFor(new Key(id, number, 0));
+      Key key = new Key(id, number, 0);
+      if (!cache.containsKey(key)) {
+        waitersFor(key);
+      }
     }
+  }
+
+  /** Takes a committed version's value that has come unasked. */
+  void offer(long id, long number, byte[] value) {
+    keep(new Key(id, number, 0), value);
   }
 
   /** Reads a version into the cache, and runs the task when that has worked or failed. */

@@ -7,6 +7,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Tag;
 import dev.keelson.protocol.Version;
+import dev.keelson.protocol.Write;
 import java.util.List;
 
 /** A message from one node to another. */
@@ -168,6 +169,10 @@ public sealed interface PeerMessage {
   /** Asks a gateway to refer this many workstations to another. */
   @Tag(16)
   record Shed(int toNode, int sessions) implements PeerMessage {}
+
+  /** For a gateway: some of the writes that a commit with this stage key would make. */
+  @Tag(17)
+  record Preview(long identity, long stageKey, List<Write> writes) implements PeerMessage {}
 
   /** One replica: whether it has caught up, and up to what number it has checkpointed. */
   record ReplicaReport(int shard, boolean ready, long checkpointed, long bytes) {}
