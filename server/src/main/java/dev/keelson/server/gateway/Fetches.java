@@ -145,6 +145,7 @@ final class Fetches {
 
     private Reply.@Nullable Refused failure;
     private int awaited;
+    private int wholePages;
 
     Fetch(Session session, long call, Request.Fetch request) {
       this.session = session;
@@ -169,7 +170,6 @@ final class Fetches {
     private void plan() {
       Map<Integer, List<Integer>> byShard = new TreeMap<>();
       int pages = 0;
-      int wholePages = 0;
       long bytes = 0;
       for (PageQuery query : queries) {
         List<Version> versions = bytes < Limits.FETCH_BYTES ? fromMemory(query) : null;
@@ -320,6 +320,9 @@ final class Fetches {
           context.count(Counter.PAGES_NOT_TRACKED);
         }
         images.add(new PageImage(query.page(), versions, tracked, later));
+      }
+      if (wholePages > 0) {
+        session.bytesPerPage = bytes / wholePages;
       }
       // A fetch that queued is in the old generation, from where it would keep these alive.
       results.clear();

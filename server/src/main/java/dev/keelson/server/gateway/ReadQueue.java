@@ -21,10 +21,12 @@ final class ReadQueue {
   private static final int MOST_READS = 1 << 15;
   private static final int MOST_READS_PER_SESSION = 256;
 
-  /** About twice what it takes this thread to send a page, and to check one. */
-  private static final long WHOLE_PAGE_MICROS = 32;
+  // About twice what it takes this thread to look at a page, and to send its values.
+  private static final long PAGE_MICROS = 4;
+  private static final long BYTES_PER_MICRO = 900;
 
-  private static final long CHECKED_PAGE_MICROS = 4;
+  /** How much of the time since the last turn may be made up for. */
+  private static final long CREDIT_MICROS = 200;
 
   /** A read that takes longer is waiting for a dead shard, and stops taking up the window. */
   private static final long WINDOW_MICROS = 250_000;
@@ -96,10 +98,11 @@ final class ReadQueue {
       if (next.session.closed) {
         account(next, -1);
       } else {
+        long bytes = next.wholePages * next.session.bytesPerPage;
         nextStartMicros =
-            now
-                + next.wholePages * WHOLE_PAGE_MICROS
-                + (next.pages - next.wholePages) * CHECKED_PAGE_MICROS;
+            Math.max(nextStartMicros, now - CREDIT_MICROS)
+                + next.pages * PAGE_MICROS
+                + bytes / BYTES_PER_MICRO;
         next.startMicros = now;
         window.add(next);
         start(next);

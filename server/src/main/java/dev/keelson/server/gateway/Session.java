@@ -28,6 +28,10 @@ final class Session {
   long commitBytesInFlight;
   int readsQueued;
   int wholePagesQueued;
+
+  /** The size of the whole pages that it was last sent, and so a guess at the next. */
+  long bytesPerPage = 25 << 10;
+
   int interestWeight;
 
   /** The passes of its updates whose bodies are running. Some may have lapsed. */

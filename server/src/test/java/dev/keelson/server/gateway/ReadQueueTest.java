@@ -45,6 +45,14 @@ class ReadQueueTest {
   }
 
   @Test
+  void smallPagesGoFasterThanFullOnes() {
+    filler.bytesPerPage = 400;
+    offer(filler, 100, 16);
+    run(10_000);
+    assertThat(started).hasSize(100);
+  }
+
+  @Test
   void aModestPrefetchPassesAFill() {
     offer(filler, 200, 16);
     run(10_000);
