@@ -28,6 +28,7 @@ final class MergePlanner {
   /** A tier is kept to this many runs, since a page may have to be read from each. */
   static final int TIER_RUNS = 12;
 
+  private static final int WORTHWHILE_RUNS = 4;
   private static final long TABLE_BYTES = 64 << 20;
 
   /** Each kind of waste, as a share of the rest, on a full disk and on a roomy one. */
@@ -149,11 +150,15 @@ final class MergePlanner {
       return List.of();
     }
     // The newest runs, down to the last one that is no larger than those above it together.
+    // A larger one ends a merge that is worthwhile, or the few like runs of a load would be taken
+    // too.
     int count = 0;
     long above = tier.getFirst().bytes();
     for (int i = 1; i < tier.size() && fits(above + tier.get(i).bytes()); i++) {
       if (i == 1 || tier.get(i).bytes() <= above) {
         count = i + 1;
+      } else if (count >= WORTHWHILE_RUNS) {
+        break;
       }
       above += tier.get(i).bytes();
     }

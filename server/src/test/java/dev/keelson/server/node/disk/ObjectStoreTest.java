@@ -338,6 +338,26 @@ class ObjectStoreTest {
   }
 
   @Test
+  void smallChangesDoNotRewriteALoadThatCameInSeveralCheckpoints() throws Exception {
+    NavigableMap<Long, Row> model = ship(1, 1, 1);
+    List<Long> ids = List.copyOf(model.keySet());
+    for (int part = 0; part < 4; part++) {
+      long from = ids.get(ids.size() * part / 4);
+      long last = ids.get(ids.size() * (part + 1) / 4 - 1);
+      store.store(checkpoint("", List.of(), model.subMap(from, last + 1)), CUT);
+    }
+    long loaded = usedBytes();
+    for (int round = 2; round < 30; round++) {
+      Map<Long, Row> change = Map.of(ids.get(round), new Row(round, "a"));
+      model.putAll(change);
+      store.store(checkpoint("", List.of(), change), CUT);
+      mergeAll(ROOMY);
+    }
+    assertThat(counter("store_merged_bytes")).isBetween(1L, loaded / 4);
+    assertShows(store.picture(), model);
+  }
+
+  @Test
   void aPageIsInFewRunsHoweverOftenItChanges() throws Exception {
     for (long round = 1; round < 100; round++) {
       store.store(checkpoint("", List.of(), Map.of(round, new Row(round, "a"))), CUT);
