@@ -20,9 +20,9 @@ public final class Loop {
    * Under load, turns start at least this far apart. A wake-up or a send costs as much as several
    * transactions, so it pays to let work gather.
    */
-  private static final long PACE_MICROS = 250;
+  private static final long PACE_MICROS = 500;
 
-  private static final long HURRIED_PACE_MICROS = 150;
+  private static final long HURRIED_PACE_MICROS = 200;
 
   /** After a quiet spell this many turns run without a pause, which covers a lone commit. */
   private static final int UNPACED_TURNS = 16;
