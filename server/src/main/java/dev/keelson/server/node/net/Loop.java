@@ -4,8 +4,6 @@ import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.node.time.Pace;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
@@ -19,17 +17,10 @@ import java.util.concurrent.TimeUnit;
  */
 public final class Loop {
   /**
-   * Under load, turns are spaced out. A wake-up or a send costs as much as several transactions, so
-   * it pays to let work gather, and the more so the less time the thread has to spare.
+   * Under load, turns start at least this far apart. A wake-up or a send costs as much as several
+   * transactions, so it pays to let work gather.
    */
-  private static final long IDLE_PACE_MICROS = 250;
-
-  private static final long BUSY_PACE_MICROS = 500;
-
-  // The shares of time at work up to and from which those apply, and how often that is looked at.
-  private static final double IDLE_SHARE = 0.3;
-  private static final double BUSY_SHARE = 0.45;
-  private static final long LOOK_NANOS = 100_000_000;
+  private static final long PACE_MICROS = 500;
 
   private static final long HURRIED_PACE_MICROS = 200;
 
@@ -39,12 +30,9 @@ public final class Loop {
   private static final long SLOW_NANOS = 10_000_000;
 
   private final ManualIoEventLoop io;
-  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final ArrayDeque<Runnable> events = new ArrayDeque<>();
-  private final Pace pace = new Pace(IDLE_PACE_MICROS, HURRIED_PACE_MICROS, UNPACED_TURNS);
+  private final Pace pace = new Pace(PACE_MICROS, HURRIED_PACE_MICROS, UNPACED_TURNS);
   private long polledNanos = System.nanoTime();
-  private long lookedNanos = polledNanos;
-  private long lookedCpuNanos;
   private long turns;
   private long slowTurns;
 
@@ -71,7 +59,6 @@ public final class Loop {
    */
   public void turn(long deadlineNanos) {
     slowTurns += System.nanoTime() - polledNanos > SLOW_NANOS ? 1 : 0;
-    adaptPace();
     pace.await();
     long now = System.nanoTime();
     if (deadlineNanos - now > 0 && events.isEmpty()) {
@@ -105,17 +92,5 @@ public final class Loop {
 
   EventLoop io() {
     return io;
-  }
-
-  private void adaptPace() {
-    long elapsedNanos = polledNanos - lookedNanos;
-    if (elapsedNanos >= LOOK_NANOS) {
-      long cpuNanos = threads.getCurrentThreadCpuTime();
-      double share = (double) (cpuNanos - lookedCpuNanos) / elapsedNanos;
-      double busy = Math.clamp((share - IDLE_SHARE) / (BUSY_SHARE - IDLE_SHARE), 0, 1);
-      pace.relaxTo(IDLE_PACE_MICROS + (long) (busy * (BUSY_PACE_MICROS - IDLE_PACE_MICROS)));
-      lookedNanos = polledNanos;
-      lookedCpuNanos = cpuNanos;
-    }
   }
 }

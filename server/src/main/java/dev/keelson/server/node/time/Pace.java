@@ -13,7 +13,7 @@ public final class Pace {
   /** Long enough for a commit's two durable rounds, where the pace is what they wait for. */
   private static final long HURRY_NANOS = 4_000_000;
 
-  private long relaxedNanos;
+  private final long relaxedNanos;
   private final long hurriedNanos;
   private final int burst;
   private volatile long hurriedUntilNanos = System.nanoTime();
@@ -26,11 +26,6 @@ public final class Pace {
     this.relaxedNanos = 1000 * relaxedMicros;
     this.hurriedNanos = 1000 * hurriedMicros;
     this.burst = burst;
-  }
-
-  /** Changes the interval, from the thread that waits. */
-  public void relaxTo(long micros) {
-    relaxedNanos = 1000 * micros;
   }
 
   public void hurry() {
