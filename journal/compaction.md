@@ -104,10 +104,15 @@ deck plan's writers queued for up to 5.8 s, and we did not establish why.
   bytes merged for each byte checkpointed. With one budget for the whole store (`20410a4`) it was 0.9 to 3.5 in the saturated runs.
 - **Paced merges fell behind a flood** on a small disk, and the node counted as full of what it could have cleared. They now hurry as the
   excess nears the free room. Under a limit of 2,500 MB the peak fell from 2,398 to 2,135 MB, for 27% more merging.
+- **A load was rewritten whole, a dozen checkpoints after it ended.** An extent's few runs from the load are of like size, so the rule "down to the last run that is no
+  larger than those above it" took them all. With 3,000 workstations that was 13.4 GB merged for 1.3 GB checkpointed, in the very seconds measured. A merge of
+  four runs or more now ends at the first larger one (`c7bcb89`). The run went from 11,489 and 12,833 to 15,162 per core; other work disturbed the first two.
+- **Checking a cached page read it.** After a night away, 3,000 caches of 2 GB would have made the servers read 6 TB to say that nothing had changed. The index now has
+  each block's highest commit number (`6607fae`), for 8 more bytes. A test destroys the unchanged table to show that it is not read; the gain was not timed.
 - **A small heap rewrites a load once.** Its checkpoints were 33 MB, so an extent collected more than 12 runs. No merge lagged when the load ended.
 - One of those three nodes ran out of its 900 MB heap during the load: see below.
 
-Nothing above 19 GB a node was measured. The index takes 18 bytes for each page of each run: 0.07% of loaded data, and by calculation 1% if
+Nothing above 19 GB a node was measured. The index takes 26 bytes for each page of each run: 0.1% of loaded data, and by calculation 1.5% if
 every page is in a dozen runs.
 
 ## A load on a small heap

@@ -47,11 +47,22 @@ Nothing has to tell a client to sync first. It already does once half of its sta
 - `keelson torture overload`, with tiny updates on three shared cores, kept 75% of its capacity in two runs (14,596 of 19,234 and 16,505 of
   21,727 a second). The aim is 80%. The earlier limit kept 79 and 89% of a capacity of about 12,000.
 
-## A mass cold start, not cured
+## A mass cold start
 
-Admission counts updates, and nothing limits what cold caches take of a node's thread: up to 256 pages, or 6.6 MB, in every turn. With 1,000 latecomers the deck
-plan's writers stalled for 19 s, and the nodes spent 9.6 s of the 36 in collections.
+Admission counts updates, and nothing limited what cold caches took of a node's thread: up to 256 pages, or 6.6 MB, in every turn. 1,000 latecomers
+filled 23 GB beside 1,000 workstations at work (`--latecomers 1000 --cache-mb 24`). Single runs of 24 or 30 s, on a faster machine than the above:
 
-`35daf64` allowed a cold page every 125 µs while others were at work. With 500 latecomers, and no run without it to compare, the worst wait was 2.4 s. Reads waited up to
-1.2 s for the first five seconds and 30 to 170 ms after that, and collections still took 132 ms a second. It was taken out. An answer of 64 pages is 1.7 MB, which is
-copied four times and may be a humongous array, so smaller answers are the next thing to try, together with that pace.
+| | worst wait | read p99 | nodes' time in collections |
+|---|---|---|---|
+| `6dc2103` | 10.7 s | 301 ms | 4.9 s |
+| answers of 16 pages, paced, and modest sessions first | 3.2 s | 1,581 ms | 2.7 s |
+| the same, with the latecomers in processes of their own | 0.28 s | 32 ms | 2.6 s |
+| and a finished fetch lets go of its results (`46e6e43`) | 0.06 s | 9.2 ms | 0.5 s |
+
+Two of the three causes were not what we had guessed. **The benchmark was one:** latecomers shared JVMs with the working workstations, whose virtual threads
+stood behind theirs. So the first two rows overstate the servers' part. **The collector was another:** each young collection copied 100 MB. A fetch that had queued
+was in the old generation, and after its death it still kept its 400 KB of results alive until the next marking.
+
+The pace was first 32 µs a page, which would have held pages with one small object to 31,000 a second. It now goes by the size of the session's last pages.
+
+An earlier try (`35daf64`) paced pages but kept answers of 64, each 1.7 MB and a humongous array. Reads still waited 1.2 s, and it was taken out.

@@ -1,9 +1,39 @@
 # Separate machines
 
 Everything here ran with default settings and TLS, on virtual machines joined by tunnels. Each figure is from one run, and every
-run with a figure passed the benchmark's checks and its audit. Processors differ by up to twofold between machines.
+run with a figure passed the benchmark's checks and its audit. Processors differ by up to twofold between machines, and the tunnels run on their cores.
+The commands are those of [benchmarks.md](../docs/benchmarks.md#on-many-machines), with `--cache-mb 34`. The latest figures are in
+[performance.md](../docs/performance.md#separate-machines).
 
-**The network shapes every figure, and no run held the limits of 10 and 50 ms.** A small script measured a bare TCP round trip and a
+## What limits it now
+
+These runs had a quicker network than the earlier ones below: TCP's smoothed round trip between loaded servers was 1.3 to 1.8 ms at the median, against 2 to 6.
+So not all of the gain is ours. What we changed is in [refreshes.md](refreshes.md).
+
+**Growth.** A saturated 2-core server spends 0.75 of a core in its tunnel and 0.35 in Keelson's thread, so messages are the cost. A commit takes 2.2 socket writes on
+3 servers and 3.4 on 24. From six nodes up the leader serves no writers, so the first doubling can give 1.67 at most. On 24 the leader was the busiest node, and its
+host also took a quarter of a core away. Turns of 1 or 2 ms instead of 0.25 changed nothing (65,000 to 72,000 in every slot), and nor did admitting 256 updates.
+Validation was a tenth of a core. The leader sends 23 copies of the feed, about 60 MB/s, and is a replica too. Relaying the feed is the next step, and was not built.
+
+**The limits in `peak-a`.** A read takes two network round trips, or three with the deck plan, which is 4 to 5 ms before any queueing. With each workstation in its own JVM, and
+no optimizing compiler, a transaction also takes 1.4 ms of CPU on a machine shared with 124 others. That missed the limits in every run. The same load from 48 processes held them, narrowly.
+
+| `peak-a` at 40,000, 3,000 processes, 12 servers | read p50, p99 | update p99 | deck plan p50, p99 |
+|---|---|---|---|
+| `1fa27e2` | 5.1, 49 | 84 | 18, 137 |
+| `13ece03` | 5.0, 16 | 54 | 18, 50 |
+| `ec8346f`, on other machines | 5.9, 15 | 81 | 24, 98 |
+| the same machines, with a pace that follows the load | 5.8, 16 | 74 | 25, 96 |
+
+The first row's tail was the benchmark's: 125 JVMs on each machine all loaded their recording code in the first measured second.
+
+**`peak-b` at 40,000 was not carried.** Twelve 4-core servers did 33,000, with waits of 30 s (`1fa27e2`). Twelve smaller ones carry 42,000 without the deck plan. With it, a slower commit loses to the plan more
+often, and its retries and reservations slow the commits further: at 20,000 a commit took 9 ms and 3% reserved, and in the backlog it took 40 ms and 18% did. On one machine, six nodes ended in the same state at 31,000.
+Admission keeps that state from getting worse, but does not leave it.
+
+## Earlier: the network
+
+No earlier run held the limits. A small script measured a bare TCP round trip and a
 4 KB `fdatasync` while the load ran. Times are in ms, p50 and p99, with ranges over the machines that were looked at:
 
 | load | bare round trip between servers | from a workstation's machine | `fdatasync` | Keelson's mean sync, at the gateway |
@@ -17,9 +47,7 @@ p99. Keelson's median was 10 to 13 ms. The rest includes the quorum read's wait 
 turns, and 1.8 ms of the workstation's own CPU on a machine shared with 124 others. The tunnels also run on the servers' cores: on a
 saturated 2-core server they and the kernel take about 0.7 of one, which is more than Keelson's 0.4 to 0.6.
 
-The commands are those of [benchmarks.md](../docs/benchmarks.md#on-many-machines), with `--cache-mb 34`.
-
-## Growing the cluster
+## Earlier: growing the cluster
 
 Servers have 2 cores and 8 GB. Each has 125 workstations with one transaction in flight, on a third of an 8-core machine. The four
 sizes ran at the same time, on separate machines:
@@ -68,7 +96,7 @@ holds every value, so the first doubling pays for the first remote stages and fe
 takes about a fifth of its samples, and by arithmetic it sends some 47 MB/s of feed through a tunnel that carries 60 to 230. Relaying the
 feed, or moving the leader's replicas away, was not tried.
 
-## 3,000 workstations
+## Earlier: 3,000 workstations
 
 12 servers and 24 machines of 125 processes, all with 8 cores and 32 GB, and a ship of 19 million objects. The build is cb442b4 with
 the three changes above. Runs had 12 to 40 s of warm-up and most measured 15 to 25 s. Latencies are p50 and p99 in ms.
@@ -92,7 +120,7 @@ the three changes above. Runs had 12 to 40 s of warm-up and most measured 15 to 
 - 125 JVMs take 80 s to start and fill their caches, and run without the optimizing compiler: 1.8 ms of CPU for a `peak-a` transaction
   and 3.4 ms for `peak-b`. A slice that is ready after `--start-at` begins with a backlog, which spoiled our first runs.
 
-## Faults at the peak
+## Earlier: faults at the peak
 
 `peak-a` at 40,000 tx/s with `--hot-rate 20`. The first four came in one run of 170 s, in which nothing was lost, refused or left in
 doubt. Since the limits never held, "recovered" means that each second's read p99 was back in its usual range of 25 to 100 ms. Without a
@@ -142,9 +170,9 @@ One attempt on five nodes cut something every 6 s, which is as long as a restart
 together, and the cluster waited for 177 s, as I9 demands. It lost nothing in 133,847 transactions. The check reported three doubts that could
 not be resolved within 30 s during that wait.
 
-## 100 GB
+## Earlier: 100 GB on RocksDB
 
-This ran on RocksDB, and was not repeated. 45 servers of 2 cores took 255 million objects of 400 bytes from 60 slices of
+45 servers of 2 cores took 255 million objects of 400 bytes from 60 slices of
 `keelson bench load` in 273 s: 934,000 objects or 374 MB a second, and 108 GB as stored, before replication. 360 workstations then ran
 `peak-a` on it with `--stray-share 0.5 --hot-rate 1`, at 4,668 tx/s with p99 of 93 and 146 ms. The audit read only their homes and the
 catalogue. An attempt on 21 servers stopped at 95 GB, because a full merge did not fit and was tried again and again. Today's store
@@ -165,8 +193,3 @@ catalogue. An attempt on 21 servers stopped at 95 GB, because a full merge did n
   then admission control, which had been tuned on one machine.
 - One trial seemed to show that sending learners only committed entries gained 50%. Its slots always followed those with the high floor, and
   the limit takes seconds to fall. With a fixed floor, that change alone gained nothing.
-
-## Not reached
-
-The limits, at any size. 1.7 times for each doubling. The deck plan at 50 changes a second under the peak load. `peak-b` at 40,000 tx/s in an
-open loop. An open-loop rate of `peak-b` without a backlog. The highest rate of `peak-a`: nothing above 65,000 was tried. 100 GB on today's store, and the peak load on it.

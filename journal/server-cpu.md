@@ -100,11 +100,30 @@ differ by more than the effect. Cores are those of the three loops and the three
 | 800 (200) / 3,000 (500) | 1.38, 0.28 | 10 to 12 ms | | |
 | 1,200 (200) / 4,000 (500) | 1.30, 0.26 | 11 to 16 ms | | |
 
-We kept 500 (250) / 3,000 (500). We had expected the loop's pace to be worth twice as much. Most of the loop's cost is for each request, and
+We then kept 500 (250) / 3,000 (500). We had expected the loop's pace to be worth twice as much. Most of the loop's cost is for each request, and
 the largest part of that is the kernel waking the client.
+
+## The pace again, and io_uring
+
+With [fewer quorum reads](refreshes.md) we tried for the aim of 3 ms at p99. On one machine, in 4 s slots, 250 µs turns gave 2.3 to 2.6 ms in quiet seconds
+against 3.7, and seemed to cost a twelfth more CPU. We adopted that (`46e6e43`), and the figure was wrong: the host's other tenants moved the CPU by 40% within a run.
+So the settings were switched every 2 s, six times each, on several 8-core machines at once. Cores of the three loops and logs, as means:
+
+| turn / fsync interval, µs | 250 / 2,000 | 350 / 2,000 | 500 / 2,000 | 500 / 3,000 | 800 / 3,000 |
+|---|---|---|---|---|---|
+| `peak-a` at 13,000, six machines | 0.99 | 0.92 | 0.84 | 0.81 | 0.76 |
+| `peak-b` at 9,000, two machines | 1.03 | 0.98 | 0.92 | 0.95 | 0.91 |
+
+Four more `peak-b` machines gave no result; their caches probably did not fit. With 3,000 workstations 250 µs still missed the aim (3.8 ms), so the turn
+went back to 500 (`ec8346f`). The fsyncs stay at 2,000, which costs little and took the update p99 from 18 to 13 ms.
+
+A pace that follows the thread's load (`2601569`) was meant for lightly loaded nodes of a large cluster. On 12 servers it changed no percentile, and cost 8% in CPU.
+
+Netty's io_uring transport with buffer rings (`ec0e37b`) did 18,869 per core against epoll's 19,886, in one run each, and the node's thread had the same share of the profile.
+It saves entering the kernel, and the cost is inside: a quarter of all server CPU in `peak-a` is delivering an answer over loopback and waking its receiver.
 
 ## Not tried
 
 Carrying small writes in the sequencer's log would save a durable round, but only where the voters are the shard's replicas, so only in the
-smallest clusters. Also io_uring, letting one replica of three sync lazily, connections between nodes that carry both directions, and client sockets on more than
+smallest clusters. Also letting one replica of three sync lazily, connections between nodes that carry both directions, and client sockets on more than
 one thread. From the profile, none of these is worth more than about a tenth.
