@@ -20,6 +20,7 @@ final class RefreshTest {
   private final Scene.User writer = scene.connect(scene.leader());
   private final Scene.User user = scene.connect(gateway);
   private final long id = writer.create(1)[0];
+  private int refreshesWhileLagging;
 
   @Test
   void updatesNeedNoSync() {
@@ -31,8 +32,14 @@ final class RefreshTest {
   }
 
   @Test
+  void aReadSeesWhatItsGatewayHasMissed() {
+    assertThat(behindALaggingGateway(db -> db.read(view -> (int) view.get(id)[0]))).isEqualTo(1);
+  }
+
+  @Test
   void anUpdateThatWritesNothingSeesWhatItsGatewayHasMissed() {
     assertThat(behindALaggingGateway(db -> db.update(tx -> (int) tx.get(id)[0]))).isEqualTo(1);
+    assertThat(refreshesWhileLagging).isPositive();
   }
 
   @Test
@@ -47,6 +54,7 @@ final class RefreshTest {
                   return 1;
                 });
     assertThat(behindALaggingGateway(demanding)).isEqualTo(1);
+    assertThat(refreshesWhileLagging).isPositive();
   }
 
   /** Makes the call after an increment that the user's gateway hears of 200 ms late. */
@@ -61,7 +69,7 @@ final class RefreshTest {
     refreshes.clear();
     Supplier<Integer> result = user.start(call);
     scene.world.run(200 * World.MILLIS);
-    assertThat(refreshes).isNotEmpty();
+    refreshesWhileLagging = refreshes.size();
     scene.cluster.network().mendAll();
     return result.get();
   }

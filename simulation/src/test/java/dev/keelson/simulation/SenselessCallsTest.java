@@ -64,6 +64,8 @@ class SenselessCallsTest {
 
     assertThat(babbler.heard)
         .contains(
+            "Synced",
+            "Refreshed",
             "Committed",
             "Conflict",
             "Fenced",

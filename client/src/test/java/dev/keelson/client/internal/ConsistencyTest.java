@@ -149,6 +149,7 @@ class ConsistencyTest extends ScriptedTest {
     cluster.requests.clear();
     for (int i = 0; i < 20; i++) {
       read(db, X);
+      assertThat(cluster.seen(Request.Sync.class)).hasSize(i + 1);
     }
     assertThat(cluster.requests)
         .hasSizeBetween(20, 25)
