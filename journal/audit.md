@@ -1,98 +1,68 @@
 # Audit
 
-A separate check of the promises, written from the user docs and the public signatures, without the code or the torture
-checker. Its programs are not in the repository. This is the second audit; [the first](#what-the-first-audit-found) is at the end.
+A separate check of the promises, written from the brief, the user docs and the public signatures, without the code or the torture
+checker. Its programs are not in the repository. This is the third audit; what the earlier ones found is at the end.
 
-The commit checked is `7f2df03`. No commit was lost, and no read was stale, mixed or wrong. **One check still fails:** in a flood
-of 3,000 threads on one client, on overloaded cores, calls with a timeout of 3 s waited up to 3.2 s longer. A backup that failed
-when one node died was fixed on the way.
+**The commit checked is `3a0013a`, and every check passed.** Only tests and documents changed after it. The same script had passed at `6607fae`, with 999,213 calls.
 
 ## Method
 
-Client processes recorded every run of every body against node processes with TLS. Each value names the run that wrote it.
-The checker takes the commit numbers as a claimed serial order, replays it, and holds every read and the clock against it.
-Eight doctored records were each caught: a lost commit, a stale read, a lost update, an aborted value, a mixed picture, a
-watch out of order, a broken lock and a commit while cut off.
+Five client processes recorded every call and every run of a body, over TLS. Each value names the run that wrote it. The checker takes the commit numbers as a
+claimed serial order, replays it, and holds every read and the clock against it. A proxy before each node holds or delays bytes by sender and receiver. Each run
+ends with kill -9 of all nodes and a full scan. Six doctored records were each caught: a lost commit, a stale read, a lost update, an aborted value, a mixed
+picture and a commit while cut off.
 
-- **The small run** has 68 objects and 19 faults: kill, stop, freeze, wipe and roll back the leader; kill and freeze a follower;
-  kill all and freeze all; kill all and roll back the leader; wipe or roll back a node while the only other witness of its commits
-  is frozen; back up; vouch; kill and freeze clients; flood. On five nodes it has five replicas, and a fault of one node strikes two.
-- **The large run** keeps rewriting 40,000 objects (80 MB) on heaps of 640 MB, and creates and deletes others. It has three replicas
-  and 12 faults: kills of one node and of all, wiped and old disks, a kill during a refill and one during a backup, and a disk limit
-  below what is used. Most kills come within 20 ms of a new file in the store. Snapshots of 8 and 28 s are always open. One client
-  has 48 threads and one has two, with offline views and returned values kept while the cache changes. For a while 400 threads update
-  four counters, and 900 threads on 60 clients overload the gateways. On the three nodes that made 150 checkpoints of 2.3 GB, 744 MB of
-  merges, 48,204 deferred updates and 18 referrals.
-- **A script of 89 single checks** covers rights, limits, leases and the cache file.
+- **Nodes** were killed, frozen, wiped, rolled back and isolated, leaders and followers, and all at once. Others lost the only further copies of the newest commits.
+- **Gateways** were isolated or made to lag, with a client that could reach no other node.
+- **Clients** were cut off, denied replies, killed, frozen and restarted on their cache files, and 80 started cold at once.
 
 ## Runs
 
-Two or three ran at once on twelve cores, at load averages of 22 to 44. The overrun is the longest wait past the timeout outside
-bodies, and may be 2 s. The pause is the longest of any client over the faults that callers should not notice.
+The pause is the longest of any client over the faults that callers should not notice. The overrun is the longest wait past the timeout outside bodies, and may be 2 s.
 
-| commit | run | calls | commits with writes | pause | overrun | result |
-|---|---|---|---|---|---|---|
-| `7f2df03` | small, 3 nodes | 220,486 | 93,017 | 1.21 s | 0.07 s | Passed |
-| `7f2df03` | small, 5 nodes | 137,633 | 57,242 | 2.59 s | 3.17 s | **Failed:** the timeout |
-| `7f2df03` | large, 3 nodes | 143,478 | 84,846 | 0.69 s | 0.02 s | Passed |
-| `9888b30` | small, 3 nodes | 214,359 | 89,730 | 0.99 s | 4.88 s | Failed: the timeout |
-| `9888b30` | small, 5 nodes | 142,208 | 59,282 | 2.72 s | 4.57 s | Failed: the timeout |
-| `9888b30` | large, 3 nodes | 151,952 | 89,803 | 0.84 s | 0.01 s | Passed |
-| `9888b30` | large, 5 nodes | 186,677 | 115,313 | 1.42 s | 0.79 s | Passed |
-| `9888b30` | the 89 single checks | | | | | Passed |
-| `3a540ab` | small, 3 nodes | 235,506 | 100,373 | 1.04 s | 0.08 s | Passed |
-| `3a540ab` | large, 3 nodes, twice; the second | 57,382 | 22,436 | 0.38 s | 0.01 s | Both failed: the backup |
+| run | calls | commits with writes | faults | pause | overrun |
+|---|---|---|---|---|---|
+| 72 objects, 3 nodes | 222,144 | 63,864 | 19 | 1.22 s | 1.00 s |
+| the same on 5 replicas, two nodes struck at once | 172,771 | 49,512 | 18 | 2.62 s | 0.01 s |
+| 60 MB with checkpoints and merges, 3 nodes | 176,065 | 59,699 | 13 | 2.06 s | 0.00 s |
+| the same on 7 nodes | 115,328 | 39,187 | 12 | 1.10 s | 0.01 s |
+| 3,000 threads on one client, with a 3 s timeout | 219,271 | 63,604 | 2 | | 0.01 s |
 
-Only the client differs between `9888b30` and `7f2df03`. Two runs at `9fe1740` were stopped unfinished when a fix arrived. In the large
-five-node run the audit's own two salvages collided on one folder, so the record was checked afterwards with one of them, and with
-the backup timed by its whole fault.
+88 single checks covered leases, rights, limits and the cache file. At the same commit, `./keelson torture --faults all --nodes 5 --seconds 150` had 562,674
+transactions, 52 faults, a longest pause of 0.89 s and no violation, and 3,000 new seeds of the simulation passed.
 
-`./keelson torture --faults all --seconds 180` had 354,285 transactions, 43 faults and a longest pause of 0.86 s at `7f2df03`, and
-416,146, 45 and 1.13 s at `9888b30`. Neither had a lost commit or a violation.
+| promise | checked by |
+|---|---|
+| 1. Acknowledged commits survive, whole | The final scan equals the replay |
+| 2. Strict serializability | Every read against the order and real time, across gateways, with hot objects and updates that write nothing or throw. No run, snapshot or offline view is mixed |
+| 3. No effects without a commit | No aborted value is read, and each commit in doubt resolves in agreement with the data |
+| 4. No commit while cut off, and leases | Bodies that ended inside a cut. Locks lapsed within 7.2 s |
+| 5. Overload | The flood, which recovered unaided. In the last run nothing was refused |
+| Locks, reservations' progress, watches, backup, rights, limits | The same records, and the single checks |
+| The cache file | After changes, deletes, checkpoints, restarts, wipes, damage, a rollback of all disks and a restore |
 
-## Promises
-
-| promise | checked by | result |
-|---|---|---|
-| 1. Acknowledged commits survive | The replay, and a new client's read after killing all nodes. Deleted objects stay deleted | Held |
-| 2. Strict serializability: cached reads, snapshots, index ranges, blind writes, shared clients | Each run has a place in the order that agrees with real time | Held |
-| Discarded runs and offline views are never mixed | Each has a moment at which all that it read was current | Held |
-| Values are immutable | 2,811 values and byte arrays, compared again after later changes | Held |
-| 3. No effects without a commit | Nobody reads a rerun, abandoned, thrown, refused or fenced write | Held |
-| Commits in doubt resolve | Another process resolved 686, and the data agrees | Held |
-| 4. A cut-off client reads its cache and cannot commit | All nodes frozen or dead | Held |
-| Locks exclude, outlast a node, and lapse within 10 s | 3,630 recorded locks; a killed, frozen and revoked holder | Held: 7.4 s at most |
-| 5. Overload gives no wrong result, and passes | The flood and the 900 threads, in the same record | Held |
-| A full disk refuses writes and loses nothing | `disk_limit_bytes` on all nodes, under load | Held. Reads went on |
-| Updates of busy objects get their turn | 400 threads on four counters, with the leader killed | Held: no error, 10.7 s at most |
-| The timeout bounds a call | At most 2 s over outside bodies, and 5 s over with them | **Failed in the flood** |
-| Losing a node gives no error | `read` and `update` during each such fault | No error |
-| The pause is under 1.5 s (a goal, for one node) | The same | Met for one node. Missed with two of five frozen for 3 s |
-| Watches come in order and miss nothing | 150,341 deliveries, and the last against the final state | Held |
-| A long snapshot stays readable | 25 during the large run | Held. The 7 that failed each met a kill of all nodes |
-| A backup, export or salvage is one picture | Checked as a read; the backup with the leader killed, then restored. Each of three disks alone salvaged to the final state | Held since `9888b30` |
-| The cache file and the cache's bound | Reused after kill -9 and against a restored database; a second user refused | Held: 3 kB fetched for 20 MB |
-| Rights | Reader, writer, foreign, missing and revoked certificates | Held |
-| Limits | At and just past each, except reads and nesting | Held |
-| An empty disk is not served | All disks wiped | The cluster waits |
-
-Not checked: fsync (no power was cut), zones, more than five nodes, more than one machine, data larger than memory, a disk that is
-really full or that frees itself, more snapshots than the cap allows, changing records, import, the limits on reads and nesting, bounds
-on the servers' memory, a client that stops reading its socket, and any speed. Partitions other than by freezing, damaged files, and
-adding and draining nodes were left to torture this time.
+Not checked: fsync, separate machines, full or damaged disks, one-way cuts, changing the cluster, salvage, import, typed objects, the limit on reads, the caps on snapshots,
+the servers' memory, a leader stuck in fsync, and any speed.
 
 ## What it found
 
-- **A backup failed when one node of three was killed,** in both of two runs: "no longer has the versions of that snapshot". With heaps
-  of 320 MB and no fault, two new snapshots failed 0.5 s after they were opened. Past a cap that the docs did not state, the newest pins
-  were dropped at once, and closed snapshots counted as much as open ones. After `9888b30` the three large runs and the run at 320 MB
-  passed. [Operations](../docs/operations.md#long-snapshots) states the cap that remains.
-- **A flooded client overruns its timeout. This is smaller, but open.** At `9888b30`, 4 of 8 floods run apart from the audit overran by
-  more than 2 s, the worst by 7.9 s with 3 commits in 4,774 calls. Sleeping threads in that process woke at most 0.22 s late, and over
-  2,300 virtual threads were blocked on the session's monitor. `7f2df03` replaced it with a lock. Three such floods then overran by 0.03,
-  2.07 and 0.04 s, and in the five-node run 1,292 calls were more than 2 s over. Other clients stalled for seconds in that flood too, so
-  lack of CPU may be the rest; that was not shown. The first audit's looser check, 5 s with bodies, failed at `9888b30` and passes now.
-- **Still not explained:** pauses of 2.6 and 2.7 s with two of five nodes frozen for 3 s.
+No wrong result. The documents now state each of these, and the product was left as it is.
+
+- **Two silent nodes of five pause a client for 2.6 s,** in about one write of six. The second audit saw this too. It fits the client's rule: 0.75 s for its own gateway, and
+  twice that for the next. The doubling keeps clients from churning a slow cluster.
+- **A gateway whose feed is 0.9 s late** paused its clients' updates for 2.06 s. They stay, since it answers.
+- **A call can overrun its timeout by 1 s,** the time that an unanswered commit gets to be resolved.
+- **The documents had weakened promise 4** to a request made after the transaction began. The product kept the stronger one.
+- **An offline view can lose an object** between two calls, while other threads move the cache.
+
+A second reviewer found that `98a68fe` had loosened `aWarmReadUsuallyCostsOneSync`, which would then have passed with refreshes alone. It now demands one sync for each read.
+
+## What the second audit found
+
+It checked `7f2df03` and `9888b30`. No commit was lost and no read was wrong.
+
+- **A backup failed when one node of three was killed.** Past a cap on old versions the newest pins were dropped at once, and closed snapshots counted as much as open ones. Fixed in `9888b30`.
+- **A flooded client overran its timeout** by up to 7.9 s, and by 3.2 s after a first fix. The cause and the cure are in [client-cache.md](client-cache.md#floods).
 
 ## A bound that changed after its test failed
 
