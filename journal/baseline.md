@@ -1,18 +1,16 @@
 # The baseline
 
-`94c6dad` is the first commit that did the main job: real nodes committing the benchmark's transactions, with every answer checked.
-These runs alternated with those of `706369e` on a 32-vCPU AMD EPYC virtual machine. The commands are in
-[docs/performance.md](../docs/performance.md).
+`94c6dad` is the first commit that did the main job: real nodes committing the benchmark's transactions, with every answer checked. Its figures beside today's are in
+[docs/performance.md](../docs/performance.md#against-the-peers). Each commit runs its own benchmark code, at its own highest rate within the limits, and work per core rises
+with load. So the ratios of 1.7 and 1.9 are not those of the servers at equal load, and the baseline's update p99 is the lower.
 
-| 400 workstations | tx/s | per server core | p99 in ms: read, update, deck plan | limits |
+Medians of three alternating rounds on 32-vCPU virtual machines, per server core:
+
+| | `peak-a` | `peak-b` | the baseline beside it | PostgreSQL beside it |
 |---|---|---|---|---|
-| `peak-a` | 16,013 | 5,726 | 11.9, 34, 133 | missed |
-| | 16,025 | 6,682 | 11.5, 27, 94 | missed |
-| | 15,973 | 6,479 | 6.1, 14, 21 | held |
-| `peak-b` | 5,019 | 2,042 | none, 16, 33 | held |
+| `706369e`, outside the limits | 9,896 | 3,476 | 6,479 at 16,000 a second; 2,042 at 5,000 | 3,363; 728 |
+| `9fe1740`, at fixed rates | 12,871 | 5,614 | not run | 4,354; 1,080 |
+| `1fa27e2`, with turns 250 µs apart | 14,635 | 5,207 | 8,365; 2,757 | 4,301; 1,068 |
+| `ec8346f` | 15,100 | 5,601 | 8,897; 2,886 | 4,444; 1,106 |
 
-It loaded 106,000 to 296,000 objects a second. The lowest figures are from the first run, in which the virtual CPUs waited longest for the host.
-
-`706369e` reached medians of 9,896 and 3,476 per core, but at higher rates and outside the limits, and work per core rises with load. The
-two were not run at the same rate. The nearest comparison is `062c525` on `peak-a` at 12,000 a second: 7,983 per core, 1.2 times the
-baseline's median at 16,000. Nothing here shows that the tail improved.
+So `peak-b` per core has not moved since `9fe1740`. The baseline loaded 106,000 to 296,000 objects a second.
