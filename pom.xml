@@ -15,10 +15,10 @@
     <module>testkit</module>
     <module>examples</module>
     <module>cli</module>
-    <module>bench</module>
-    <module>microbench</module>
-    <module>torture</module>
-    <module>simulation</module>
+    <module>rigs/bench</module>
+    <module>rigs/microbench</module>
+    <module>rigs/torture</module>
+    <module>rigs/simulation</module>
   </modules>
 
   <properties>
@@ -270,7 +270,7 @@
       <!-- PostgreSQL and Ignite drivers for the benchmark, which are no part of the product. -->
       <id>peers</id>
       <modules>
-        <module>peers</module>
+        <module>rigs/peers</module>
       </modules>
     </profile>
   </profiles>

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Builds encoders and decoders from types. A record is its components in order; a sealed type is a
  * {@link Tag} byte and its case; numbers and enum ordinals are varints; lists, strings and arrays
  * start with their length; {@code long[]} holds zigzag differences, which makes sorted ids short; a
- * nullable value starts with a presence byte.
+ * nullable value starts with a readIndex byte.
  */
 final class Codecs {
   interface Writer {

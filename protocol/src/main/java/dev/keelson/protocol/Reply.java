@@ -74,7 +74,7 @@ public sealed interface Reply {
    * Sent unasked: the gateway at this address is nearer to what the client writes, or less busy.
    */
   @Tag(15)
-  record Nearer(String address) implements Reply {}
+  record Redirect(String address) implements Reply {}
 
   /** Why a request was refused. */
   enum Reason {

@@ -39,8 +39,8 @@ final class Cache {
   private static final int COLD_TRANSACTIONS = 128;
   private static final int FAVOURITE_TRANSACTIONS = 16;
   private static final int OLD_COPIES_SHARE = 8;
-  private static final int MOST_TO_REFRESH = 1024;
-  private static final int MOST_TO_TIDY = 256;
+  private static final int MAX_TO_REFRESH = 1024;
+  private static final int MAX_TO_TIDY = 256;
 
   /** An open view, for which superseded copies are kept. */
   interface Reader {
@@ -330,7 +330,7 @@ final class Cache {
         }
       }
     }
-    while (toRefresh.size() > MOST_TO_REFRESH) {
+    while (toRefresh.size() > MAX_TO_REFRESH) {
       toRefresh.removeFirst();
     }
     epoch = changes.epoch();
@@ -516,7 +516,7 @@ final class Cache {
 
   private void settle(Page page) {
     page.tidy(clock, readers.isEmpty());
-    if (!readers.isEmpty() && page.hasPatches() && toTidy.size() < MOST_TO_TIDY) {
+    if (!readers.isEmpty() && page.hasPatches() && toTidy.size() < MAX_TO_TIDY) {
       toTidy.add(page.id);
     }
     eviction.charge(page);

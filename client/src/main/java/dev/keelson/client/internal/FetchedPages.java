@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * flooded by other threads, would make a round trip each time that it turned back to a page.
  */
 final class FetchedPages {
-  private static final long MOST_BYTES = 4 << 20;
+  private static final long MAX_BYTES = 4 << 20;
 
   private record Kept(Page page, long bytes) {}
 
@@ -24,7 +24,7 @@ final class FetchedPages {
     Kept kept = new Kept(page, page.weight());
     Kept replaced = oldestFirst.putLast(page.id, kept);
     bytes += kept.bytes - (replaced == null ? 0 : replaced.bytes);
-    while (bytes > MOST_BYTES) {
+    while (bytes > MAX_BYTES) {
       bytes -= oldestFirst.pollFirstEntry().getValue().bytes;
     }
   }

@@ -20,7 +20,7 @@ final class Liveness {
   private static final int STALLED_TICKS = 12;
   private static final int IDLE_PROBE_TICKS = 16;
   private static final int FORGIVEN_TICKS = 6;
-  private static final int MOST_PATIENCE = 6;
+  private static final int MAX_PATIENCE = 6;
 
   private boolean heard;
   private boolean turnedAway;
@@ -78,7 +78,7 @@ final class Liveness {
             ? "it fell silent"
             : stalledTicks > STALLED_TICKS * patience ? "it cannot reach a quorum" : null;
     if (verdict != null) {
-      patience = Math.min(patience * 2, MOST_PATIENCE);
+      patience = Math.min(patience * 2, MAX_PATIENCE);
     }
     return verdict;
   }

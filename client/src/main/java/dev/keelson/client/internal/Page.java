@@ -31,8 +31,8 @@ final class Page {
   /** A page that changes gets a quarter again, to take further changes in place. */
   private static final int SPARE_SHARE = 4;
 
-  private static final int MOST_RECENT_PATCHES = 16;
-  private static final int MOST_USES = 3;
+  private static final int MAX_RECENT_PATCHES = 16;
+  private static final int MAX_USES = 3;
 
   /** A decoder's result for one version, and the one that another decoder made before. */
   record Decoded(Object decoder, long number, Object value, long weight, @Nullable Decoded other) {}
@@ -121,7 +121,7 @@ final class Page {
   void touch(long clock) {
     if (lastUsed != clock) {
       lastUsed = clock;
-      uses = Math.min(uses + 1, MOST_USES);
+      uses = Math.min(uses + 1, MAX_USES);
       changesSinceUse = 0;
     }
   }
@@ -205,7 +205,7 @@ final class Page {
    * @param unread whether no view is open
    */
   void tidy(long clock, boolean unread) {
-    boolean crowded = Long.bitCount(patchedSlots) > MOST_RECENT_PATCHES;
+    boolean crowded = Long.bitCount(patchedSlots) > MAX_RECENT_PATCHES;
     for (long rest = patchedSlots; rest != 0; rest &= rest - 1) {
       int slot = Long.numberOfTrailingZeros(rest);
       Copy patch = Objects.requireNonNull(patch(slot));

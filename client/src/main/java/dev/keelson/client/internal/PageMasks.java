@@ -10,7 +10,7 @@ final class PageMasks {
   private static final long[] NONE = {};
   private static final int[] NO_CELLS = {0};
   private static final int FIRST_PAGES = 64;
-  private static final int MOST_KEPT_PAGES = 4096;
+  private static final int MAX_KEPT_PAGES = 4096;
 
   private long[] pages = NONE;
   private long[] masks = NONE;
@@ -78,7 +78,7 @@ final class PageMasks {
 
   /** Empties the set. It keeps its room, unless that is very large or was hardly used. */
   void clear() {
-    if (pages.length > Math.min(MOST_KEPT_PAGES, Math.max(2 * FIRST_PAGES, 16 * count))) {
+    if (pages.length > Math.min(MAX_KEPT_PAGES, Math.max(2 * FIRST_PAGES, 16 * count))) {
       pages = NONE;
       masks = NONE;
       cells = NO_CELLS;

@@ -27,7 +27,7 @@ class Run extends OnlineView {
   /** Up to this many pages, a check is cheap enough for every miss. */
   private static final int CHEAP_CHECK_PAGES = 256;
 
-  private static final int MOST_CONFLICTS = 4096;
+  private static final int MAX_CONFLICTS = 4096;
 
   final PageMasks reads = cache.takeReadSet();
 
@@ -297,7 +297,7 @@ class Run extends OnlineView {
     boolean deleted = version.kind() == Version.Kind.DELETED;
     boolean matters =
         reads.contains(id) || (deleted && (slotsThatMustExist(Ids.page(id)) & Ids.bit(id)) != 0);
-    if (matters && version.number() > snapshot() && conflicts.size() < MOST_CONFLICTS) {
+    if (matters && version.number() > snapshot() && conflicts.size() < MAX_CONFLICTS) {
       conflicts.add(Version.mark(id, version.number(), deleted));
     }
   }

@@ -3,7 +3,7 @@ package dev.keelson.client.internal;
 import dev.keelson.client.OverloadedException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
-import dev.keelson.client.internal.Entrance.Visit;
+import dev.keelson.client.internal.ConcurrencyLimiter.Visit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,28 +23,28 @@ final class Runner {
   private final StartPolicy updates = new StartPolicy();
 
   // Apart, so that reads do not wait behind updates of a busy object.
-  private final Entrance readEntrance;
-  private final Entrance updateEntrance;
+  private final ConcurrencyLimiter readLimiter;
+  private final ConcurrencyLimiter updateLimiter;
 
   Runner(Client client, Session session) {
     this.client = client;
     this.session = session;
-    readEntrance = new Entrance(session);
-    updateEntrance = new Entrance(session);
-    session.addTenant(readEntrance);
-    session.addTenant(updateEntrance);
+    readLimiter = new ConcurrencyLimiter(session);
+    updateLimiter = new ConcurrencyLimiter(session);
+    session.addTenant(readLimiter);
+    session.addTenant(updateLimiter);
   }
 
   <T extends @Nullable Object> T read(Cache cache, Function<View, T> body) {
     Deadline deadline = client.fetcher.newDeadline();
-    try (var _ = readEntrance.enter(deadline)) {
+    try (var _ = readLimiter.enter(deadline)) {
       return read(cache, body, deadline);
     }
   }
 
   <T extends @Nullable Object> Result<T> update(Cache cache, Function<? super Tx, T> body) {
     Deadline deadline = client.fetcher.newDeadline();
-    try (Visit visit = updateEntrance.enter(deadline)) {
+    try (Visit visit = updateLimiter.enter(deadline)) {
       return update(cache, body, deadline, visit);
     }
   }

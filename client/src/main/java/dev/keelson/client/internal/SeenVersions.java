@@ -5,7 +5,7 @@ import java.util.Arrays;
 /** The version of each object that a transaction looked at, kept to explain a conflict. */
 final class SeenVersions {
   private static final long[] NONE = {};
-  private static final int MOST_KEPT_OBJECTS = 1 << 14;
+  private static final int MAX_KEPT_OBJECTS = 1 << 14;
 
   /** An id and then its version, in the order seen. */
   private long[] pairs = NONE;
@@ -32,7 +32,7 @@ final class SeenVersions {
 
   /** Forgets them all. It keeps its room, unless that is very large. */
   void clear() {
-    pairs = pairs.length > 2 * MOST_KEPT_OBJECTS ? NONE : pairs;
+    pairs = pairs.length > 2 * MAX_KEPT_OBJECTS ? NONE : pairs;
     size = 0;
   }
 }

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Session {
   /** Leaves room for heartbeats and the client's own calls. */
-  private static final int MOST_SENT = Limits.CALLS_IN_FLIGHT - 256;
+  private static final int MAX_SENT = Limits.CALLS_IN_FLIGHT - 256;
 
   private static final long RECENT_NANOS = 1_000_000_000;
 
@@ -304,7 +304,7 @@ final class Session {
     tenants.forEach(Tenant::onAnswer);
     sent.remove(answer.id());
     sendQueued();
-    if (reply instanceof Reply.Nearer nearer) {
+    if (reply instanceof Reply.Redirect nearer) {
       from.nearer = nearer.address();
     }
     if (from.nearer != null && sent.isEmpty() && gateways.follow(from.nearer)) {
@@ -379,7 +379,7 @@ final class Session {
   }
 
   private void sendQueued() {
-    while (!queued.isEmpty() && isOpen() && sent.size() < MOST_SENT) {
+    while (!queued.isEmpty() && isOpen() && sent.size() < MAX_SENT) {
       Exchange exchange = queued.iterator().next();
       queued.remove(exchange);
       if (exchange.cache != null && exchange.cache.isVoid()) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The room that a client has for new objects in one history. */
 final class Space {
-  private static final int MOST_PAGES_AT_ONCE = 256;
+  private static final int MAX_PAGES_AT_ONCE = 256;
 
   /**
    * So many full batches come from one shard. What is created together is mostly changed together,
@@ -17,8 +17,8 @@ final class Space {
    */
   private static final int BATCHES_A_SHARD = 8;
 
-  private static final int MOST_HOMES = 1024;
-  private static final int MOST_PAGES_A_HOME = 64;
+  private static final int MAX_HOMES = 1024;
+  private static final int MAX_PAGES_A_HOME = 64;
 
   private final Session session;
   private final Cache cache;
@@ -49,9 +49,9 @@ final class Space {
       if (!empty.isEmpty()) {
         return empty.removeFirst();
       }
-      boolean stays = batchPages == MOST_PAGES_AT_ONCE && ++fullBatches % BATCHES_A_SHARD != 0;
+      boolean stays = batchPages == MAX_PAGES_AT_ONCE && ++fullBatches % BATCHES_A_SHARD != 0;
       request = new Request.Allocate(stays ? Ids.of(lastPage, 0) : 0, batchPages);
-      batchPages = Math.min(batchPages * 2, MOST_PAGES_AT_ONCE);
+      batchPages = Math.min(batchPages * 2, MAX_PAGES_AT_ONCE);
     }
     Reply.Allocated allocated =
         new Caller(session, timeoutNanos).call(cache, request, Reply.Allocated.class);
@@ -75,11 +75,11 @@ final class Space {
   void offerOverflow(long home, long page) {
     try (var _ = session.lock()) {
       ArrayDeque<Long> pages = overflow.computeIfAbsent(home, _ -> new ArrayDeque<>(1));
-      if (pages.size() < MOST_PAGES_A_HOME) {
+      if (pages.size() < MAX_PAGES_A_HOME) {
         pages.add(page);
       }
       overflow.putLast(home, pages);
-      if (overflow.size() > MOST_HOMES) {
+      if (overflow.size() > MAX_HOMES) {
         overflow.pollFirstEntry();
       }
     }

@@ -10,7 +10,7 @@ final class StartPolicy {
   /**
    * A stale run costs the servers about what a sync first would have, so this spares the client.
    */
-  private static final double MOST_FAILURES = 0.5;
+  private static final double MAX_FAILURES = 0.5;
 
   private static final double WEIGHT = 1.0 / 16;
 
@@ -18,7 +18,7 @@ final class StartPolicy {
   private double failures;
 
   boolean syncsFirst() {
-    return bodyNanos > LONG_BODY_NANOS || failures > MOST_FAILURES;
+    return bodyNanos > LONG_BODY_NANOS || failures > MAX_FAILURES;
   }
 
   /**

@@ -15,13 +15,13 @@ final class Timers {
   private static final int SLACK_SHARE = 8;
 
   /** More would gather so many tasks that transactions waited behind them. */
-  private static final long MOST_SLACK_NANOS = 10_000_000;
+  private static final long MAX_SLACK_NANOS = 10_000_000;
 
   private final Map<Long, List<Runnable>> byDueNanos = new HashMap<>();
 
   /** The time at which a timer fires: the next multiple of a power of two within its slack. */
   static long dueNanos(long nowNanos, long delayNanos) {
-    long grain = Long.highestOneBit(Math.clamp(delayNanos / SLACK_SHARE, 1, MOST_SLACK_NANOS));
+    long grain = Long.highestOneBit(Math.clamp(delayNanos / SLACK_SHARE, 1, MAX_SLACK_NANOS));
     return (nowNanos + delayNanos + grain - 1) & -grain;
   }
 

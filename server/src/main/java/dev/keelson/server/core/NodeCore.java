@@ -46,7 +46,7 @@ public final class NodeCore implements NodeLogic {
   private final Checkpointer checkpointer;
   private final Period ticking = new Period(Context.TICK_MICROS);
   private final Period reporting = new Period(REPORT_MICROS);
-  private final Period offering = new Period(PeerMessage.Crowd.PERIOD_MICROS);
+  private final Period offering = new Period(PeerMessage.LoadReport.PERIOD_MICROS);
   private @Nullable Sequencer sequencer;
   private int announcedLeader;
   private boolean announcedReady;

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Admission {
   private static final int MOST = 2048;
-  private static final int MOST_WAITING = 1 << 14;
-  private static final int MOST_PER_STEP = 64;
+  private static final int MAX_WAITING = 1 << 14;
+  private static final int MAX_PER_STEP = 64;
   private static final long LONGEST_WAIT_MICROS = 1_000_000;
   private static final long SLACK_MICROS = 3_000;
   private static final long LAPSE_MICROS = 60_000;
@@ -75,7 +75,7 @@ final class Admission {
 
   /** Whether a new update should be refused, since it would wait too long. */
   boolean isBacklogged() {
-    return waiting.size() >= MOST_WAITING
+    return waiting.size() >= MAX_WAITING
         || (waiting.peek() instanceof Waiter first
             && context.now() - first.arrivedMicros > LONGEST_WAIT_MICROS);
   }
@@ -120,7 +120,7 @@ final class Admission {
   }
 
   void step() {
-    for (int i = 0; i < MOST_PER_STEP && !waiting.isEmpty() && passes.size() < limit; i++) {
+    for (int i = 0; i < MAX_PER_STEP && !waiting.isEmpty() && passes.size() < limit; i++) {
       waiting.removeFirst().onAdmitted.accept(hold(new Pass()));
     }
   }

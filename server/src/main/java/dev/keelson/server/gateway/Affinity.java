@@ -109,6 +109,6 @@ final class Affinity {
   private void referTo(Topology.Node node, Session session) {
     session.referred = true;
     context.count(Counter.SESSIONS_REFERRED);
-    sessions.tell(session, new Reply.Nearer(node.address()));
+    sessions.tell(session, new Reply.Redirect(node.address()));
   }
 }

@@ -16,8 +16,8 @@ import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.CommitResult;
 import dev.keelson.server.wire.PeerMessage.StageResult;
-import dev.keelson.server.wire.PeerMessage.Verdict;
 import dev.keelson.server.wire.Staged;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -49,11 +49,11 @@ final class Commits {
   private static final long VERDICT_MICROS = 1_500_000;
 
   /** A step looks no further down the queue once this many commits have had to stay. */
-  private static final int MOST_LOOKED_AT = 64;
+  private static final int MAX_LOOKED_AT = 64;
 
-  private static final int MOST_IN_FLIGHT = 4096;
-  private static final int MOST_PER_SHARD = MOST_IN_FLIGHT * 2 / 3;
-  private static final int MOST_PER_SESSION = 256;
+  private static final int MAX_IN_FLIGHT = 4096;
+  private static final int MAX_PER_SHARD = MAX_IN_FLIGHT * 2 / 3;
+  private static final int MAX_PER_SESSION = 256;
 
   private enum Phase {
     QUEUED,
@@ -148,7 +148,7 @@ final class Commits {
   void step() {
     bulk.forEach(commit -> commit.parts.forEach(Part::sendWhereRoomHasCome));
     int stayed = 0;
-    for (Iterator<Commit> each = queued.iterator(); each.hasNext() && stayed < MOST_LOOKED_AT; ) {
+    for (Iterator<Commit> each = queued.iterator(); each.hasNext() && stayed < MAX_LOOKED_AT; ) {
       if (each.next().tryToStage()) {
         each.remove();
       } else {
@@ -191,11 +191,11 @@ final class Commits {
   private boolean hasRoom(Session session, Request.Commit request, long bytes, boolean admitted) {
     int quarters = admitted ? 4 : 3;
     return (admitted || !admission.isBacklogged())
-        && inFlight.size() < MOST_IN_FLIGHT * quarters / 4
+        && inFlight.size() < MAX_IN_FLIGHT * quarters / 4
         && inFlightByShard[Ids.shard(request.writes().getFirst().id())]
-            < MOST_PER_SHARD * quarters / 4
+            < MAX_PER_SHARD * quarters / 4
         && bytesInFlight < context.tuning().stagedBytes() * quarters / 4
-        && session.commitsInFlight < MOST_PER_SESSION
+        && session.commitsInFlight < MAX_PER_SESSION
         && session.commitBytesInFlight + bytes <= Limits.TRANSACTION_BYTES;
   }
 
@@ -229,7 +229,7 @@ final class Commits {
     private final Request.Commit request;
     private final ObjectSet blind;
     private final long bytes;
-    private final long key = context.openCall((_, result) -> onVerdict((Verdict) result));
+    private final long key = context.openCall((_, result) -> onCommitResult((CommitResult) result));
     private final long arrivedMicros = context.now();
     private Admission.@Nullable Pass pass;
 
@@ -361,7 +361,7 @@ final class Commits {
       }
     }
 
-    private void onVerdict(Verdict verdict) {
+    private void onCommitResult(CommitResult verdict) {
       end();
       decided.put(key, session);
       raft.whenApplied(

@@ -11,7 +11,7 @@ import java.util.Map;
 
 /** Counts recent conflicts by object, for operators. */
 final class Contention {
-  private static final int MOST_OBJECTS = 4096;
+  private static final int MAX_OBJECTS = 4096;
   private static final int SHOWN = 10;
 
   private final Long2LongOpenHashMap conflicts = new Long2LongOpenHashMap();
@@ -20,7 +20,7 @@ final class Contention {
     for (Version version : newer) {
       conflicts.addTo(version.id(), 1);
     }
-    while (conflicts.size() > MOST_OBJECTS) {
+    while (conflicts.size() > MAX_OBJECTS) {
       fade();
     }
   }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns away a request that is malformed or past a limit, before it travels to the sequencer. */
 final class ForwardChecks {
-  private static final int MOST_RESERVED_PAGES =
+  private static final int MAX_RESERVED_PAGES =
       Limits.TRANSACTION_READS + Limits.TRANSACTION_WRITES;
 
   private ForwardChecks() {}
@@ -25,8 +25,8 @@ final class ForwardChecks {
           invalid("That is not a transaction id");
       case Request.Reserve reserve when reserve.reservation() < 1 ->
           invalid("A reservation needs a positive number");
-      case Request.Reserve reserve when reserve.pageCount() > MOST_RESERVED_PAGES ->
-          limit("A reservation may cover " + MOST_RESERVED_PAGES + " pages at most");
+      case Request.Reserve reserve when reserve.pageCount() > MAX_RESERVED_PAGES ->
+          limit("A reservation may cover " + MAX_RESERVED_PAGES + " pages at most");
       case Request.Lock lock when lock.lock() < 1 || lock.objects().pageCount() == 0 ->
           invalid("A lock needs a positive number and at least one object");
       case Request.Lock lock when lock.objects().size() > Limits.LOCKED_OBJECTS ->

@@ -5,8 +5,8 @@ import dev.keelson.protocol.Request;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.support.Context;
 import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.CommitResult;
 import dev.keelson.server.wire.PeerMessage.Forward;
-import dev.keelson.server.wire.PeerMessage.Verdict;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 final class Forwarder {
   private static final long RESEND_MICROS = 500_000;
   private static final long SILENT_MICROS = 400_000;
-  private static final int MOST_IN_FLIGHT = 1 << 15;
+  private static final int MAX_IN_FLIGHT = 1 << 15;
 
   private final Context context;
   private final Raft raft;
@@ -28,7 +28,7 @@ final class Forwarder {
   }
 
   boolean isFull() {
-    return inFlight.size() >= MOST_IN_FLIGHT;
+    return inFlight.size() >= MAX_IN_FLIGHT;
   }
 
   /** The reply comes once this node's feed has caught up with it, unless the session ends first. */
@@ -73,7 +73,7 @@ final class Forwarder {
       this.then = then;
       this.message =
           new Forward(
-              context.openCall((_, result) -> onVerdict((Verdict) result)),
+              context.openCall((_, result) -> onCommitResult((CommitResult) result)),
               session.link.principal(),
               request);
     }
@@ -94,7 +94,7 @@ final class Forwarder {
           && context.now() - session.heardMicros > SILENT_MICROS;
     }
 
-    private void onVerdict(Verdict verdict) {
+    private void onCommitResult(CommitResult verdict) {
       if (verdict.index() == 0) {
         resendMicros = context.now();
       } else {

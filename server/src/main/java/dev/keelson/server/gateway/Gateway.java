@@ -31,8 +31,8 @@ import java.util.function.Supplier;
 
 /** Takes workstations' calls, checks who may make them, and hands each to the part that does it. */
 public final class Gateway implements Feed.Listener {
-  private static final int MOST_SESSIONS = 20_000;
-  private static final int MOST_WANTED = 64;
+  private static final int MAX_SESSIONS = 20_000;
+  private static final int MAX_WANTED = 64;
 
   private final Context context;
   private final Raft raft;
@@ -48,7 +48,7 @@ public final class Gateway implements Feed.Listener {
   private final Affinity affinity;
   private final Admission admission;
   private final Commits commits;
-  private final Presence presence;
+  private final ReadIndex readIndex;
   private final Heartbeats heartbeats;
   private final Period housekeeping = new Period(1_000_000);
   private final Period fading = new Period(10_000_000);
@@ -77,7 +77,7 @@ public final class Gateway implements Feed.Listener {
     this.commits =
         new Commits(
             context, raft, feed, sessions, forwarder, contention, admission, affinity, previews);
-    this.presence = new Presence(context, quorumRead, sessions, admission::onSynced);
+    this.readIndex = new ReadIndex(context, quorumRead, sessions, admission::onSynced);
     this.heartbeats = new Heartbeats(context, feed, sessions, forwarder);
   }
 
@@ -139,7 +139,7 @@ public final class Gateway implements Feed.Listener {
   /** Tells the sequencer how busy this gateway is, which lets it send more workstations here. */
   public void offerRoom() {
     if (!draining) {
-      forwarder.hint(new PeerMessage.Crowd(sessions.all().size()));
+      forwarder.hint(new PeerMessage.LoadReport(sessions.all().size()));
     }
   }
 
@@ -166,7 +166,7 @@ public final class Gateway implements Feed.Listener {
     forwarder.tick();
     commits.tick();
     admission.tick();
-    presence.tick(now, admission.isBusy());
+    readIndex.tick(now, admission.isBusy());
     if (housekeeping.isDue(now)) {
       sessions.lapseSilent();
       heartbeats.renewPins();
@@ -273,8 +273,8 @@ public final class Gateway implements Feed.Listener {
   }
 
   private void open(Session session, long call, Request.Open request) {
-    if (sessions.all().size() > MOST_SESSIONS || session.name.length() > Limits.NAME_CHARS) {
-      boolean full = sessions.all().size() > MOST_SESSIONS;
+    if (sessions.all().size() > MAX_SESSIONS || session.name.length() > Limits.NAME_CHARS) {
+      boolean full = sessions.all().size() > MAX_SESSIONS;
       sessions.refuse(
           session,
           call,
@@ -285,7 +285,7 @@ public final class Gateway implements Feed.Listener {
       sessions.close(session);
       return;
     }
-    presence.whenPresent(
+    readIndex.whenPresent(
         session,
         () -> {
           Ledger ledger = feed.ledger();
@@ -330,7 +330,7 @@ public final class Gateway implements Feed.Listener {
 
   private void sync(Session session, long call, Request.Sync request) {
     long arrivedMicros = context.now();
-    presence.whenPresent(
+    readIndex.whenPresent(
         session,
         () -> {
           context.count(Counter.SYNCS);
@@ -345,7 +345,7 @@ public final class Gateway implements Feed.Listener {
     }
     List<Version> found = new ArrayList<>();
     long bytes = 0;
-    for (Request.Held held : wanted.subList(0, Math.min(wanted.size(), MOST_WANTED))) {
+    for (Request.Held held : wanted.subList(0, Math.min(wanted.size(), MAX_WANTED))) {
       List<Version> newest = new ArrayList<>(1);
       if (bytes < Limits.FETCH_BYTES
           && feed.changes()

@@ -13,7 +13,7 @@ import java.util.Arrays;
 
 /** Passes on what heartbeats keep alive: leases to the sequencer, and pins to every node. */
 final class Heartbeats {
-  private static final int MOST_PINS = 4096;
+  private static final int MAX_PINS = 4096;
 
   private final Context context;
   private final Feed feed;
@@ -63,7 +63,7 @@ final class Heartbeats {
         pins.length == 0
             ? pins
             : Arrays.stream(pins)
-                .filter(pin -> announcedPins.size() < MOST_PINS && announcedPins.add(pin))
+                .filter(pin -> announcedPins.size() < MAX_PINS && announcedPins.add(pin))
                 .toArray();
     if (fresh.length > 0) {
       feed.members().forEach(node -> context.send(node, new PeerMessage.Pins(fresh)));

@@ -25,10 +25,10 @@ import java.util.List;
  */
 final class Previews {
   /** Only the writes of a commit this small are looked at. */
-  private static final int MOST_WRITES = 8;
+  private static final int MAX_WRITES = 8;
 
-  private static final int MOST_SENT_IN_PERIOD = 32;
-  private static final int MOST_KEPT = 256;
+  private static final int MAX_SENT_IN_PERIOD = 32;
+  private static final int MAX_KEPT = 256;
 
   /** An object is hot if it has changed this often in the last one to two periods. */
   private static final int HOT_CHANGES = 3;
@@ -57,8 +57,8 @@ final class Previews {
   /** Sends the hot values among a commit's writes ahead of its decision. */
   void offer(long stageKey, List<Write> writes) {
     Topology topology = feed.ledger().topology();
-    if (writes.size() > MOST_WRITES
-        || sentInPeriod >= MOST_SENT_IN_PERIOD
+    if (writes.size() > MAX_WRITES
+        || sentInPeriod >= MAX_SENT_IN_PERIOD
         || topology.nodes().size() <= topology.replication()) {
       return;
     }
@@ -78,7 +78,7 @@ final class Previews {
   void onPreview(PeerMessage.Preview preview) {
     if (preview.identity() == feed.identity()) {
       byStageKey.put(preview.stageKey(), preview.writes());
-      if (byStageKey.size() > MOST_KEPT) {
+      if (byStageKey.size() > MAX_KEPT) {
         byStageKey.removeFirst();
       }
     }

@@ -18,8 +18,8 @@ final class ReadQueue {
   private static final int SMALL_PAGES = 8;
   private static final int MODEST_PAGES = 64;
   private static final int WINDOW_PAGES = 256;
-  private static final int MOST_READS = 1 << 15;
-  private static final int MOST_READS_PER_SESSION = 256;
+  private static final int MAX_READS = 1 << 15;
+  private static final int MAX_READS_PER_SESSION = 256;
 
   // About twice what it takes this thread to look at a page, and to send its values.
   private static final long PAGE_MICROS = 4;
@@ -32,7 +32,7 @@ final class ReadQueue {
   private static final long WINDOW_MICROS = 250_000;
 
   /** Modest reads pass the others this often in a row at most. */
-  private static final int MOST_PASSES = 3;
+  private static final int MAX_PASSES = 3;
 
   private static final class Read {
     final Session session;
@@ -70,8 +70,8 @@ final class ReadQueue {
   boolean offer(Session session, int pages, int wholePages, Consumer<Runnable> start) {
     boolean small = pages <= SMALL_PAGES;
     // The last places are kept for the misses of those at work.
-    if (reads >= (small ? MOST_READS : MOST_READS * 7 / 8)
-        || session.readsQueued >= MOST_READS_PER_SESSION) {
+    if (reads >= (small ? MAX_READS : MAX_READS * 7 / 8)
+        || session.readsQueued >= MAX_READS_PER_SESSION) {
       return false;
     }
     Read read = new Read(session, pages, wholePages, start);
@@ -111,7 +111,7 @@ final class ReadQueue {
   }
 
   private Read takeNext() {
-    boolean passing = greedy.isEmpty() || (!modest.isEmpty() && passes < MOST_PASSES);
+    boolean passing = greedy.isEmpty() || (!modest.isEmpty() && passes < MAX_PASSES);
     passes = passing && !greedy.isEmpty() ? passes + 1 : 0;
     return (passing ? modest : greedy).removeFirst();
   }

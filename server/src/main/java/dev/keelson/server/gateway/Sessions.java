@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * grown large, makes the gateway speak first.
  */
 final class Sessions {
-  private static final int MOST_PENDING = 2048;
+  private static final int MAX_PENDING = 2048;
   private static final int PUSHED_BYTES_PER_ANSWER = 64 << 10;
   private static final long WATCH_MICROS = 100_000;
   private static final long ACTIVE_MICROS = 2_000_000;
@@ -162,7 +162,7 @@ final class Sessions {
     if (session.pending == null) {
       session.pending = new Long2LongOpenHashMap(8);
     }
-    if (session.pending.put(id, change) == 0 && session.pending.size() == MOST_PENDING) {
+    if (session.pending.put(id, change) == 0 && session.pending.size() == MAX_PENDING) {
       overflowing.add(session);
     }
     if (!session.pushDue && session.watched.pageCount() > 0 && session.watched.contains(id)) {

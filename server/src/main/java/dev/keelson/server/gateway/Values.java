@@ -26,7 +26,7 @@ final class Values {
   static final int PUSHED_BYTES = 1024;
 
   private static final int ENTRY_BYTES = 128;
-  private static final int MOST_LOADING = 1 << 16;
+  private static final int MAX_LOADING = 1 << 16;
   private static final int LOAD_IDS = 1024;
   private static final byte[] NO_DELTA = {};
 
@@ -96,7 +96,7 @@ final class Values {
 
   /** Starts to read a version from another node, since a workstation will soon want it. */
   void prefetch(long id, long number) {
-    if (!shards.hosts(Ids.shard(id)) && loading.size() < MOST_LOADING) {
+    if (!shards.hosts(Ids.shard(id)) && loading.size() < MAX_LOADING) {
       Key key = new Key(id, number, 0);
       if (!cache.containsKey(key)) {
         waitersFor(key);

@@ -18,8 +18,8 @@ import java.util.List;
  * changed, which is nearly every probe, touches one cache line.
  */
 public final class ChangeLog {
-  private static final int MOST_BUCKETS = 1 << 18;
-  private static final int MOST_CONFLICTS = 64;
+  private static final int MAX_BUCKETS = 1 << 18;
+  private static final int MAX_CONFLICTS = 64;
 
   /** By position: the id, or its complement for a deletion. */
   private final long[] ids;
@@ -40,7 +40,7 @@ public final class ChangeLog {
     this.ids = new long[capacity];
     this.numbers = new long[capacity];
     this.steps = new int[capacity];
-    this.buckets = new long[2 * Math.clamp(capacity / 4, 1, MOST_BUCKETS)];
+    this.buckets = new long[2 * Math.clamp(capacity / 4, 1, MAX_BUCKETS)];
     this.floor = floor;
   }
 
@@ -96,14 +96,14 @@ public final class ChangeLog {
   /** Some of the known versions after a number that replace a read or delete a blind write. */
   public List<Version> conflicts(ObjectSet reads, ObjectSet blind, long after) {
     List<Version> conflicts = new ArrayList<>();
-    for (int i = 0; i < blind.pageCount() && conflicts.size() < MOST_CONFLICTS; i++) {
+    for (int i = 0; i < blind.pageCount() && conflicts.size() < MAX_CONFLICTS; i++) {
       int start = conflicts.size();
       newest(blind.page(i), blind.mask(i), after, Long.MAX_VALUE, conflicts);
       conflicts
           .subList(start, conflicts.size())
           .removeIf(version -> version.kind() != Version.Kind.DELETED);
     }
-    for (int i = 0; i < reads.pageCount() && conflicts.size() < MOST_CONFLICTS; i++) {
+    for (int i = 0; i < reads.pageCount() && conflicts.size() < MAX_CONFLICTS; i++) {
       newest(reads.page(i), reads.mask(i), after, Long.MAX_VALUE, conflicts);
     }
     return conflicts;

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** The client incarnations that the sequencer has issued, each with its lanes' last outcomes. */
 public final class Clients {
   // Past either bound, the client that has gone longest without a commit is forgotten.
-  private static final int MOST_CLIENTS = 50_000;
-  private static final int MOST_LANES = 1 << 21;
+  private static final int MAX_CLIENTS = 50_000;
+  private static final int MAX_LANES = 1 << 21;
 
   /**
    * By lane, the last sequence number and its commit number, or 0 if it was fenced.
@@ -118,7 +118,7 @@ public final class Clients {
   }
 
   private void forgetOldest() {
-    while (byRecentUse.size() > MOST_CLIENTS || lanes > MOST_LANES) {
+    while (byRecentUse.size() > MAX_CLIENTS || lanes > MAX_LANES) {
       lanes -= byRecentUse.removeFirst().sequences.length;
     }
   }

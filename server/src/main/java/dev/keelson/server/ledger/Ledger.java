@@ -15,7 +15,7 @@ import java.util.TreeSet;
  * and the leader has a second that also holds what it has proposed.
  */
 public final class Ledger {
-  private static final int MOST_EPOCHS = 10_000;
+  private static final int MAX_EPOCHS = 10_000;
 
   /** A leader's term, and the commit number that it started from. */
   public record Epoch(long epoch, long startNumber) {}
@@ -165,7 +165,7 @@ public final class Ledger {
       case Command.Register register -> clients.register(register.client(), register.name());
       case Command.Epoch opened -> {
         epochs.add(new Epoch(opened.epoch(), commitNumber));
-        if (epochs.size() > MOST_EPOCHS) {
+        if (epochs.size() > MAX_EPOCHS) {
           epochs.removeFirst();
         }
       }

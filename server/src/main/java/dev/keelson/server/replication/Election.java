@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The count of one campaign. It is won with a majority of voters that have caught up since they
  * started. Failing that it is won with every voter, which compares all logs and re-forms the group.
- * Those votes must come from the runs that granted the trial, which were thus all alive at once.
+ * Those votes must come from the runs that granted the pre-vote, which were thus all alive at once.
  * Otherwise disks that were lost one after another could each vote while empty.
  */
 final class Election {
@@ -19,23 +19,23 @@ final class Election {
   private final long ballot;
   private final List<Integer> voters;
 
-  /** The runs that granted the trial, or null if this is the trial. */
-  private final @Nullable Set<Long> trialRuns;
+  /** The runs that granted the pre-vote, or null if this is the pre-vote. */
+  private final @Nullable Set<Long> preVoteBoots;
 
   private final Map<Integer, Vote> grants = new TreeMap<>();
 
-  private Election(long term, long ballot, List<Integer> voters, @Nullable Set<Long> trialRuns) {
+  private Election(long term, long ballot, List<Integer> voters, @Nullable Set<Long> preVoteBoots) {
     this.term = term;
     this.ballot = ballot;
     this.voters = voters;
-    this.trialRuns = trialRuns;
+    this.preVoteBoots = preVoteBoots;
   }
 
-  static Election trial(long term, long ballot, List<Integer> voters) {
+  static Election preVote(long term, long ballot, List<Integer> voters) {
     return new Election(term, ballot, voters, null);
   }
 
-  /** The election that follows this trial. */
+  /** The election that follows this pre-vote. */
   Election inEarnest(long newBallot) {
     return new Election(term, newBallot, voters, runs());
   }
@@ -48,8 +48,8 @@ final class Election {
     return term;
   }
 
-  boolean isTrial() {
-    return trialRuns == null;
+  boolean isPreVote() {
+    return preVoteBoots == null;
   }
 
   void count(int from, Vote vote) {
@@ -60,7 +60,8 @@ final class Election {
 
   boolean isWon(boolean candidateIsRejoining) {
     return hasMajority(candidateIsRejoining)
-        || (grants.size() == voters.size() && (trialRuns == null || trialRuns.equals(runs())));
+        || (grants.size() == voters.size()
+            && (preVoteBoots == null || preVoteBoots.equals(runs())));
   }
 
   /** The runs whose acknowledgements count in this term although they are rejoining. */

@@ -28,12 +28,12 @@ public final class QuorumRead {
    * The next round starts without waiting for the last, after half the time that rounds take. So a
    * slow network costs little waiting, and a leader that many gateways have slowed is asked less.
    */
-  private static final long LEAST_OVERLAP_MICROS = 900;
+  private static final long MIN_OVERLAP_MICROS = 900;
 
-  private static final long MOST_OVERLAP_MICROS = 5_000;
+  private static final long MAX_OVERLAP_MICROS = 5_000;
 
   private static final long RETRY_MICROS = 20_000;
-  private static final int MOST_ROUNDS = 32;
+  private static final int MAX_ROUNDS = 32;
 
   private record Round(long number, long startMicros, List<Runnable> tasks) {}
 
@@ -52,7 +52,7 @@ public final class QuorumRead {
   private long lastRound;
   private long startMicros = Long.MIN_VALUE;
   private long retryMicros;
-  private long overlapMicros = LEAST_OVERLAP_MICROS;
+  private long overlapMicros = MIN_OVERLAP_MICROS;
 
   public QuorumRead(Context context, Raft raft) {
     this.context = context;
@@ -84,7 +84,7 @@ public final class QuorumRead {
           while (!open.isEmpty() && tryToFinish(open.getFirst())) {
             long half = (context.now() - open.removeFirst().startMicros) / 2;
             overlapMicros +=
-                (Math.clamp(half, LEAST_OVERLAP_MICROS, MOST_OVERLAP_MICROS) - overlapMicros) / 8;
+                (Math.clamp(half, MIN_OVERLAP_MICROS, MAX_OVERLAP_MICROS) - overlapMicros) / 8;
             retryMicros = context.now() + RETRY_MICROS;
           }
         }
@@ -94,7 +94,7 @@ public final class QuorumRead {
 
   public void step() {
     long now = context.now();
-    if (!waitingForNext.isEmpty() && open.size() < MOST_ROUNDS) {
+    if (!waitingForNext.isEmpty() && open.size() < MAX_ROUNDS) {
       long dueMicros = startMicros + (open.isEmpty() ? PACE_MICROS : overlapMicros);
       if (now >= dueMicros) {
         start(now);

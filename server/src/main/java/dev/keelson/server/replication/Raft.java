@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * A node's part in the replicated log. It has at most one role at a time:
  *
  * <pre>
- * none, follower --silence--> trial election --won--> election --won--> leader
+ * none, follower --silence--> pre-vote election --won--> election --won--> leader
  * any --a leader's message--> follower       any --a higher term, or no quorum--> none
  * </pre>
  *
@@ -61,7 +61,7 @@ public final class Raft {
   private long commitIndex;
   private long appliedIndex;
   private long campaignMicros;
-  private long loyalUntilMicros = Long.MIN_VALUE;
+  private long stickyUntilMicros = Long.MIN_VALUE;
   private int failedCampaigns;
   private int foreignNode;
 
@@ -211,8 +211,8 @@ public final class Raft {
 
   public void onLinkDown(int node) {
     if (following != null && following.leader() == node) {
-      // If the leader lives, the others are still loyal to it and the trial fails.
-      loyalUntilMicros = Long.MIN_VALUE;
+      // If the leader lives, the others are still loyal to it and the pre-vote fails.
+      stickyUntilMicros = Long.MIN_VALUE;
       campaignIn(AFTER_LINK_DOWN_MICROS);
     }
   }
@@ -249,7 +249,7 @@ public final class Raft {
       dropRole();
       if (mayCampaign()) {
         long term = log.term() + 1 + (rejoining ? reformingJump : 0);
-        campaign(Election.trial(term, context.randomId(), log.voters()));
+        campaign(Election.preVote(term, context.randomId(), log.voters()));
       }
     }
     log.trim(appliedIndex, context.tuning().retainedLogBytes());
@@ -336,7 +336,7 @@ public final class Raft {
       following = new Follower(leader, log);
     }
     failedCampaigns = 0;
-    loyalUntilMicros = context.now() + LEADER_SILENCE_MICROS - Leader.HEARTBEAT_MICROS;
+    stickyUntilMicros = context.now() + LEADER_SILENCE_MICROS - Leader.HEARTBEAT_MICROS;
     campaignIn(LEADER_SILENCE_MICROS);
     return following;
   }
@@ -351,18 +351,18 @@ public final class Raft {
         ask.lastTerm() != log.lastTerm()
             ? Long.compare(ask.lastTerm(), log.lastTerm())
             : Long.compare(ask.lastIndex(), log.lastIndex());
-    boolean loyal = leading != null || context.now() < loyalUntilMicros;
+    boolean loyal = leading != null || context.now() < stickyUntilMicros;
     // Two equal candidates would split the vote, so the higher-numbered one gives way.
     boolean rival =
-        ask.trial()
+        ask.preVote()
             && election != null
-            && election.isTrial()
+            && election.isPreVote()
             && !rejoining
             && logOrder == 0
             && from > context.node();
     if (loyal || rival || logOrder < 0 || ask.term() <= log.term()) {
       context.send(from, vote(ask, false));
-    } else if (ask.trial()) {
+    } else if (ask.preVote()) {
       context.send(from, vote(ask, true));
     } else {
       observe(ask.term());
@@ -384,7 +384,7 @@ public final class Raft {
     if (!current.isWon(rejoining)) {
       return;
     }
-    if (current.isTrial()) {
+    if (current.isPreVote()) {
       campaign(current.inEarnest(context.randomId()));
     } else {
       election = null;
@@ -402,10 +402,10 @@ public final class Raft {
             machine.identity(),
             started.term(),
             started.ballot(),
-            started.isTrial(),
+            started.isPreVote(),
             log.lastIndex(),
             log.lastTerm());
-    if (!started.isTrial()) {
+    if (!started.isPreVote()) {
       context.count(Counter.CAMPAIGNS);
       log.writeTerm(started.term());
       campaignIn(CAMPAIGN_MICROS << Math.min(++failedCampaigns, 5));
@@ -443,7 +443,7 @@ public final class Raft {
     leading = null;
     following = null;
     election = null;
-    loyalUntilMicros = Long.MIN_VALUE;
+    stickyUntilMicros = Long.MIN_VALUE;
     campaignIn(CAMPAIGN_MICROS);
   }
 

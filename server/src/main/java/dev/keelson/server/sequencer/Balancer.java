@@ -16,7 +16,7 @@ final class Balancer {
   private static final int FEW_SESSIONS = 8;
 
   private final Context context;
-  private final Period period = new Period(2 * PeerMessage.Crowd.PERIOD_MICROS);
+  private final Period period = new Period(2 * PeerMessage.LoadReport.PERIOD_MICROS);
 
   /** By node, as it last said in this period. */
   private final Map<Integer, Integer> sessions = new TreeMap<>();
@@ -25,7 +25,7 @@ final class Balancer {
     this.context = context;
   }
 
-  void onCrowd(int from, PeerMessage.Crowd crowd) {
+  void onLoadReport(int from, PeerMessage.LoadReport crowd) {
     sessions.put(from, crowd.sessions());
   }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses nodes for replicas and voters: apart by zone first, then evenly by count. */
 public final class Layout {
-  private static final int MOST_VOTERS = 5;
+  private static final int MAX_VOTERS = 5;
 
   private final Topology topology;
 
@@ -48,8 +48,7 @@ public final class Layout {
   /** An odd number where possible, and no fewer than any shard has replicas. */
   public static int votersFor(Topology topology) {
     int nodes = (int) topology.nodes().stream().filter(node -> !node.draining()).count();
-    return Math.min(
-        nodes, Math.max(topology.replication(), nodes >= MOST_VOTERS ? MOST_VOTERS : 3));
+    return Math.min(nodes, Math.max(topology.replication(), nodes >= MAX_VOTERS ? MAX_VOTERS : 3));
   }
 
   /** A placement for one more shard, or null if too few nodes are usable. */

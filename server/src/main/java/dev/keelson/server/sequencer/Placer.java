@@ -31,19 +31,19 @@ import java.util.stream.Stream;
 final class Placer {
   private static final long FRESH_REPORT_MICROS = 1_500_000;
   private static final long ABANDON_MOVE_MICROS = 30_000_000;
-  private static final int MOST_OPENED_AT_ONCE = 64;
+  private static final int MAX_OPENED_AT_ONCE = 64;
 
   private record Heard(Report report, long micros) {}
 
   private final Context context;
   private final Raft raft;
-  private final Tip tip;
+  private final SpeculativeState tip;
   private final Ledger ledger;
   private final Map<Integer, Heard> heard = new HashMap<>();
   private final Period period = new Period(250_000);
   private int nextShard;
 
-  Placer(Context context, Raft raft, Tip tip) {
+  Placer(Context context, Raft raft, SpeculativeState tip) {
     this.context = context;
     this.raft = raft;
     this.tip = tip;
@@ -98,9 +98,9 @@ final class Placer {
 
   Reply provision(Admin.Provision request) {
     Topology topology = ledger.topology();
-    if (request.shard() >= shardCount() + MOST_OPENED_AT_ONCE) {
+    if (request.shard() >= shardCount() + MAX_OPENED_AT_ONCE) {
       return new Refused(
-          Reason.LIMIT, "At most " + MOST_OPENED_AT_ONCE + " shards can be opened at once");
+          Reason.LIMIT, "At most " + MAX_OPENED_AT_ONCE + " shards can be opened at once");
     }
     while (!topology.hasShard(request.shard())) {
       Placement placement = new Layout(topology, this::isUsable).newShard();

@@ -17,10 +17,10 @@ import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.CommitResult;
 import dev.keelson.server.wire.PeerMessage.Decide;
 import dev.keelson.server.wire.PeerMessage.Forward;
 import dev.keelson.server.wire.PeerMessage.ToSequencer;
-import dev.keelson.server.wire.PeerMessage.Verdict;
 import dev.keelson.server.wire.Principal;
 import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -38,13 +38,13 @@ import org.jspecify.annotations.Nullable;
  * applied every earlier decision.
  */
 public final class Sequencer {
-  private static final long MOST_BACKLOG_BYTES = 16 << 20;
-  private static final int MOST_LOCKED_PAGES = 1 << 20;
+  private static final long MAX_BACKLOG_BYTES = 16 << 20;
+  private static final int MAX_LOCKED_PAGES = 1 << 20;
 
   private final Context context;
   private final Raft raft;
   private final Feed feed;
-  private final Tip tip;
+  private final SpeculativeState tip;
   private final Turns turns;
   private final Placer placer;
   private final Balancer balancer;
@@ -56,7 +56,7 @@ public final class Sequencer {
     this.context = context;
     this.raft = raft;
     this.feed = feed;
-    this.tip = new Tip(context, raft, feed.ledger());
+    this.tip = new SpeculativeState(context, raft, feed.ledger());
     this.turns = new Turns(context, this::hurry);
     this.balancer = new Balancer(context);
     this.placer = new Placer(context, raft, tip);
@@ -71,8 +71,8 @@ public final class Sequencer {
   public static void decline(Context context, int from, ToSequencer message) {
     Refused refusal = new Refused(Reason.UNAVAILABLE, "The sequencer is changing its leader");
     switch (message) {
-      case Decide decide -> context.send(from, new Verdict(decide.call(), 0, refusal));
-      case Forward forward -> context.send(from, new Verdict(forward.call(), 0, refusal));
+      case Decide decide -> context.send(from, new CommitResult(decide.call(), 0, refusal));
+      case Forward forward -> context.send(from, new CommitResult(forward.call(), 0, refusal));
       default -> {}
     }
   }
@@ -89,7 +89,7 @@ public final class Sequencer {
       }
       case PeerMessage.Renew renew -> renew(renew);
       case PeerMessage.Release release -> turns.release(release.name(), release.reservation());
-      case PeerMessage.Crowd crowd -> balancer.onCrowd(from, crowd);
+      case PeerMessage.LoadReport crowd -> balancer.onLoadReport(from, crowd);
       case PeerMessage.Report report -> placer.onReport(from, report);
     }
   }
@@ -120,7 +120,7 @@ public final class Sequencer {
     tip.open();
     Command.Commit commit = request.commit();
     Reply objection =
-        raft.backlog() > MOST_BACKLOG_BYTES ? busy() : Validator.objection(request, tip, feed);
+        raft.backlog() > MAX_BACKLOG_BYTES ? busy() : Validator.objection(request, tip, feed);
     if (objection instanceof Reply.Conflict) {
       tip.answerAbout(List.of(request.reads(), request.blind()), from, request.call(), objection);
     } else if (objection != null) {
@@ -222,7 +222,7 @@ public final class Sequencer {
         > Limits.LOCKED_OBJECTS) {
       return new Refused(
           Reason.LIMIT, "A client may lock " + Limits.LOCKED_OBJECTS + " objects at most");
-    } else if (ledger.locks().lockedPages() > MOST_LOCKED_PAGES) {
+    } else if (ledger.locks().lockedPages() > MAX_LOCKED_PAGES) {
       return busy();
     }
     LongArrayList ids = new LongArrayList();

@@ -11,7 +11,7 @@ final class Turn {
       Comparator.<Turn>comparingLong(turn -> turn.placeMicros)
           .thenComparingLong(turn -> turn.arrival);
 
-  private static final int MOST_PASSES = 32;
+  private static final int MAX_PASSES = 32;
 
   /** The reservation's number, or 0 for a commit, which needs its turn for an instant only. */
   final long id;
@@ -55,6 +55,6 @@ final class Turn {
     }
     return other.placeMicros != NO_PLACE
         ? other.roundMicros != 0
-        : other.arrival < arrival && other.timesPassed >= MOST_PASSES;
+        : other.arrival < arrival && other.timesPassed >= MAX_PASSES;
   }
 }

@@ -43,9 +43,9 @@ final class Turns {
   private static final long LONGEST_ROUND_MICROS = 1 << 21;
   private static final long SHORT_ROUND_MICROS = 1 << 16;
 
-  private static final int MOST_READERS_SEEN = 64;
-  private static final int MOST_CLAIMS = 1 << 20;
-  private static final int MOST_TURNS = 1 << 14;
+  private static final int MAX_READERS_SEEN = 64;
+  private static final int MAX_CLAIMS = 1 << 20;
+  private static final int MAX_TURNS = 1 << 14;
 
   /** Hears what becomes of a request, once. */
   interface Waiter {
@@ -169,8 +169,8 @@ final class Turns {
   }
 
   private boolean enqueue(Turn turn, ObjectSet shared, ObjectSet exclusive) {
-    if (claims.count() + shared.pageCount() + exclusive.pageCount() > MOST_CLAIMS
-        || turnCount >= MOST_TURNS) {
+    if (claims.count() + shared.pageCount() + exclusive.pageCount() > MAX_CLAIMS
+        || turnCount >= MAX_TURNS) {
       turn.waiter.onTurn(false);
       return false;
     }
@@ -223,7 +223,7 @@ final class Turns {
     long now = context.now();
     long place =
         claims
-            .fellowReaders(turn, MOST_READERS_SEEN)
+            .fellowReaders(turn, MAX_READERS_SEEN)
             .filter(
                 reader ->
                     !reader.granted

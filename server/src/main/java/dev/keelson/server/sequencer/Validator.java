@@ -26,7 +26,7 @@ public final class Validator {
   }
 
   /** Why the transaction cannot commit at the tip, or null if it can. */
-  static @Nullable Reply objection(Decide request, Tip tip, Feed feed) {
+  static @Nullable Reply objection(Decide request, SpeculativeState tip, Feed feed) {
     Ledger ledger = tip.ledger();
     Command.Commit commit = request.commit();
     Reply objection = checkOwner(ledger, commit.id().client(), request.name());
@@ -83,7 +83,7 @@ public final class Validator {
     return null;
   }
 
-  private static @Nullable Reply checkReads(Decide request, Tip tip, Feed feed) {
+  private static @Nullable Reply checkReads(Decide request, SpeculativeState tip, Feed feed) {
     long after = request.checkedThrough();
     List<Version> newer = tip.changes().conflicts(request.reads(), request.blind(), after);
     if (newer.isEmpty() && after < tip.changes().floor()) {

@@ -30,16 +30,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reads {
   private static final long FEED_WAIT_MICROS = 200_000;
-  private static final int MOST_WAITING = 4096;
-  private static final int MOST_PAGES_IN_FLIGHT = 8192;
+  private static final int MAX_WAITING = 4096;
+  private static final int MAX_PAGES_IN_FLIGHT = 8192;
 
   /** Replies are encoded and encrypted on the logic's thread, so large reads wait beyond this. */
-  private static final int MOST_PAGES_BEFORE_LARGE = 128;
+  private static final int MAX_PAGES_BEFORE_LARGE = 128;
 
   private static final int SMALL_READ_PAGES = 8;
 
   /** In one tick. It keeps the logic's thread to its own work when misses are many. */
-  private static final int MOST_PAGES_ON_THE_SPOT = 64;
+  private static final int MAX_PAGES_ON_THE_SPOT = 64;
 
   private static final int RANGE_PAGES = 256;
   private static final int RANGE_BYTES = 1 << 20;
@@ -64,7 +64,7 @@ final class Reads {
 
   void onRead(int from, Read read) {
     Waiting request = new Waiting(from, read, context.now() + FEED_WAIT_MICROS);
-    if (waiting.size() >= MOST_WAITING) {
+    if (waiting.size() >= MAX_WAITING) {
       decline(request, Status.BUSY);
     } else if (!tryToAnswer(request)) {
       waiting.add(request);
@@ -94,9 +94,9 @@ final class Reads {
         return false;
       }
       decline(request, Status.NOT_READY);
-    } else if (pagesInFlight > MOST_PAGES_IN_FLIGHT) {
+    } else if (pagesInFlight > MAX_PAGES_IN_FLIGHT) {
       decline(request, Status.BUSY);
-    } else if (pagesInFlight > MOST_PAGES_BEFORE_LARGE
+    } else if (pagesInFlight > MAX_PAGES_BEFORE_LARGE
         && read.query() instanceof PagesAt large
         && large.queries().size() > SMALL_READ_PAGES) {
       if (context.now() < request.deadlineMicros) {
@@ -136,7 +136,7 @@ final class Reads {
       pagesOnTheSpot = 0;
     }
     return sources.size() <= SMALL_READ_PAGES
-        && pagesOnTheSpot < MOST_PAGES_ON_THE_SPOT
+        && pagesOnTheSpot < MAX_PAGES_ON_THE_SPOT
         && IntStream.range(0, sources.size())
             .allMatch(i -> sources.get(i).isAtHand(pages.queries().get(i)));
   }

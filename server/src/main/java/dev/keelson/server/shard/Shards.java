@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** The shard replicas on one node, with the staging area and the history that they share. */
 public final class Shards implements Feed.Listener {
   private static final int VERSIONS_PER_STEP = 10_000;
-  private static final long MOST_LOG_BACKLOG_BYTES = 2L * Limits.TRANSACTION_BYTES;
+  private static final long MAX_LOG_BACKLOG_BYTES = 2L * Limits.TRANSACTION_BYTES;
   private static final long PIN_MICROS = Limits.SESSION_LEASE_MILLIS * 1000;
 
   /** A pin that has not been heard of for this long is probably of a snapshot that was closed. */
@@ -295,7 +295,7 @@ public final class Shards implements Feed.Listener {
       status = Status.DISK_FULL;
     } else if (staging.bytes() > context.tuning().stagedBytes()
         || !hasRoom(2)
-        || context.host().logBacklogBytes() > MOST_LOG_BACKLOG_BYTES) {
+        || context.host().logBacklogBytes() > MAX_LOG_BACKLOG_BYTES) {
       status = Status.BUSY;
     } else {
       // A replica that does not count yet still keeps the writes, which saves fetching them.

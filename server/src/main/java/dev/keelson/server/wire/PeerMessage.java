@@ -30,14 +30,14 @@ public sealed interface PeerMessage {
   }
 
   /**
-   * Asks for a vote in a term, or in a trial only whether it would be given.
+   * Asks for a vote in a term, or in a pre-vote only whether it would be given.
    *
    * @param ballot a random number that the vote repeats. A term would not do: a candidate that has
    *     lost its disk may ask for the same one again, with less in its log.
    */
   @Tag(1)
   record AskVote(
-      long identity, long term, long ballot, boolean trial, long lastIndex, long lastTerm)
+      long identity, long term, long ballot, boolean preVote, long lastIndex, long lastTerm)
       implements ToLog {}
 
   /**
@@ -162,7 +162,7 @@ public sealed interface PeerMessage {
 
   /** How many sessions a gateway has. Only one that is ready for more says. */
   @Tag(15)
-  record Crowd(int sessions) implements ToSequencer {
+  record LoadReport(int sessions) implements ToSequencer {
     public static final long PERIOD_MICROS = 500_000;
   }
 
@@ -253,5 +253,5 @@ public sealed interface PeerMessage {
 
   /** The sequencer's reply, to be passed on once the log is applied up to the index. */
   @Tag(32)
-  record Verdict(long call, long index, Reply reply) implements Result {}
+  record CommitResult(long call, long index, Reply reply) implements Result {}
 }

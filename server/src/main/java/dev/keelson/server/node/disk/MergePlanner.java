@@ -32,9 +32,9 @@ final class MergePlanner {
   private static final long TABLE_BYTES = 64 << 20;
 
   /** Each kind of waste, as a share of the rest, on a full disk and on a roomy one. */
-  private static final double LEAST_WASTE = 0.1;
+  private static final double MIN_WASTE = 0.1;
 
-  private static final double MOST_WASTE = 1;
+  private static final double MAX_WASTE = 1;
 
   private final Space space;
   private final double waste;
@@ -46,20 +46,20 @@ final class MergePlanner {
 
   /** Takes over, and updates, what earlier plans worked out. */
   MergePlanner(
-      Catalog catalog,
-      Collection<Catalog> pictures,
+      Manifest manifest,
+      Collection<Manifest> pictures,
       Space space,
       Map<List<Run>, Long> mergedBytes) {
     this.mergedBytes = mergedBytes;
     this.space = space;
-    waste = Math.clamp(space.roomBytes() / (2.0 * catalog.bytes() + 1), LEAST_WASTE, MOST_WASTE);
+    waste = Math.clamp(space.roomBytes() / (2.0 * manifest.bytes() + 1), MIN_WASTE, MAX_WASTE);
     Set<Run> tops = new HashSet<>();
-    for (Catalog picture : pictures) {
+    for (Manifest picture : pictures) {
       picture.stacks().forEach(stack -> tops.add(stack.getFirst()));
       picture.runs().forEach(used::add);
     }
-    catalog.runs().forEach(used::add);
-    for (List<Run> stack : catalog.stacks()) {
+    manifest.runs().forEach(used::add);
+    for (List<Run> stack : manifest.stacks()) {
       for (int from = 0, to = 1; to <= stack.size(); to++) {
         if (to == stack.size() || tops.contains(stack.get(to))) {
           tiers.add(stack.subList(from, to));
@@ -78,7 +78,7 @@ final class MergePlanner {
   /** Rises with the lag, and as the waste beyond the budget nears the room that is left. */
   int haste() {
     double urgency = overBudgetBytes() / Math.max(1, space.roomBytes());
-    return lag() + (int) (Leisure.FULL_HASTE * Math.clamp(urgency, 0, 1));
+    return lag() + (int) (IoRateLimiter.FULL_HASTE * Math.clamp(urgency, 0, 1));
   }
 
   /** A merge that is due and fits the disk, or nothing. Extents take turns, after this one. */
@@ -112,7 +112,7 @@ final class MergePlanner {
    */
   private double dueBloat() {
     if (overBudgetBytes() <= 0) {
-      return 1 + MOST_WASTE;
+      return 1 + MAX_WASTE;
     }
     double worst =
         tiers.stream()
@@ -120,7 +120,7 @@ final class MergePlanner {
             .mapToDouble(this::bloat)
             .max()
             .orElse(1);
-    return Math.clamp(worst, 1 + waste, 1 + MOST_WASTE);
+    return Math.clamp(worst, 1 + waste, 1 + MAX_WASTE);
   }
 
   private List<List<Run>> mergeTiersAfter(long lastExtent, double bloat) {

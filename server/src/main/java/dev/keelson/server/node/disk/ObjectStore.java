@@ -25,19 +25,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A checkpoint writes a {@link Table}, with a {@link Run} for each extent that it touches, and a
  * merge writes one with runs that replace others. Either is committed by replacing the {@link
- * CheckpointRecord}, which lists the {@link Catalog}. A table that it does not name is garbage.
+ * CheckpointRecord}, which lists the {@link Manifest}. A table that it does not name is garbage.
  *
  * <p>One thread stores checkpoints and another merges. They write side by side, and commit under
- * this object's monitor. Reads take no part in that: see {@link Picture}.
+ * this object's monitor. Reads take no part in that: see {@link StoreSnapshot}.
  */
 final class ObjectStore implements Closeable {
   /** Checkpoints wait for merging once it is this many runs behind. */
-  private static final int MOST_LAG = 2 * MergePlanner.TIER_RUNS;
+  private static final int MAX_LAG = 2 * MergePlanner.TIER_RUNS;
 
   /** A checkpoint that comes this soon after the last has more behind it. */
   private static final long SOON_NANOS = 500_000_000;
 
-  private static final long MOST_SPARE_BYTES = 2L << 30;
+  private static final long MAX_SPARE_BYTES = 2L << 30;
 
   /** Free room changes without notice, so even a quiet store is looked at this often. */
   private static final int QUIET_SECONDS = 5;
@@ -45,14 +45,14 @@ final class ObjectStore implements Closeable {
   private final Path folder;
   private final Tables tables;
   private final IndexRoom indexRoom;
-  private final Set<Picture> pictures = ConcurrentHashMap.newKeySet();
+  private final Set<StoreSnapshot> pictures = ConcurrentHashMap.newKeySet();
   private final Semaphore changes = new Semaphore(0);
   private final AtomicLong checkpointedBytes = new AtomicLong();
   private final AtomicLong mergedBytes = new AtomicLong();
   private volatile CheckpointRecord last;
-  private volatile Catalog catalog = Catalog.EMPTY;
+  private volatile Manifest manifest = Manifest.EMPTY;
 
-  /** The table of the checkpoint under way, which no catalog has yet, or 0. */
+  /** The table of the checkpoint under way, which no manifest has yet, or 0. */
   private volatile long uncommittedTable;
 
   /** How far behind the merge under way is, or 0 if none is. */
@@ -97,16 +97,17 @@ final class ObjectStore implements Closeable {
   }
 
   synchronized StoredObjects picture() {
-    Picture picture = new Picture(catalog, this::onRelease);
+    StoreSnapshot picture = new StoreSnapshot(manifest, this::onRelease);
     pictures.add(picture);
     return picture;
   }
 
   /** Stores a checkpoint durably, however long the disk is full or merging is behind. */
   void store(Checkpoint checkpoint, LogPosition cut) throws IOException, InterruptedException {
-    Leisure leisure =
-        new Leisure(System.nanoTime() - storedNanos < SOON_NANOS ? Leisure.FULL_HASTE : 0);
-    while (lag >= MOST_LAG) {
+    IoRateLimiter rateLimiter =
+        new IoRateLimiter(
+            System.nanoTime() - storedNanos < SOON_NANOS ? IoRateLimiter.FULL_HASTE : 0);
+    while (lag >= MAX_LAG) {
       Thread.sleep(50);
     }
     byte[] state = checkpoint.state().get();
@@ -115,7 +116,7 @@ final class ObjectStore implements Closeable {
     List<Place> places = new ArrayList<>();
     FullDisk.outlast(
         "a checkpoint",
-        () -> places.addAll(checkpointWriter.write(table, checkpoint.contents(), leisure)));
+        () -> places.addAll(checkpointWriter.write(table, checkpoint.contents(), rateLimiter)));
     List<Run> runs = load(places);
     FullDisk.outlast("a checkpoint", () -> commit(checkpoint.droppedShards(), runs, cut, state));
     indexRoom.check(last.indexBytes());
@@ -128,7 +129,7 @@ final class ObjectStore implements Closeable {
     for (Table table : unusedTables()) {
       tables.retire(table);
     }
-    tables.trimSpares(Math.clamp(gauge.measure().roomBytes() / 8, 0, MOST_SPARE_BYTES));
+    tables.trimSpares(Math.clamp(gauge.measure().roomBytes() / 8, 0, MAX_SPARE_BYTES));
     MergePlanner planner = planner(gauge.measure());
     List<List<Run>> sources = planner.next(mergedExtent);
     if (sources.isEmpty()) {
@@ -142,7 +143,7 @@ final class ObjectStore implements Closeable {
           mergeWriter.write(
               tables.newNumber(),
               visitor -> sources.forEach(runs -> Overlay.scan(runs, visitor)),
-              new Leisure(planner.haste()));
+              new IoRateLimiter(planner.haste()));
     } catch (IOException e) {
       if (!FullDisk.isCauseOf(e)) {
         throw e;
@@ -169,7 +170,7 @@ final class ObjectStore implements Closeable {
 
   /** With the replaced versions that are still there. */
   long bytes(int shard) {
-    return catalog.bytes(shard);
+    return manifest.bytes(shard);
   }
 
   List<Measure> counters() {
@@ -195,35 +196,35 @@ final class ObjectStore implements Closeable {
   private void recover() throws IOException {
     DurableFiles.sync(folder); // The record's new name, if only the process crashed.
     indexRoom.check(last.indexBytes());
-    catalog = Catalog.EMPTY.with(load(last.runs()));
+    manifest = Manifest.EMPTY.with(load(last.runs()));
     tables.deleteUnopened();
   }
 
   private synchronized MergePlanner planner(Space space) {
     return new MergePlanner(
-        catalog, pictures.stream().map(Picture::catalog).toList(), space, tierBytes);
+        manifest, pictures.stream().map(StoreSnapshot::manifest).toList(), space, tierBytes);
   }
 
   private synchronized void commit(
       List<Integer> droppedShards, List<Run> runs, LogPosition cut, byte[] state)
       throws IOException {
-    publish(catalog.without(droppedShards).with(runs), cut, state);
+    publish(manifest.without(droppedShards).with(runs), cut, state);
     uncommittedTable = 0;
     checkpointedBytes.addAndGet(Run.bytesOf(runs));
   }
 
   private synchronized void commit(List<List<Run>> sources, List<Run> merged) throws IOException {
-    publish(catalog.replacing(sources, merged), last.cut(), last.state());
+    publish(manifest.replacing(sources, merged), last.cut(), last.state());
     pictures.forEach(picture -> picture.onMerged(sources, merged));
     mergedBytes.addAndGet(Run.bytesOf(merged));
   }
 
-  private void publish(Catalog next, LogPosition cut, byte @Nullable [] state) throws IOException {
+  private void publish(Manifest next, LogPosition cut, byte @Nullable [] state) throws IOException {
     CheckpointRecord record =
         new CheckpointRecord(next.runs().map(Run::place).toList(), cut, state);
     record.write(recordIn(folder));
     last = record;
-    catalog = next;
+    manifest = next;
   }
 
   private List<Run> load(List<Place> places) throws IOException {
@@ -237,13 +238,13 @@ final class ObjectStore implements Closeable {
   private synchronized Set<Table> unusedTables() {
     Set<Table> unused = new HashSet<>(tables.all());
     unused.removeIf(table -> table.number() == uncommittedTable);
-    Stream.concat(Stream.of(catalog), pictures.stream().map(Picture::catalog))
-        .flatMap(Catalog::runs)
+    Stream.concat(Stream.of(manifest), pictures.stream().map(StoreSnapshot::manifest))
+        .flatMap(Manifest::runs)
         .forEach(run -> unused.remove(run.table()));
     return unused;
   }
 
-  private void onRelease(Picture picture) {
+  private void onRelease(StoreSnapshot picture) {
     pictures.remove(picture);
     changes.release();
   }

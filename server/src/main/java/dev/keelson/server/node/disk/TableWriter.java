@@ -33,11 +33,12 @@ final class TableWriter {
   }
 
   /** Leaves a whole and durable table, or none if there are no objects or it fails. */
-  List<Place> write(long number, Checkpoint.Contents contents, Leisure leisure) throws IOException {
+  List<Place> write(long number, Checkpoint.Contents contents, IoRateLimiter rateLimiter)
+      throws IOException {
     Path path = tables.prepare(number);
     List<Place> written = List.of();
     try (FileChannel file = FileChannel.open(path, CREATE, WRITE)) {
-      Draft draft = new Draft(number, file, leisure);
+      Draft draft = new Draft(number, file, rateLimiter);
       contents.forEach(draft);
       List<Place> places = draft.finish();
       DurableFiles.syncFolderOf(path);
@@ -55,7 +56,7 @@ final class TableWriter {
   private final class Draft implements ObjectVisitor {
     private final long table;
     private final FileChannel file;
-    private final Leisure leisure;
+    private final IoRateLimiter rateLimiter;
     private final List<Place> places = new ArrayList<>();
     private long flushedBytes;
     private long lastId = -1;
@@ -74,10 +75,10 @@ final class TableWriter {
     private long sectionOffset;
     private int unsummed;
 
-    Draft(long table, FileChannel file, Leisure leisure) {
+    Draft(long table, FileChannel file, IoRateLimiter rateLimiter) {
       this.table = table;
       this.file = file;
-      this.leisure = leisure;
+      this.rateLimiter = rateLimiter;
       buffer.clear();
     }
 
@@ -155,7 +156,7 @@ final class TableWriter {
     private ByteBuffer room(int bytes) {
       if (buffer.remaining() < bytes) {
         flush();
-        leisure.after(STEP_BYTES);
+        rateLimiter.after(STEP_BYTES);
       }
       return buffer;
     }

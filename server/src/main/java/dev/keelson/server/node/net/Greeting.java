@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The start of a connection, at either end: the preamble and the hello, under a deadline. It runs
- * on a door thread, as the TLS handshake does, so that strangers and crowds cannot stall the logic.
- * It ends by moving the connection to the logic's thread.
+ * on a acceptor thread, as the TLS handshake does, so that strangers and crowds cannot stall the
+ * logic. It ends by moving the connection to the logic's thread.
  */
 abstract class Greeting extends ChannelInboundHandlerAdapter {
   private static final int MAX_HELLO_BYTES = 2048;

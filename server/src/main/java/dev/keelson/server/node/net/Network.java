@@ -25,7 +25,7 @@ public final class Network implements AutoCloseable {
   private final int node;
   private final Supplier<NodeLogic> logic;
   private final Traffic traffic;
-  private final Door door;
+  private final Acceptor acceptor;
   private final Clients clients;
   private final Peers peers;
 
@@ -34,15 +34,15 @@ public final class Network implements AutoCloseable {
     node = settings.node();
     this.logic = logic;
     traffic = new Traffic(loop, new Complaints(node));
-    door = new Door(settings, loop, traffic.complaints);
+    acceptor = new Acceptor(settings, loop, traffic.complaints);
     clients = new Clients(traffic, logic, Runtime.getRuntime().maxMemory());
-    peers = new Peers(traffic, logic, door);
+    peers = new Peers(traffic, logic, acceptor);
   }
 
   /** Binds the port. {@code web} sets up the connections that turn out to speak HTTP. */
   public void listen(BiConsumer<Channel, Principal> web) throws IOException {
-    door.listen(
-        new Door.Inside() {
+    acceptor.listen(
+        new Acceptor.Inside() {
           @Override
           public Connection addClient(Channel channel, Principal principal) {
             return clients.add(channel, principal);
@@ -98,6 +98,6 @@ public final class Network implements AutoCloseable {
   /** Closes the port. The connections end with the loop, which must stop after this. */
   @Override
   public void close() {
-    door.close();
+    acceptor.close();
   }
 }

@@ -22,14 +22,14 @@ final class Peers {
 
   private final Traffic traffic;
   private final Supplier<NodeLogic> logic;
-  private final Door door;
+  private final Acceptor acceptor;
   private final Int2ObjectOpenHashMap<Peer> peers = new Int2ObjectOpenHashMap<>();
   private long droppedMessages;
 
-  Peers(Traffic traffic, Supplier<NodeLogic> logic, Door door) {
+  Peers(Traffic traffic, Supplier<NodeLogic> logic, Acceptor acceptor) {
     this.traffic = traffic;
     this.logic = logic;
-    this.door = door;
+    this.acceptor = acceptor;
   }
 
   void send(int node, PeerMessage message) {
@@ -127,7 +127,7 @@ final class Peers {
             unreachable = true;
             lane.onFailed();
           };
-      door.dial(node, Objects.requireNonNull(address), lane.bulk, onConnected, onFailed);
+      acceptor.dial(node, Objects.requireNonNull(address), lane.bulk, onConnected, onFailed);
     }
 
     void reportDown() {

@@ -1,0 +1,53 @@
+package dev.keelson.bench;
+
+import dev.keelson.bench.load.Workload;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that both the ship and the traffic depend on. */
+final class FleetSize {
+  private static final int MAX_BY_DEFAULT = 1000;
+
+  @Option(
+      names = "--workload",
+      paramLabel = "NAME",
+      description = "${COMPLETION-CANDIDATES}. Default: peak-a.")
+  Workload workload = Workload.PEAK_A;
+
+  @Option(
+      names = "--workstations",
+      paramLabel = "N",
+      description =
+          "Default: 200, or with --rate max up to 1,000 as memory allows; 2,500 in storm; 1,000 in spiral and silent.")
+  @Nullable Integer workstations;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description =
+          "Seeds the data and the traffic, and names the ship in a given cluster. Default: 1.")
+  long seed = 1;
+
+  @Option(
+      names = "--cold-pages",
+      paramLabel = "N",
+      description = "Further tiny pages that each workstation caches and never reads.")
+  int coldPages;
+
+  /** Unless their number was given, takes as many workstations as fit, within reason. */
+  void raiseDefaultTo(long fitting) {
+    if (workstations == null && workload.workstations() < MAX_BY_DEFAULT) {
+      workstations = Math.clamp(fitting, workload.workstations(), MAX_BY_DEFAULT);
+    }
+  }
+
+  int workstations() {
+    return workstations == null
+        ? workload.workstations()
+        : Require.within("--workstations", workstations, 1, 1_000_000);
+  }
+
+  int coldPages() {
+    return Require.within("--cold-pages", coldPages, 0, 1_000_000);
+  }
+}

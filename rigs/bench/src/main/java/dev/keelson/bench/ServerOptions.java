@@ -1,0 +1,124 @@
+package dev.keelson.bench;
+
+import dev.keelson.bench.keelson.KeelsonStore;
+import dev.keelson.bench.run.Conductor;
+import dev.keelson.bench.run.Machine;
+import dev.keelson.bench.store.ServerSpec;
+import dev.keelson.protocol.Ids;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The servers that the benchmark starts for itself. */
+final class ServerOptions {
+  private static final int MAX_DEFAULT_CORES = 8;
+
+  @Option(
+      names = "--store",
+      paramLabel = "NAME",
+      description = "keelson, postgres or ignite. Default: keelson.")
+  String store = KeelsonStore.NAME;
+
+  @Option(names = "--nodes", paramLabel = "N", description = "Default: 3.")
+  int nodes = 3;
+
+  @Option(names = "--shards", paramLabel = "N", description = "Default: as for any new cluster.")
+  int shards;
+
+  @Option(names = "--tls", description = "Secure the cluster.")
+  boolean tls;
+
+  @Option(
+      names = "--server-cores",
+      paramLabel = "N",
+      description =
+          "Pin the servers to this many cores and the workstations to the rest; 0 pins nothing. Default: half, up to 8.")
+  @Nullable Integer serverCores;
+
+  @Option(
+      names = "--server-heap-mb",
+      paramLabel = "N",
+      description =
+          "The most heap of each server's JVM. Default: a quarter of the memory between them, up to 8192.")
+  @Nullable Integer heapMegabytes;
+
+  @Option(
+      names = "--server-jvm-arg",
+      paramLabel = "ARG",
+      description = "Passed to each server's JVM. Repeatable.")
+  List<String> jvmArguments = new ArrayList<>();
+
+  @Option(
+      names = "--kill-node",
+      arity = "0..1",
+      fallbackValue = "follower",
+      paramLabel = "N|leader|follower|all",
+      description = "Kill a node a third of the way in, and start it again.")
+  @Nullable String killNode;
+
+  @Option(
+      names = "--down-seconds",
+      paramLabel = "N",
+      description = "How long it stays down. Default: 3.")
+  int downSeconds = 3;
+
+  @Option(
+      names = "--folder",
+      paramLabel = "FOLDER",
+      description = "Where the servers' files go for the run. Default: the temporary folder.")
+  Path folder = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(names = "--keep", description = "Keep the servers' files and logs.")
+  boolean keep;
+
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description = "PostgreSQL connections, shared by all workstations. Default: 64.")
+  int connections = 64;
+
+  @Option(
+      names = "--postgres-bin",
+      paramLabel = "FOLDER",
+      defaultValue = "${env:POSTGRES_BIN}",
+      description = "Where initdb and postgres are. Default: POSTGRES_BIN, else the PATH.")
+  @Nullable Path programs;
+
+  /** How many of this machine's cores the servers get; 0 for no pinning. */
+  int serverCores(int available) {
+    return serverCores == null
+        ? Math.min(MAX_DEFAULT_CORES, available / 2)
+        : Require.within("--server-cores", serverCores, 0, Math.max(0, available - 1));
+  }
+
+  ServerSpec spec(List<Integer> cores) {
+    Require.that(!tls || store.equals(KeelsonStore.NAME), "--tls needs --store keelson");
+    return new ServerSpec(
+        Require.within("--nodes", nodes, 1, 100),
+        Require.within("--shards", shards, 0, Ids.MAX_SHARDS),
+        tls,
+        cores.isEmpty() ? null : Machine.formatCores(cores),
+        heapMegabytes == null
+            ? Math.clamp((Machine.memoryBytes() >> 20) / 4 / nodes, 512, 8192)
+            : Require.within("--server-heap-mb", heapMegabytes, 64, 1 << 20),
+        jvmArguments,
+        Require.within("--connections", connections, 1, 2000),
+        programs);
+  }
+
+  Conductor.@Nullable Crash crash() {
+    if (killNode == null) {
+      return null;
+    }
+    Require.that(store.equals(KeelsonStore.NAME), "--kill-node needs --store keelson");
+    Require.that(
+        killNode.matches("leader|follower|all")
+            || (killNode.matches("[1-9]\\d?") && Integer.parseInt(killNode) <= nodes),
+        "--kill-node must be leader, follower, all or a node's number");
+    return new Conductor.Crash(
+        killNode, Duration.ofSeconds(Require.within("--down-seconds", downSeconds, 0, 3600)));
+  }
+}

@@ -1,0 +1,355 @@
+package dev.keelson.simulation;
+
+import static dev.keelson.simulation.world.World.MILLIS;
+import static dev.keelson.simulation.world.World.SECONDS;
+
+import dev.keelson.client.Checkout;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.Database;
+import dev.keelson.client.InDoubtException;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.OpenTransaction;
+import dev.keelson.client.Outcome;
+import dev.keelson.client.Snapshot;
+import dev.keelson.client.Transaction;
+import dev.keelson.client.View;
+import dev.keelson.client.Watch;
+import dev.keelson.client.internal.Client;
+import dev.keelson.simulation.oracle.Operation;
+import dev.keelson.simulation.oracle.Operation.Kind;
+import dev.keelson.simulation.oracle.Oracle;
+import dev.keelson.simulation.oracle.Run;
+import dev.keelson.simulation.oracle.Watching;
+import dev.keelson.simulation.world.Workstation;
+import dev.keelson.simulation.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One run of an application: a real client, and threads that use it at random. */
+final class Seat {
+  /** What a thread may do next, and how often. */
+  enum Task {
+    READ(8),
+    UPDATE(12),
+    BULK(1),
+    EXPLICIT(4),
+    SNAPSHOT(1),
+    OFFLINE(1),
+    LOCK(1),
+    WATCH(1),
+    RESOLVE(1);
+
+    final int weight;
+
+    Task(int weight) {
+      this.weight = weight;
+    }
+  }
+
+  private static final int MAX_WATCHES = 2;
+
+  private record OpenWatch(Watch watch, Watching record) {}
+
+  private final World world;
+  private final Workload workload;
+  private final Oracle oracle;
+  private final Catalogue catalogue;
+  private final Workstation workstation;
+  private final ClientOptions options;
+  private final List<OpenWatch> watches = new ArrayList<>();
+  private @Nullable Database database;
+  private int busyThreads;
+  private boolean leaving;
+
+  Seat(Workload workload, Workstation workstation, ClientOptions options) {
+    this.world = workload.world();
+    this.workload = workload;
+    this.oracle = workload.oracle();
+    this.catalogue = workload.catalogue();
+    this.workstation = workstation;
+    this.options = options;
+  }
+
+  Workstation workstation() {
+    return workstation;
+  }
+
+  ClientOptions options() {
+    return options;
+  }
+
+  /** Whether no call that could commit is under way. */
+  boolean isIdle() {
+    return database != null && busyThreads == 0 && !leaving;
+  }
+
+  /** A watch that has yet to tell of a change, if there is one. */
+  Optional<Watching> laggingWatch() {
+    return watches.stream().map(OpenWatch::record).filter(w -> !w.isUpToDate()).findFirst();
+  }
+
+  /** Stops asking anything of the watches, whose history is about to be lost. */
+  void forgetWatches() {
+    watches.clear();
+  }
+
+  /** The client, connected when first needed. For the workstation's threads only. */
+  Database database() {
+    while (database == null) {
+      try {
+        database = Client.connect(options, workstation);
+      } catch (KeelsonException e) {
+        workstation.sleep(100 * MILLIS);
+      }
+    }
+    return database;
+  }
+
+  void startThreads(int threads) {
+    workstation.start(
+        "main",
+        () -> {
+          database();
+          for (int i = 0; i < threads; i++) {
+            workstation.start("worker", this::work);
+          }
+        });
+  }
+
+  /** Ends the program at once. The client is closed afterwards only to let go of its file. */
+  void crash() {
+    workstation.crash();
+    if (database != null && options.cacheFile() != null) {
+      database.close();
+    }
+  }
+
+  /** Finishes what is under way, closes the client and then calls back. */
+  void leave(Runnable then) {
+    leaving = true;
+    workstation.start(
+        "exit",
+        () -> {
+          while (database == null || busyThreads > 0) {
+            workstation.sleep(20 * MILLIS);
+          }
+          database().close();
+          then.run();
+        });
+  }
+
+  /** Creates the hot objects. */
+  Optional<KeelsonException> populate() {
+    return write(
+        (body, tx) -> {
+          catalogue.clear();
+          long last = 0;
+          for (int i = 0; i < catalogue.hot(); i++) {
+            last = body.create(tx, world.chance(0.6) ? 0 : last);
+          }
+        });
+  }
+
+  /** Reads some objects and changes others. Returns the library's complaint, if any. */
+  Optional<KeelsonException> update(long[] reads, long[] writes) {
+    return write(
+        (body, tx) -> {
+          body.read(tx, reads);
+          body.write(tx, writes);
+          body.finish(tx);
+        });
+  }
+
+  Optional<KeelsonException> read(long[] ids) {
+    return transact(
+        Kind.READ,
+        operation -> {
+          database()
+              .read(
+                  view -> {
+                    Body body = body(operation);
+                    body.read(view, ids);
+                    return body.finish(view);
+                  });
+          return 0;
+        });
+  }
+
+  /** Reads every object and root from the servers. */
+  Optional<KeelsonException> scan() {
+    return transact(
+        Kind.READ,
+        operation -> {
+          Run run = operation.newRun();
+          try (Snapshot snapshot = database().snapshot()) {
+            run.claim(snapshot.commitNumber());
+            snapshot.scan(run::read);
+            run.sawEverything();
+            new Body(world, catalogue, workstation, run).readRoots(snapshot);
+          }
+          return 0;
+        });
+  }
+
+  private void work() {
+    while (!leaving) {
+      workstation.sleep(workload.pauseMicros());
+      if (workload.isResting()) {
+        workstation.sleep(200 * MILLIS);
+      } else if (!leaving) {
+        busyThreads++;
+        perform(workload.nextTask());
+        busyThreads--;
+      }
+    }
+  }
+
+  private void perform(Task task) {
+    switch (task) {
+      case READ -> read(catalogue.some(6));
+      case UPDATE -> update(catalogue.some(4), catalogue.some(3));
+      case BULK -> {
+        long[] ids = catalogue.takeBulk();
+        write((body, tx) -> body.load(tx, ids));
+        read(ids);
+      }
+      case EXPLICIT -> transact(Kind.UPDATE, this::explicit);
+      case SNAPSHOT -> {
+        if (world.chance(0.3)) {
+          scan();
+        } else {
+          transact(Kind.READ, this::snapshot);
+        }
+      }
+      case OFFLINE -> transact(Kind.OFFLINE, this::offline);
+      case LOCK -> tolerate(this::lock);
+      case WATCH -> tolerate(this::watch);
+      case RESOLVE -> tolerate(this::resolve);
+    }
+  }
+
+  private long explicit(Operation operation) {
+    try (OpenTransaction tx = database().begin()) {
+      Body body = body(operation);
+      body.read(tx, catalogue.some(3));
+      if (world.chance(0.7)) {
+        body.write(tx, catalogue.some(2));
+      }
+      if (world.chance(0.3)) {
+        linger();
+        if (world.chance(0.3) && tx.isDoomed()) {
+          world.trace().count("doomed", 1);
+        }
+        body.read(tx, catalogue.some(3));
+      }
+      body.finish(tx);
+      return tx.commit();
+    }
+  }
+
+  private long snapshot(Operation operation) {
+    try (Snapshot snapshot = database().snapshot()) {
+      Body body = body(operation);
+      body.read(snapshot, catalogue.some(3));
+      workstation.sleep(world.spread(MILLIS, 4 * SECONDS));
+      body.read(snapshot, catalogue.some(6));
+      body.finish(snapshot);
+      return 0;
+    }
+  }
+
+  private long offline(Operation operation) {
+    View view = database().offline();
+    Body body = body(operation);
+    body.read(view, catalogue.some(6));
+    body.finish(view);
+    return 0;
+  }
+
+  private void lock() {
+    long[] ids = catalogue.some(2);
+    try (Checkout checkout = database().lock(ids)) {
+      long from = oracle.tick();
+      workstation.sleep(world.spread(MILLIS, SECONDS));
+      update(ids, ids);
+      long to = oracle.tick();
+      if (checkout.isHeld()) {
+        oracle.held(workstation, ids, from, to);
+      }
+    }
+  }
+
+  private void watch() {
+    if (watches.size() >= MAX_WATCHES) {
+      watches.removeFirst().watch().close();
+    }
+    long[] ids = catalogue.some(3);
+    Watching record = oracle.watch(ids);
+    Watch watch = database().watch(ids, record::told);
+    record.started();
+    watches.add(new OpenWatch(watch, record));
+  }
+
+  private void resolve() {
+    if (workload.takeDoubt() instanceof Workload.Doubt doubt) {
+      Outcome outcome = database().resolve(doubt.transactionId());
+      doubt.operation().resolved(outcome);
+    }
+  }
+
+  /** Keeps a transaction open for long, and through a rest, when every disk may be rolled back. */
+  private void linger() {
+    workstation.sleep(world.spread(10 * MILLIS, 3 * SECONDS));
+    if (workload.isResting() && workload.holdsTransactionsOpen()) {
+      busyThreads--;
+      while (workload.isResting()) {
+        workstation.sleep(200 * MILLIS);
+      }
+      busyThreads++;
+    }
+  }
+
+  private Optional<KeelsonException> write(BiConsumer<Body, Transaction> work) {
+    return transact(
+        Kind.UPDATE, operation -> database().write(tx -> work.accept(body(operation), tx)));
+  }
+
+  private Body body(Operation operation) {
+    return new Body(world, catalogue, workstation, operation.newRun());
+  }
+
+  /** Makes a call that returns a commit number or 0, and tells the oracle how it ended. */
+  private Optional<KeelsonException> transact(Kind kind, ToLongFunction<Operation> call) {
+    Operation operation = oracle.begin(kind, workstation);
+    try {
+      operation.returned(call.applyAsLong(operation));
+    } catch (Body.GaveUp e) {
+      operation.threw();
+    } catch (InDoubtException e) {
+      operation.inDoubt();
+      workload.addDoubt(new Workload.Doubt(operation, e.transactionId()));
+      return Optional.of(e);
+    } catch (KeelsonException e) {
+      operation.failed();
+      note(e);
+      return Optional.of(e);
+    }
+    return Optional.empty();
+  }
+
+  private void tolerate(Runnable call) {
+    try {
+      call.run();
+    } catch (KeelsonException e) {
+      note(e);
+    }
+  }
+
+  private void note(KeelsonException e) {
+    world.trace().note(workstation, e.getClass().getSimpleName(), String.valueOf(e.getMessage()));
+  }
+}

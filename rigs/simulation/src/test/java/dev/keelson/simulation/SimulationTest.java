@@ -1,0 +1,64 @@
+package dev.keelson.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  private static final int SEEDS_PER_CORE = 500;
+  private static final int MAX_THREADS = 8;
+
+  @Test
+  void noSeedGetsAWrongAnswer() {
+    int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
+    Campaign campaign = Campaign.run(1, (long) SEEDS_PER_CORE * threads, threads, _ -> {});
+
+    if (!campaign.failures().isEmpty()) {
+      Simulation.Result first = campaign.failures().getFirst();
+      throw new AssertionError(
+          "See it again with: ./keelson simulate replay " + first.seed(), first.failure());
+    }
+    // A run that reaches none of these would pass without having shown anything.
+    for (String path :
+        List.of(
+            "update returned",
+            "update in_doubt",
+            "loses data",
+            "rolls every disk back",
+            "node conflicts",
+            "node commits_resolved",
+            "node commits_parked",
+            "node updates_deferred",
+            "node reservations_lapsed",
+            "node sessions_lapsed",
+            "node snapshots_sent",
+            "node stages_expired",
+            "node versions_repaired",
+            "node versions_copied",
+            "node pages_not_tracked",
+            "SnapshotTooOldException",
+            "LockedException",
+            "OverloadedException")) {
+      assertThat(campaign.counts().getOrDefault(path, 0L)).as(path).isPositive();
+    }
+  }
+
+  @Test
+  void aSeedReplaysExactly() {
+    List<Simulation.Result> results = new ArrayList<>();
+    Campaign.run(1, 60, 2, results::add);
+    for (Simulation.Result first : results) {
+      assertThat(Simulation.run(first.seed(), null)).isEqualTo(first);
+    }
+    assertThat(results).extracting(Simulation.Result::digest).hasSize(60).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void tellingTheStoryDoesNotChangeIt() {
+    List<String> story = new ArrayList<>();
+    assertThat(Simulation.run(1, story::add)).isEqualTo(Simulation.run(1, null));
+    assertThat(story).anyMatch(line -> line.contains("Committed(number=1)"));
+  }
+}

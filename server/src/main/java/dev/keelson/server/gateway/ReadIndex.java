@@ -1,0 +1,78 @@
+package dev.keelson.server.gateway;
+
+import dev.keelson.server.replication.QuorumRead;
+import dev.keelson.server.support.Context;
+import dev.keelson.server.support.Counter;
+import dev.keelson.server.support.Period;
+import java.util.function.LongConsumer;
+
+/** Brings the gateway to the present for its sessions, and sends them away when it cannot. */
+final class ReadIndex {
+  private static final long PROBE_MICROS = 100_000;
+
+  /** How long the gateway may fail to see the present before it sends its workstations away. */
+  private static final long CUT_OFF_MICROS = 500_000;
+
+  /** The same while it hears the voters, who may just be holding an election. */
+  private static final long STALLED_MICROS = 1_000_000;
+
+  private final Context context;
+  private final QuorumRead quorumRead;
+  private final Sessions sessions;
+
+  /** Hears how many microseconds each wait for the present took. */
+  private final LongConsumer onSynced;
+
+  private final Period probing = new Period(PROBE_MICROS);
+
+  /** When the unanswered probe was sent, or never. */
+  private long probeMicros = Long.MAX_VALUE;
+
+  ReadIndex(Context context, QuorumRead quorumRead, Sessions sessions, LongConsumer onSynced) {
+    this.onSynced = onSynced;
+    this.context = context;
+    this.quorumRead = quorumRead;
+    this.sessions = sessions;
+  }
+
+  /** A gateway that cannot see the present takes on no more waiting than it has. */
+  void whenPresent(Session session, Runnable task) {
+    if (isStalled(context.now())) {
+      context.count(Counter.SESSIONS_DROPPED);
+      sessions.close(session);
+    } else {
+      timeWait(task);
+    }
+  }
+
+  /**
+   * Updates need no syncs, so the probes may be all that shows how long one takes.
+   *
+   * @param eager whether to probe at every tick
+   */
+  void tick(long now, boolean eager) {
+    if (isStalled(now)) {
+      sessions.closeAll(
+          session -> session.open || session.callsInFlight > 0, Counter.SESSIONS_DROPPED);
+    } else if (probeMicros == Long.MAX_VALUE
+        && !sessions.all().isEmpty()
+        && (probing.isDue(now) || eager)) {
+      probeMicros = now;
+      timeWait(() -> probeMicros = Long.MAX_VALUE);
+    }
+  }
+
+  private void timeWait(Runnable task) {
+    long startMicros = context.now();
+    quorumRead.whenPresent(
+        () -> {
+          onSynced.accept(context.now() - startMicros);
+          task.run();
+        });
+  }
+
+  private boolean isStalled(long now) {
+    return probeMicros < now - CUT_OFF_MICROS
+        && (probeMicros < now - STALLED_MICROS || quorumRead.isCutOff());
+  }
+}

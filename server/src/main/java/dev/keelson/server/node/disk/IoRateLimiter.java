@@ -1,0 +1,28 @@
+package dev.keelson.server.node.disk;
+
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Spreads bulk disk work over time. At full speed it fills the device's queue, and the log's syncs
+ * then take tens of milliseconds.
+ */
+final class IoRateLimiter {
+  /** More than a disk can do. */
+  static final int FULL_HASTE = 12;
+
+  private static final double CALM_NANOS_PER_BYTE = 10; // 100 MB a second
+
+  private final double nanosPerByte;
+  private long lastNanos = System.nanoTime();
+
+  /** Each degree of haste makes the work half as fast again. */
+  IoRateLimiter(int haste) {
+    nanosPerByte = CALM_NANOS_PER_BYTE / Math.pow(1.5, haste);
+  }
+
+  /** Notes work done, and rests if it is ahead. */
+  void after(int doneBytes) {
+    LockSupport.parkNanos(lastNanos + (long) (doneBytes * nanosPerByte) - System.nanoTime());
+    lastNanos = System.nanoTime();
+  }
+}

@@ -1,0 +1,68 @@
+package dev.keelson.server.node.disk;
+
+import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.host.StoredObjects;
+import java.io.UncheckedIOException;
+import java.nio.channels.ClosedChannelException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The store as one checkpoint left it. Merges change the runs that it is made of, but never what it
+ * shows. So a read needs no lock: if a table is closed under it, it goes on in the new runs.
+ */
+final class StoreSnapshot implements StoredObjects {
+  private final Consumer<StoreSnapshot> onRelease;
+  private volatile Manifest manifest;
+
+  StoreSnapshot(Manifest manifest, Consumer<StoreSnapshot> onRelease) {
+    this.manifest = manifest;
+    this.onRelease = onRelease;
+  }
+
+  Manifest manifest() {
+    return manifest;
+  }
+
+  synchronized void onMerged(List<List<Run>> sources, List<Run> merged) {
+    manifest = manifest.replacing(sources, merged);
+  }
+
+  @Override
+  public void scan(long fromId, long toId, ObjectVisitor visitor) {
+    scanNewer(fromId, toId, Overlay.ALL_VERSIONS, visitor);
+  }
+
+  @Override
+  public void scanNewer(long fromId, long toId, long since, ObjectVisitor visitor) {
+    long[] nextId = {fromId};
+    while (true) {
+      Manifest tried = manifest;
+      try {
+        tried.scan(
+            nextId[0],
+            toId,
+            since,
+            (id, number, bytes, offset, length) -> {
+              nextId[0] = id + 1;
+              return visitor.visit(id, number, bytes, offset, length);
+            });
+        return;
+      } catch (UncheckedIOException e) {
+        if (!(e.getCause() instanceof ClosedChannelException) || tried.equals(manifest)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  @Override
+  public boolean isAtHand(long page, long since) {
+    return manifest.isAtHand(page, since);
+  }
+
+  @Override
+  public void release() {
+    onRelease.accept(this);
+  }
+}

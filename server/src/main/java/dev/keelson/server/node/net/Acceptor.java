@@ -1,0 +1,299 @@
+package dev.keelson.server.node.net;
+
+import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.Wire;
+import dev.keelson.server.wire.Principal;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/**
+ * Where connections are accepted and dialed, on threads of its own. None passes before each side
+ * knows who the other is: a dialed node answers the hello with its own, and with TLS both must
+ * match their certificates.
+ */
+final class Acceptor implements AutoCloseable {
+  /** Takes accepted connections. */
+  interface Inside {
+    /** On the logic's thread. */
+    Connection addClient(Channel channel, Principal principal);
+
+    /** On the logic's thread. */
+    Connection addPeer(Channel channel, Hello.Peer hello);
+
+    /** On a acceptor thread. */
+    void serveHttp(Channel channel, Principal principal);
+  }
+
+  private static final int MAX_CONNECTIONS = 30_000;
+  private static final int ACCEPT_BACKLOG = 8192;
+  private static final int CONNECT_MILLIS = 1000;
+  private static final Duration CALLER_PATIENCE = Duration.ofSeconds(10);
+  private static final Duration DIALER_PATIENCE = Duration.ofSeconds(3);
+
+  private final Network.Settings settings;
+  private final Loop loop;
+  private final Complaints complaints;
+  private final AtomicInteger connections = new AtomicInteger();
+  private final EventLoopGroup threads;
+
+  Acceptor(Network.Settings settings, Loop loop, Complaints complaints) {
+    this.settings = settings;
+    this.loop = loop;
+    this.complaints = complaints;
+    int cores = Runtime.getRuntime().availableProcessors();
+    threads =
+        new MultiThreadIoEventLoopGroup(
+            settings.tls() == null ? 1 : Math.clamp(cores / 2, 1, 4),
+            new DefaultThreadFactory("keelson-acceptor", true),
+            Transport.handlers());
+  }
+
+  void listen(Inside inside) throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(threads)
+            .channelFactory(Transport.listeners())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .childHandler(initializer(false, () -> new Answering(inside)))
+            .bind(settings.listen())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      InetSocketAddress at = settings.listen();
+      throw new IOException(
+          "cannot listen on %s:%s: %s"
+              .formatted(at.getHostString(), at.getPort(), bound.cause().getMessage()),
+          bound.cause());
+    }
+  }
+
+  /**
+   * Makes one attempt to reach a node. One of the callbacks follows, on the logic's thread, and
+   * that of a failure is told why.
+   */
+  void dial(
+      int node,
+      String address,
+      boolean bulk,
+      Function<Channel, Connection> onConnected,
+      Consumer<String> onFailed) {
+    Dialing greeting = new Dialing(node, bulk, onConnected);
+    Consumer<String> onClosed =
+        why ->
+            loop.submit(
+                () -> {
+                  if (!greeting.connected) {
+                    onFailed.accept(why);
+                  }
+                });
+    // Looking a name up may take seconds, so no event loop does it.
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            InetSocketAddress target = resolve(address);
+            EventLoop thread = threads.next();
+            thread.execute(() -> connect(thread, target, greeting, onClosed));
+          } catch (IOException | IllegalArgumentException e) {
+            onClosed.accept(String.valueOf(e.getMessage()));
+          } catch (RejectedExecutionException stopped) {
+            // The node has stopped, so nobody waits for the attempt.
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private InetSocketAddress resolve(String address) throws IOException {
+    InetSocketAddress target = Addresses.resolve(address);
+    if (target.isUnresolved()) {
+      throw new IOException("the host is unknown");
+    } else if (settings.tls() == null && !target.getAddress().isLoopbackAddress()) {
+      throw new IOException("without `credentials`, a node calls only loopback addresses");
+    }
+    return target;
+  }
+
+  /** Runs on the thread that will own the channel, which thus cannot stop half way through. */
+  private void connect(
+      EventLoop thread, InetSocketAddress target, Dialing greeting, Consumer<String> onClosed) {
+    if (thread.isShuttingDown()) {
+      return;
+    }
+    ChannelFuture connecting =
+        new Bootstrap()
+            .group(thread)
+            .channelFactory(Transport.sockets())
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+            .handler(initializer(true, () -> greeting))
+            .connect(target);
+    connecting.addListener(
+        _ -> {
+          if (connecting.isSuccess()) {
+            connecting
+                .channel()
+                .closeFuture()
+                .addListener(_ -> onClosed.accept("it did not answer the hello as that node"));
+          } else {
+            onClosed.accept(String.valueOf(connecting.cause().getMessage()));
+          }
+        });
+  }
+
+  private ChannelInitializer<Channel> initializer(boolean dialing, Supplier<Greeting> greeting) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        channel.setOption(ChannelOption.TCP_NODELAY, true);
+        channel.setOption(
+            ChannelOption.RECVBUF_ALLOCATOR,
+            new AdaptiveRecvByteBufAllocator(512, 4 << 10, 64 << 10).maxMessagesPerRead(16));
+        if (settings.tls() != null) {
+          channel.pipeline().addLast(settings.tls().handler(channel, dialing));
+        }
+        channel.pipeline().addLast(greeting.get());
+        channel.closeFuture().addListener(_ -> connections.decrementAndGet());
+        if (connections.incrementAndGet() > MAX_CONNECTIONS && !dialing) {
+          complaints.close(channel, "there are over " + MAX_CONNECTIONS + " connections");
+        }
+      }
+    };
+  }
+
+  private Hello.Peer ownHello(boolean bulk) {
+    return new Hello.Peer(settings.node(), settings.advertise(), bulk);
+  }
+
+  private static void checkCertified(Channel channel, int node) throws IOException {
+    Credentials.Subject subject = Tls.subjectOf(channel);
+    if (subject != null && !Tls.isNode(subject, node)) {
+      throw new SSLPeerUnverifiedException(
+          "the certificate of %s (%s) is not that of node %s"
+              .formatted(subject.name(), subject.role(), node));
+    }
+  }
+
+  private static Principal principalOf(Channel channel, String claimedName) throws IOException {
+    Credentials.Subject subject = Tls.subjectOf(channel);
+    if (subject != null) {
+      return Tls.principalOf(subject);
+    } else if (claimedName.length() > Limits.NAME_CHARS) {
+      throw new MalformedException("a name has over " + Limits.NAME_CHARS + " characters");
+    }
+    return new Principal(claimedName, Principal.Role.ADMIN);
+  }
+
+  private final class Answering extends Greeting {
+    private static final Pattern HTTP = Pattern.compile("[A-Z]{3,7} .*", Pattern.DOTALL);
+
+    private final Inside inside;
+
+    Answering(Inside inside) {
+      super(loop, complaints, CALLER_PATIENCE);
+      this.inside = inside;
+    }
+
+    @Override
+    boolean onPreamble(ChannelHandlerContext context, ByteBuf received) throws IOException {
+      String start = received.toString(0, Wire.PREAMBLE_BYTES, StandardCharsets.ISO_8859_1);
+      if (HTTP.matcher(start).matches()) {
+        inside.serveHttp(context.channel(), principalOf(context.channel(), ""));
+        context.pipeline().remove(this);
+        context.fireChannelRead(received);
+        return false;
+      }
+      send(context.channel(), Wire.preamble());
+      return true;
+    }
+
+    @Override
+    Supplier<Connection> onHello(Channel channel, Hello hello) throws IOException {
+      return switch (hello) {
+        case Hello.Client client -> {
+          Principal principal = principalOf(channel, client.name());
+          yield () -> inside.addClient(channel, principal);
+        }
+        case Hello.Peer peer -> {
+          checkCertified(channel, peer.node());
+          if (peer.node() < 1 || peer.node() == settings.node()) {
+            throw new MalformedException("the caller claims to be node " + peer.node());
+          } else if (!Addresses.isValid(peer.address())) {
+            throw new MalformedException("the caller's address is not host:port");
+          }
+          yield () -> {
+            // Only now, so that of two connections the one that carries messages is the later.
+            send(channel, ownHello(peer.bulk()));
+            return inside.addPeer(channel, peer);
+          };
+        }
+      };
+    }
+  }
+
+  private final class Dialing extends Greeting {
+    private final int node;
+    private final boolean bulk;
+    private final Function<Channel, Connection> onConnected;
+
+    /** Of the logic's thread. */
+    boolean connected;
+
+    Dialing(int node, boolean bulk, Function<Channel, Connection> onConnected) {
+      super(loop, complaints, DIALER_PATIENCE);
+      this.node = node;
+      this.bulk = bulk;
+      this.onConnected = onConnected;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      send(context.channel(), Wire.preamble());
+      send(context.channel(), ownHello(bulk));
+    }
+
+    @Override
+    boolean onPreamble(ChannelHandlerContext context, ByteBuf received) {
+      return true;
+    }
+
+    @Override
+    Supplier<Connection> onHello(Channel channel, Hello hello) throws IOException {
+      checkCertified(channel, node);
+      if (!(hello instanceof Hello.Peer peer) || peer.node() != node) {
+        throw new MalformedException("node " + node + " should be there, but found " + hello);
+      }
+      return () -> {
+        connected = true;
+        return onConnected.apply(channel);
+      };
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package dev.keelson.server.sequencer;
+
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Reply;
+import dev.keelson.server.ledger.ChangeLog;
+import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.replication.Raft;
+import dev.keelson.server.support.Context;
+import dev.keelson.server.wire.Batch;
+import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.PeerMessage.CommitResult;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The end of the log in one leader's term: a ledger that also holds what is proposed and not yet
+ * durable, and the batch being filled. A verdict reached against it leaves only once what it rests
+ * on is committed, which is usually everything before it, and not at all if the term ends first.
+ */
+final class SpeculativeState {
+
+  private static final long IDLE_ENTRY_MICROS = 500_000;
+  private static final long LONGEST_TIME_STEP_MICROS = 1_000_000;
+  private static final int BATCH_IDS = 100_000;
+  private static final int RECENT_CHANGES = 1 << 18;
+
+  private record Held(int to, long call, Reply reply) {}
+
+  /** An entry, the commit number that it ends at, and the verdicts that wait for it. */
+  private record Proposed(long index, long number, List<Held> verdicts) {}
+
+  private final Context context;
+  private final Raft raft;
+  private final long term;
+  private final Ledger ledger;
+  private final ChangeLog changes;
+
+  private final ArrayDeque<Proposed> proposed = new ArrayDeque<>();
+  private final List<Command> commands = new ArrayList<>();
+  private List<Held> verdicts = new ArrayList<>();
+  private long committedNumber;
+  private boolean open;
+  private int batchIds;
+  private long clockMicros;
+
+  SpeculativeState(Context context, Raft raft, Ledger applied) {
+    this.context = context;
+    this.raft = raft;
+    this.term = raft.term();
+    this.ledger = new Ledger(applied.image());
+    this.changes =
+        new ChangeLog(
+            Math.min(RECENT_CHANGES, context.tuning().rememberedChanges()), applied.commitNumber());
+    this.committedNumber = applied.commitNumber();
+    this.clockMicros = context.now();
+    log(new Command.Epoch(context.randomId()));
+  }
+
+  long term() {
+    return term;
+  }
+
+  Ledger ledger() {
+    return ledger;
+  }
+
+  /** The changes of this term, proposed ones included. */
+  ChangeLog changes() {
+    return changes;
+  }
+
+  /**
+   * Makes sure that an entry follows, and moves the ledger to its time. Call it before a check that
+   * a command depends on. It also proves that this node still led when it gave the next verdict.
+   */
+  void open() {
+    if (!open) {
+      open = true;
+      long now = context.now();
+      // A paused leader must not make every lease lapse when it wakes.
+      clockMicros = Math.max(clockMicros, now - LONGEST_TIME_STEP_MICROS);
+      long millis = (now - clockMicros) / 1000;
+      clockMicros += millis * 1000;
+      ledger.advanceTo(ledger.timeMillis() + millis);
+    }
+  }
+
+  void log(Command command) {
+    open();
+    commands.add(command);
+    ledger.apply(command);
+    if (command instanceof Command.Commit commit) {
+      changes.add(commit, ledger.commitNumber());
+      batchIds += commit.written().length + commit.deleted().length;
+    } else if (command instanceof Command.Lock lock) {
+      batchIds += lock.objects().pageCount();
+    }
+  }
+
+  void answer(int to, long call, Reply reply) {
+    verdicts.add(new Held(to, call, reply));
+    if (batchIds > BATCH_IDS) {
+      propose();
+    }
+  }
+
+  /**
+   * Gives a verdict that rests only on how these objects last changed. Most often that is committed
+   * already, and the verdict is spared a durable round.
+   */
+  void answerAbout(List<ObjectSet> objects, int to, long call, Reply reply) {
+    long number = 0;
+    for (ObjectSet set : objects) {
+      number = Math.max(number, changes.lastChange(set, committedNumber));
+    }
+    if (number <= committedNumber) {
+      context.send(to, new CommitResult(call, raft.appliedIndex(), reply));
+      return;
+    }
+    for (Proposed entry : proposed) {
+      if (entry.number >= number) {
+        entry.verdicts.add(new Held(to, call, reply));
+        return;
+      }
+    }
+    answer(to, call, reply);
+  }
+
+  void step() {
+    if (context.now() >= clockMicros + IDLE_ENTRY_MICROS) {
+      open();
+    }
+    if (open || !verdicts.isEmpty()) {
+      propose();
+    }
+    while (!proposed.isEmpty() && proposed.getFirst().index <= raft.appliedIndex()) {
+      Proposed committed = proposed.removeFirst();
+      committedNumber = committed.number;
+      for (Held held : committed.verdicts) {
+        context.send(held.to, new CommitResult(held.call, committed.index, held.reply));
+      }
+    }
+  }
+
+  private void propose() {
+    if (open) {
+      raft.propose(term, Batch.CODEC.encode(new Batch(ledger.timeMillis(), commands)));
+    }
+    proposed.add(new Proposed(raft.lastIndex(), ledger.commitNumber(), verdicts));
+    verdicts = new ArrayList<>();
+    commands.clear();
+    batchIds = 0;
+    open = false;
+  }
+}
