@@ -1,6 +1,6 @@
 package dev.keelson.cli;
 
-import dev.keelson.cli.health.Health;
+import dev.keelson.server.node.health.Health;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;

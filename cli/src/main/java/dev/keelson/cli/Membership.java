@@ -2,9 +2,9 @@ package dev.keelson.cli;
 
 import dev.keelson.cli.deploy.CertificateAuthority;
 import dev.keelson.cli.deploy.ClusterFolder;
-import dev.keelson.cli.health.Health;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
+import dev.keelson.server.node.health.Health;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

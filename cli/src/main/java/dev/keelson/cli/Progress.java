@@ -1,9 +1,9 @@
 package dev.keelson.cli;
 
 import dev.keelson.cli.backup.Meter;
-import dev.keelson.cli.health.Health;
 import dev.keelson.cli.health.Survey;
 import dev.keelson.client.ClientOptions;
+import dev.keelson.server.node.health.Health;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.time.Duration;

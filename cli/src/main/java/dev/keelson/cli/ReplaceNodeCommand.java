@@ -1,6 +1,6 @@
 package dev.keelson.cli;
 
-import dev.keelson.cli.health.Health;
+import dev.keelson.server.node.health.Health;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -1,8 +1,8 @@
 package dev.keelson.cli;
 
-import dev.keelson.cli.health.Health;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
+import dev.keelson.server.node.health.Health;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

@@ -1,11 +1,11 @@
 package dev.keelson.cli.backup;
 
-import dev.keelson.cli.health.Health;
 import dev.keelson.cli.health.Survey;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.server.node.health.Health;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HexFormat;

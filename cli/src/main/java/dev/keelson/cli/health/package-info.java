@@ -1,4 +1,4 @@
-/** Asks every node how it is, and says what the answers amount to. */
+/** Asks a cluster for its health, as a client. */
 @NullMarked
 package dev.keelson.cli.health;
 

@@ -1,4 +1,4 @@
-package dev.keelson.cli.health;
+package dev.keelson.server.node.health;
 
 import dev.keelson.protocol.NodeStatus;
 
