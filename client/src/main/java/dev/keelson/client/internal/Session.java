@@ -67,6 +67,7 @@ final class Session {
   private final Held held = lock::unlock;
   private final Hello.Client hello;
   private final Gateways gateways;
+  private final Succession succession;
   private final Liveness liveness = new Liveness();
   private final List<Tenant> tenants = new ArrayList<>();
   private final Set<Exchange> queued = new LinkedHashSet<>();
@@ -88,6 +89,7 @@ final class Session {
     this.platform = platform;
     this.hello = new Hello.Client(options.name());
     this.gateways = new Gateways(platform, options.addresses());
+    this.succession = new Succession(options.addresses());
     this.cache = cache;
   }
 
@@ -321,6 +323,13 @@ final class Session {
     if (!(reply instanceof Reply.Welcome welcome) || changes == null) {
       throw new MalformedException("a session was opened with " + reply);
     }
+    String objection =
+        succession.objection(
+            cache.identity(), from.address, welcome.identity(), welcome.gateways(), changes.through());
+    if (objection != null) {
+      drop(from, objection, false);
+      return;
+    }
     if (gateways.prefersAnother(from.address, welcome.gateways())) {
       drop(from, "it was only asked for the other nodes", false);
       return;
@@ -337,6 +346,7 @@ final class Session {
     movedAtNanos = platform.nanoTime();
     counters.sessions++;
     gateways.onOpened(from.address, welcome.gateways());
+    succession.onOpened(welcome.gateways());
     tenants.forEach(Tenant::onOpened);
     if (counters.sessions > 1) {
       postHeartbeat();
@@ -353,6 +363,8 @@ final class Session {
     probing = false;
     if (gone.open) {
       cache.onGap();
+    } else {
+      succession.onFailed(gone.address);
     }
     for (Exchange exchange : sent.values()) {
       exchange.lost = true;
