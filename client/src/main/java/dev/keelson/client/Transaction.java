@@ -5,7 +5,10 @@ public interface Transaction extends View {
   /** Creates an object and returns its id, which can be used at once. An id is never 0. */
   long create(byte[] value);
 
-  /** Creates an object on the same page as {@code near} if there is room, so both ship together. */
+  /**
+   * Creates an object on the same page as {@code near}, so that both ship together, if this client
+   * began that page and it has room. Otherwise the objects created near that page share another.
+   */
   long create(byte[] value, long near);
 
   /** Creates an object on a page of its own, as the first of a group that is created near it. */

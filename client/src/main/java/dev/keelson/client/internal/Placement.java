@@ -2,16 +2,17 @@ package dev.keelson.client.internal;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the ids of one transaction's new objects.
  *
- * <p>A create reads its slot as absent (I4). In a page that this transaction took empty that needs
- * no looking. Once a page holds anything, any client may create in it, so the slot is really read,
- * and is picked at random to make a collision unlikely.
+ * <p>An id must never be given out twice, even if its first transaction aborted, and the servers
+ * never hear of those. So a client creates only in pages that were allocated to it, where it knows
+ * which slots it has given out. An object that is created near one in any other page goes to an
+ * overflow page, which later objects near that page share.
  */
 final class Placement {
   /** The home of objects that are created near nothing. No object lies in it. */
@@ -35,7 +36,7 @@ final class Placement {
 
   private final Tx tx;
   private final Space space;
-  private final Map<Long, Target> targets = new HashMap<>();
+  private final Map<Long, Target> targets = new LinkedHashMap<>();
   private final Map<Long, Target> overflow = new LinkedHashMap<>();
 
   Placement(Tx tx, Space space) {
@@ -55,34 +56,29 @@ final class Placement {
   /** An id close to another, which need not be an object's. */
   long near(long neighbour, int length) {
     int bytes = shipped(length);
-    long home = NO_HOME;
-    if (BaseView.isObject(neighbour)) {
-      Target target = survey(Ids.page(neighbour));
-      // A page with nothing in it may not have been handed out yet.
-      if (target.takenSlots != 0) {
-        home = target.page;
-        long id = claim(target, bytes);
-        if (id != 0) {
-          return id;
-        }
+    long home = BaseView.isObject(neighbour) ? Ids.page(neighbour) : NO_HOME;
+    long id = claim(borrow(home), bytes);
+    if (id == 0) {
+      id = claim(overflow.get(home), bytes);
+    }
+    while (id == 0) {
+      Long page = space.takeOverflow(home);
+      Target target = page == null ? openEmptyPage() : borrow(page);
+      if (target != null) {
+        overflow.put(home, target);
+        id = claim(target, bytes);
       }
     }
-    for (Target target = overflow.get(home); ; ) {
-      long id = target == null ? 0 : claim(target, bytes);
-      if (id != 0) {
-        return id;
-      }
-      Long borrowed = space.takeOverflow(home);
-      target = borrowed == null ? openEmptyPage() : survey(borrowed);
-      overflow.put(home, target);
-    }
+    return id;
   }
 
-  /** Hands on the pages that have room left. An id that was given out is not given out again. */
+  /** Returns the pages that have room left. */
   void end(boolean committed) {
+    targets.values().removeIf(target -> !target.hasRoom(1) || (target.wasEmpty && !committed));
+    targets.values().forEach(target -> space.giveBack(target.page, target.takenSlots));
     overflow.forEach(
         (home, target) -> {
-          if (target.hasRoom(1) && (committed || !target.wasEmpty)) {
+          if (targets.containsKey(target.page)) {
             space.offerOverflow(home, target.page);
           }
         });
@@ -99,27 +95,25 @@ final class Placement {
     return target;
   }
 
-  private Target survey(long page) {
+  /** The page, if it is this client's and no other transaction is creating in it. */
+  private @Nullable Target borrow(long page) {
     Target target = targets.get(page);
-    if (target == null) {
+    Long takenSlots = target == null && page != NO_HOME ? space.borrow(page) : null;
+    if (takenSlots != null) {
       target = new Target(page, false);
+      target.takenSlots = takenSlots;
       for (int slot = 0; slot < Ids.SLOTS; slot++) {
-        Cursor at = tx.inspect(Ids.of(page, slot));
-        target.takenSlots |= at.number == 0 ? 0 : 1L << slot;
-        target.bytes += shipped(at.length);
+        target.bytes += shipped(tx.inspect(Ids.of(page, slot)).length);
       }
       targets.put(page, target);
     }
     return target;
   }
 
-  /** Takes a slot and reads it as absent, or returns 0 if the page is full. */
-  private long claim(Target target, int bytes) {
-    while (target.hasRoom(bytes)) {
-      int from = target.wasEmpty ? 0 : Math.floorMod(tx.session.platform.randomLong(), Ids.SLOTS);
-      int slot =
-          (from + Long.numberOfTrailingZeros(Long.rotateRight(~target.takenSlots, from)))
-              % Ids.SLOTS;
+  /** Takes a slot and reads it as absent (I4), or returns 0 if there is no room. */
+  private long claim(@Nullable Target target, int bytes) {
+    while (target != null && target.hasRoom(bytes)) {
+      int slot = Long.numberOfTrailingZeros(~target.takenSlots);
       long id = Ids.of(target.page, slot);
       target.takenSlots |= 1L << slot;
       if (target.wasEmpty) {

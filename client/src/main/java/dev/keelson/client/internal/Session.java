@@ -325,7 +325,11 @@ final class Session {
     }
     String objection =
         succession.objection(
-            cache.identity(), from.address, welcome.identity(), welcome.gateways(), changes.through());
+            cache.identity(),
+            from.address,
+            welcome.identity(),
+            welcome.gateways(),
+            changes.through());
     if (objection != null) {
       drop(from, objection, false);
       return;

@@ -17,6 +17,7 @@ final class Space {
    */
   private static final int BATCHES_A_SHARD = 8;
 
+  private static final int MAX_OPEN_PAGES = 1 << 16;
   private static final int MAX_HOMES = 1024;
   private static final int MAX_PAGES_A_HOME = 64;
 
@@ -24,6 +25,9 @@ final class Space {
   private final Cache cache;
   private final long timeoutNanos;
   private final ArrayDeque<Long> empty = new ArrayDeque<>();
+
+  /** This client's pages that have room and are not lent out, with the slots given out so far. */
+  private final LinkedHashMap<Long, Long> open = new LinkedHashMap<>();
 
   /** Partly filled pages, by the page whose overflow they take. */
   private final LinkedHashMap<Long, ArrayDeque<Long>> overflow = new LinkedHashMap<>();
@@ -64,7 +68,24 @@ final class Space {
     return allocated.firstPage();
   }
 
-  /** Borrows a partly filled page, so that this client's transactions do not collide in it. */
+  /** Lends a page to one transaction, and returns its taken slots. Null if it is not open. */
+  @Nullable Long borrow(long page) {
+    try (var _ = session.lock()) {
+      return open.remove(page);
+    }
+  }
+
+  /** Opens a page to later transactions. One that is forgotten only takes no more objects. */
+  void giveBack(long page, long takenSlots) {
+    try (var _ = session.lock()) {
+      open.put(page, takenSlots);
+      if (open.size() > MAX_OPEN_PAGES) {
+        open.pollFirstEntry();
+      }
+    }
+  }
+
+  /** A page that has lately taken this one's overflow, or null. */
   @Nullable Long takeOverflow(long home) {
     try (var _ = session.lock()) {
       ArrayDeque<Long> pages = overflow.get(home);

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * empty, which may be about to receive a restore.
  *
  * <p>Before its first session a client knows only the addresses that it was given. It takes the
- * database of its cache file, or one that lists or answers at a majority of those addresses. With no
- * cache file and no majority, it takes the only database that answers.
+ * database of its cache file, or one that lists or answers at a majority of those addresses. With
+ * no cache file and no majority, it takes the only database that answers.
  */
 final class Succession {
   private final Set<String> given;
@@ -67,7 +67,9 @@ final class Succession {
 
   private @Nullable String objectionAtStart(long own, long identity, List<String> listed) {
     boolean unrivalled =
-        own == 0 && tried.containsAll(given) && answers.values().stream().allMatch(one -> one == identity);
+        own == 0
+            && tried.containsAll(given)
+            && answers.values().stream().allMatch(one -> one == identity);
     return isMajority(listed, given) || isMajority(answeredBy(identity), given) || unrivalled
         ? null
         : "it holds another database than %s. Give the addresses of one cluster's nodes"
@@ -85,7 +87,9 @@ final class Succession {
   }
 
   private List<String> answeredBy(long identity) {
-    return answers.keySet().stream().filter(address -> answers.get(address) == identity).toList();
+    return answers.keySet().stream()
+        .filter(address -> answers.getOrDefault(address, 0L) == identity)
+        .toList();
   }
 
   private static boolean isMajority(Collection<String> some, Set<String> all) {
