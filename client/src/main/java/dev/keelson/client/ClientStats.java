@@ -6,7 +6,7 @@ package dev.keelson.client;
  * @param commits transactions committed, read-only ones included
  * @param retries runs of a body that were thrown away
  * @param hits object reads served from the cache
- * @param misses object reads that waited for a server
+ * @param misses objects that a read, {@code getMany} or {@code prefetch} had to ask a server for
  * @param requests requests sent, heartbeats aside
  * @param reservationWaitNanos time that retries waited for their turn
  * @param reconnects sessions opened after the first

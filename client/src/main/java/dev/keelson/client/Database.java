@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  * and a run that is thrown away may have seen an old (but consistent) picture. They should have no
  * effects outside the transaction. An exception from a body aborts it and reaches the caller only
  * if that run saw every commit acknowledged before the call.
+ *
+ * <p>Inside a body, {@link #update}, {@link #write}, {@link #begin}, {@link #lock}, {@link #watch}
+ * and {@link OpenTransaction#commit} throw {@link IllegalStateException}. A {@link #read} inside an
+ * update sees committed data, and the update commits only if that is still current.
  */
 public interface Database extends AutoCloseable {
   /** Connects with default options to the cluster of these {@code host:port} nodes. */

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** Reads from one consistent picture of the database. For one thread at a time. */
+/** Reads from one consistent picture of the database. Threads that share it take turns. */
 public interface View {
   /** A copy of the object's bytes, or null if it was deleted or never existed. */
   byte @Nullable [] get(long id);
@@ -19,7 +19,8 @@ public interface View {
 
   /**
    * The object as the decoder makes it, or null if it does not exist. The result is cached with
-   * this version of the object and shared between threads, so it must be immutable.
+   * this version of the object and shared between threads, so it must be immutable. An array, a
+   * buffer and the result of a decoder that reads through this view are not cached.
    */
   <T> @Nullable T get(long id, Decoder<T> decoder);
 

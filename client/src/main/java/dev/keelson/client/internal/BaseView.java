@@ -3,6 +3,7 @@ package dev.keelson.client.internal;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.View;
 import dev.keelson.protocol.Ids;
+import java.nio.Buffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -11,7 +12,10 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Every way to read, in terms of one: pointing the cursor at an object. */
+/**
+ * Every way to read, in terms of one: pointing the cursor at an object. Each public method of a
+ * view holds {@link #viewLock}, which is taken before the client's lock.
+ */
 abstract class BaseView implements View {
   /** The number at which the cursor shows a value that the transaction itself has written. */
   static final long UNCOMMITTED = -1;
@@ -26,6 +30,7 @@ abstract class BaseView implements View {
 
   final Session session;
   final Cache cache;
+  final ViewLock viewLock = new ViewLock();
   final Cursor at = new Cursor();
 
   /** The page of the last object located, if it is cached. */
@@ -46,54 +51,68 @@ abstract class BaseView implements View {
 
   @Override
   public final byte @Nullable [] get(long id) {
-    return find(id) ? at.copyOfValue() : null;
+    try (var _ = viewLock.acquire()) {
+      return find(id) ? at.copyOfValue() : null;
+    }
   }
 
   @Override
   public final int read(long id, byte[] into) {
-    if (!find(id)) {
-      return -1;
+    try (var _ = viewLock.acquire()) {
+      if (!find(id)) {
+        return -1;
+      }
+      System.arraycopy(at.bytes, at.offset, into, 0, Math.min(at.length, into.length));
+      return at.length;
     }
-    System.arraycopy(at.bytes, at.offset, into, 0, Math.min(at.length, into.length));
-    return at.length;
   }
 
   @Override
   public final <T> @Nullable T get(long id, Decoder<T> decoder) {
-    return find(id) ? decode(id, decoder) : null;
+    try (var _ = viewLock.acquire()) {
+      return find(id) ? decode(id, decoder) : null;
+    }
   }
 
   @Override
   public List<byte @Nullable []> getMany(long... ids) {
-    List<byte @Nullable []> values = new ArrayList<>(ids.length);
-    for (long id : ids) {
-      values.add(get(id));
+    try (var _ = viewLock.acquire()) {
+      List<byte @Nullable []> values = new ArrayList<>(ids.length);
+      for (long id : ids) {
+        values.add(get(id));
+      }
+      return values;
     }
-    return values;
   }
 
   @Override
   public final long version(long id) {
-    if (!isObject(id)) {
-      return 0;
+    try (var _ = viewLock.acquire()) {
+      if (!isObject(id)) {
+        return 0;
+      }
+      locate(id, Need.VERSION);
+      return at.number;
     }
-    locate(id, Need.VERSION);
-    return at.number;
   }
 
   @Override
   public final OptionalLong root(String name) {
-    Long id = bucket(Roots.bucketOf(name)).get(name);
-    return id == null ? OptionalLong.empty() : OptionalLong.of(id);
+    try (var _ = viewLock.acquire()) {
+      Long id = bucket(Roots.bucketOf(name)).get(name);
+      return id == null ? OptionalLong.empty() : OptionalLong.of(id);
+    }
   }
 
   @Override
   public final Map<String, Long> roots() {
-    Map<String, Long> roots = new TreeMap<>();
-    for (int slot = 0; slot < Ids.SLOTS; slot++) {
-      roots.putAll(bucket(Ids.of(Ids.ROOT_PAGE, slot)));
+    try (var _ = viewLock.acquire()) {
+      Map<String, Long> roots = new TreeMap<>();
+      for (int slot = 0; slot < Ids.SLOTS; slot++) {
+        roots.putAll(bucket(Ids.of(Ids.ROOT_PAGE, slot)));
+      }
+      return Collections.unmodifiableMap(roots);
     }
-    return Collections.unmodifiableMap(roots);
   }
 
   final Map<String, Long> bucket(long id) {
@@ -117,12 +136,19 @@ abstract class BaseView implements View {
     if (kept != null) {
       return (T) kept;
     }
+    int reentries = viewLock.reentries();
     T value = decoder.decode(at.copyOfValue());
-    if (holder != null && value != null) {
+    // A decoder that used the view made its value from more than this one version.
+    if (holder != null && value != null && viewLock.reentries() == reentries && !isMutable(value)) {
       try (var _ = session.lock()) {
         cache.keepDecoded(id, number, decoder, value);
       }
     }
     return value;
+  }
+
+  /** Whether the value is of a kind that can never be shared safely. */
+  private static boolean isMutable(Object value) {
+    return value.getClass().isArray() || value instanceof Buffer;
   }
 }

@@ -32,6 +32,7 @@ public final class Client implements Database {
   final Fetcher fetcher;
   final Committer committer;
   final Runner runner;
+  final Bodies bodies;
   final long timeoutNanos;
 
   private final Locks locks;
@@ -49,6 +50,7 @@ public final class Client implements Database {
     locks = new Locks(session, registrar, timeoutNanos);
     watches = new Watches(session, fetcher, timeoutNanos);
     committer = new Committer(session, registrar, locks, timeoutNanos);
+    bodies = new Bodies(platform);
     runner = new Runner(this, session);
     session.addTenant(locks);
     session.addTenant(watches);
@@ -80,11 +82,13 @@ public final class Client implements Database {
 
   @Override
   public <T extends @Nullable Object> T update(Function<Transaction, T> body) {
+    bodies.checkOutside("update");
     return this.<T>inOneHistory(cache -> runner.<T>update(cache, body).value());
   }
 
   @Override
   public long write(Consumer<Transaction> body) {
+    bodies.checkOutside("write");
     Function<Transaction, Boolean> run =
         tx -> {
           body.accept(tx);
@@ -95,6 +99,7 @@ public final class Client implements Database {
 
   @Override
   public OpenTransaction begin() {
+    bodies.checkOutside("begin");
     return inOneHistory(
         cache ->
             new Tx(this, cache, fetcher.sync(cache, fetcher.newDeadline()), Tx.Start.FRESH, true));
@@ -121,6 +126,7 @@ public final class Client implements Database {
 
   @Override
   public Checkout lock(long... ids) {
+    bodies.checkOutside("lock");
     ObjectSet objects = objects(ids, Limits.LOCKED_OBJECTS, "lock");
     return inOneHistory(cache -> locks.lock(cache, objects));
   }
@@ -133,6 +139,7 @@ public final class Client implements Database {
 
   @Override
   public Watch watch(long[] ids, Consumer<List<Watch.Change>> listener) {
+    bodies.checkOutside("watch");
     ObjectSet objects = objects(ids, Limits.WATCHED_OBJECTS, "watch");
     return inOneHistory(cache -> watches.watch(cache, objects, listener));
   }

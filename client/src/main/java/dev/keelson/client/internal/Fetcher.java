@@ -105,21 +105,36 @@ final class Fetcher {
     }
   }
 
-  /** Caches these objects' values: first their pages, then what is stale, then what is large. */
-  void prefetch(Cache cache, long snapshot, PageMasks wanted) {
+  /**
+   * Caches these objects' values: first their pages, then what is stale, then what is large.
+   *
+   * @return those of them that were not cached
+   */
+  PageMasks prefetch(Cache cache, long snapshot, PageMasks wanted) {
+    PageMasks missed = new PageMasks();
     List<Ask> asks = new ArrayList<>();
     try (var _ = session.lock()) {
       for (int i = 0; i < wanted.pageCount(); i++) {
         Page page = cache.page(wanted.page(i));
+        long slots = wanted.mask(i);
         if (page == null || page.verified() < snapshot) {
           asks.add(wholePage(wanted.page(i), page, snapshot));
+        } else {
+          slots = lacking(cache, page, snapshot, slots, true);
+        }
+        if (slots != 0) {
+          missed.addAt(missed.indexOf(wanted.page(i)), slots);
         }
       }
+    }
+    if (missed.pageCount() == 0) {
+      return missed;
     }
     fetchPages(cache, snapshot, asks);
     fetchAll(cache, snapshot, missingValues(cache, snapshot, wanted, false), Batching.PARTS);
     List<Ask> alone = missingValues(cache, snapshot, wanted, true);
     fetchAll(cache, snapshot, alone, Batching.LARGE_OBJECTS);
+    return missed;
   }
 
   /** Has these pages tracked, as far as the gateway will. */

@@ -38,7 +38,9 @@ final class OfflineView extends BaseView {
 
   @Override
   public long commitNumber() {
-    earliest = latest;
-    return latest;
+    try (var _ = viewLock.acquire()) {
+      earliest = latest;
+      return latest;
+    }
   }
 }

@@ -34,6 +34,9 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
   @SuppressWarnings("UnusedVariable") // Storing it is what makes reading ahead happen.
   private int loaded;
 
+  /** Objects that a prefetch counted as misses, until their first reads, which are no hits. */
+  private @Nullable PageMasks prefetched;
+
   private boolean ended;
   private long endedNanos;
   private long hits;
@@ -92,8 +95,10 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
         && (at.length != Cursor.WITHHELD || need != Need.VALUE);
   }
 
-  final void countHit() {
-    hits++;
+  final void countHit(long id) {
+    if (prefetched == null || !prefetched.remove(id)) {
+      hits++;
+    }
   }
 
   /** Points the cursor at an object of the page at hand, the slow way. */
@@ -105,58 +110,72 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
       fetched.add(page);
     }
     at.pointAt(found.copy());
-    hits += found.waited() ? 0 : 1;
-    misses += found.waited() ? 1 : 0;
+    if (!found.waited()) {
+      countHit(id);
+    } else if (prefetched == null || !prefetched.remove(id)) {
+      misses++;
+    }
   }
 
   @Override
   public final List<byte @Nullable []> getMany(long... ids) {
-    long stretchPages = Math.max(1, cache.budgetBytes() / STRETCH_SHARE / Limits.PAGE_FILL_BYTES);
-    List<byte @Nullable []> values = new ArrayList<>(ids.length);
-    while (values.size() < ids.length) {
-      PageMasks wanted = new PageMasks();
-      int end = values.size();
-      for (; end < ids.length && wanted.pageCount() <= stretchPages; end++) {
-        want(wanted, ids[end]);
-      }
-      prefetch(wanted);
-      while (values.size() < end) {
-        int to = Math.min(end, values.size() + OVERLAPPED_READS);
-        readAhead(ids, values.size(), to);
-        while (values.size() < to) {
-          values.add(get(ids[values.size()]));
+    try (var _ = viewLock.acquire()) {
+      long stretchPages = Math.max(1, cache.budgetBytes() / STRETCH_SHARE / Limits.PAGE_FILL_BYTES);
+      List<byte @Nullable []> values = new ArrayList<>(ids.length);
+      while (values.size() < ids.length) {
+        PageMasks wanted = new PageMasks();
+        int end = values.size();
+        for (; end < ids.length && wanted.pageCount() <= stretchPages; end++) {
+          want(wanted, ids[end]);
+        }
+        prefetch(wanted);
+        while (values.size() < end) {
+          int to = Math.min(end, values.size() + OVERLAPPED_READS);
+          readAhead(ids, values.size(), to);
+          while (values.size() < to) {
+            values.add(get(ids[values.size()]));
+          }
         }
       }
+      return values;
     }
-    return values;
   }
 
   @Override
   public final void prefetch(long... ids) {
-    PageMasks wanted = new PageMasks();
-    for (long id : ids) {
-      want(wanted, id);
+    try (var _ = viewLock.acquire()) {
+      PageMasks wanted = new PageMasks();
+      for (long id : ids) {
+        want(wanted, id);
+      }
+      prefetch(wanted);
     }
-    prefetch(wanted);
   }
 
   void prefetch(PageMasks wanted) {
     checkOpen();
-    fetcher.prefetch(cache, snapshot, wanted);
+    PageMasks lacking = fetcher.prefetch(cache, snapshot, wanted);
+    if (lacking.pageCount() > 0) {
+      misses += lacking.size();
+      prefetched = prefetched == null ? new PageMasks() : prefetched;
+      prefetched.addAll(lacking);
+    }
   }
 
   /** Ends the reading. Does nothing the second time. */
   final void endReading() {
-    if (!ended) {
-      ended = true;
-      endedNanos = session.platform.nanoTime();
-      pageId = NO_PAGE;
-      page = null;
-      fetched = null;
-      try (var _ = session.lock()) {
-        cache.close(this);
-        session.counters.hits += hits;
-        session.counters.misses += misses;
+    try (var _ = viewLock.acquire()) {
+      if (!ended) {
+        ended = true;
+        endedNanos = session.platform.nanoTime();
+        pageId = NO_PAGE;
+        page = null;
+        fetched = null;
+        try (var _ = session.lock()) {
+          cache.close(this);
+          session.counters.hits += hits;
+          session.counters.misses += misses;
+        }
       }
     }
   }

@@ -64,6 +64,25 @@ final class PageMasks {
     addAt(indexOf(Ids.page(id)), Ids.bit(id));
   }
 
+  /** Tells whether the object was in the set. */
+  boolean remove(long id) {
+    int index = cells[cellOf(Ids.page(id))] - 1;
+    if (index < 0 || (masks[index] & Ids.bit(id)) == 0) {
+      return false;
+    }
+    masks[index] &= ~Ids.bit(id);
+    return true;
+  }
+
+  /** The number of objects. */
+  int size() {
+    int size = 0;
+    for (int i = 0; i < count; i++) {
+      size += Long.bitCount(masks[i]);
+    }
+    return size;
+  }
+
   void addAll(PageMasks other) {
     for (int i = 0; i < other.count; i++) {
       addAt(indexOf(other.pages[i]), other.masks[i]);

@@ -19,7 +19,7 @@ final class PinnedView extends OnlineView implements Snapshot {
   void locate(long id, Need need) {
     turnTo(id);
     if (isCached(id, need)) {
-      countHit();
+      countHit(id);
     } else {
       load(id, need);
     }

@@ -25,6 +25,11 @@ public interface Platform {
   /** Starts a thread, which may block on signals. */
   void start(String name, Runnable task);
 
+  /** What tells the calling thread from the client's other threads. */
+  default Object currentThread() {
+    return Thread.currentThread();
+  }
+
   /** Makes a signal for the calling thread to wait on. */
   Signal newSignal();
 

@@ -58,7 +58,7 @@ class Run extends OnlineView {
     }
     boolean first = (reads.mask(pageIndex) & Ids.bit(id)) == 0 && need != Need.EXISTENCE;
     if (isCached(id, need) && !(first && at.hot)) {
-      countHit();
+      countHit(id);
     } else {
       locateSlowly(id, need, first);
     }
@@ -71,12 +71,14 @@ class Run extends OnlineView {
   /** A run that stands never shows a stale number. A read-only one then stays at that number. */
   @Override
   public final long commitNumber() {
-    if (!isConfirmed() && !isKnownStale()) {
-      checkOpen();
-      catchUp();
+    try (var _ = viewLock.acquire()) {
+      if (!isConfirmed() && !isKnownStale()) {
+        checkOpen();
+        catchUp();
+      }
+      numberShown = true;
+      return snapshot();
     }
-    numberShown = true;
-    return snapshot();
   }
 
   @Override
@@ -246,7 +248,7 @@ class Run extends OnlineView {
       }
     }
     if (isCached(id, need)) {
-      countHit();
+      countHit(id);
     } else {
       try {
         load(id, need);

@@ -131,11 +131,11 @@ final class Runner {
   }
 
   /** Returns null if the body threw because of what it had read. */
-  private static <R extends Run, T extends @Nullable Object> @Nullable Returned<T> run(
+  private <R extends Run, T extends @Nullable Object> @Nullable Returned<T> run(
       R run, Function<? super R, T> body, Deadline deadline) {
     T value;
     try {
-      value = deadline.excluding(() -> body.apply(run));
+      value = deadline.excluding(() -> client.bodies.<T>run(run, () -> body.apply(run)));
     } catch (Throwable thrown) {
       run.endBy(deadline);
       if (!run.wasInterrupted() && stands(thrown, run)) {

@@ -80,14 +80,18 @@ final class Tx extends Run implements OpenTransaction {
 
   @Override
   public long create(byte[] value, long near) {
-    WriteSet.checkSize(value);
-    return add(placement().near(near, value.length), value);
+    try (var _ = viewLock.acquire()) {
+      WriteSet.checkSize(value);
+      return add(placement().near(near, value.length), value);
+    }
   }
 
   @Override
   public long createApart(byte[] value) {
-    WriteSet.checkSize(value);
-    return add(placement().apart(value.length), value);
+    try (var _ = viewLock.acquire()) {
+      WriteSet.checkSize(value);
+      return add(placement().apart(value.length), value);
+    }
   }
 
   /** Creates an object under an id of the caller's choice, in a page that has been handed out. */
@@ -100,27 +104,33 @@ final class Tx extends Run implements OpenTransaction {
 
   @Override
   public void put(long id, byte[] value) {
-    readExisting(id);
-    writes.put(id, Write.Kind.PUT, value);
+    try (var _ = viewLock.acquire()) {
+      readExisting(id);
+      writes.put(id, Write.Kind.PUT, value);
+    }
   }
 
   @Override
   public void overwrite(long id, byte[] value) {
-    Write earlier = writes.get(id);
-    if (!isObject(id) || !inspect(id).exists()) {
-      readExisting(id); // Finding it absent is a read.
+    try (var _ = viewLock.acquire()) {
+      Write earlier = writes.get(id);
+      if (!isObject(id) || !inspect(id).exists()) {
+        readExisting(id); // Finding it absent is a read.
+      }
+      if (earlier == null) {
+        remember(id);
+      }
+      writes.put(id, earlier == null ? Write.Kind.BLIND : earlier.kind(), value);
+      overwritten.add(id);
     }
-    if (earlier == null) {
-      remember(id);
-    }
-    writes.put(id, earlier == null ? Write.Kind.BLIND : earlier.kind(), value);
-    overwritten.add(id);
   }
 
   @Override
   public void delete(long id) {
-    readExisting(id);
-    writes.put(id, Write.Kind.DELETE, NO_VALUE);
+    try (var _ = viewLock.acquire()) {
+      readExisting(id);
+      writes.put(id, Write.Kind.DELETE, NO_VALUE);
+    }
   }
 
   @Override
@@ -139,38 +149,47 @@ final class Tx extends Run implements OpenTransaction {
 
   @Override
   public long commit() {
-    checkOpen();
-    endBy(fetcher.newDeadline());
-    long number = tryCommit(null);
-    if (number == CONFLICT) {
-      throw conflict();
+    client.bodies.checkOutside("commit");
+    try (var _ = viewLock.acquire()) {
+      checkOpen();
+      endBy(fetcher.newDeadline());
+      long number = tryCommit(null);
+      if (number == CONFLICT) {
+        throw conflict();
+      }
+      return number;
     }
-    return number;
   }
 
   @Override
   public boolean isDoomed() {
-    checkOpen();
-    try {
-      return isKnownStale() || !catchUp();
-    } catch (HistoryChangedException e) {
-      return true;
+    try (var _ = viewLock.acquire()) {
+      checkOpen();
+      try {
+        return isKnownStale() || !catchUp();
+      } catch (HistoryChangedException e) {
+        return true;
+      }
     }
   }
 
   @Override
   public void abort() {
-    end(false);
+    try (var _ = viewLock.acquire()) {
+      end(false);
+    }
   }
 
   /** Only the application closes one, so nothing looks at what it read after this. */
   @Override
   public void close() {
-    abort();
-    if (seen != null) {
-      cache.giveBack(reads);
-      cache.giveBack(seen);
-      seen = null;
+    try (var _ = viewLock.acquire()) {
+      abort();
+      if (seen != null) {
+        cache.giveBack(reads);
+        cache.giveBack(seen);
+        seen = null;
+      }
     }
   }
 
@@ -244,13 +263,26 @@ final class Tx extends Run implements OpenTransaction {
 
   @Override
   void onFirstRead(long id) {
-    if (readCount == Limits.TRANSACTION_READS) {
+    countReads(1);
+    remember(id);
+  }
+
+  /** Makes the commit depend on objects that were read elsewhere, at this snapshot or later. */
+  void dependOn(PageMasks objects) {
+    try (var _ = viewLock.acquire()) {
+      checkOpen();
+      countReads(objects.without(reads).size());
+      reads.addAll(objects);
+    }
+  }
+
+  private void countReads(int more) {
+    if (readCount + more > Limits.TRANSACTION_READS) {
       throw new LimitExceededException(
           "A transaction that can write reads at most %d objects. Use read or snapshot for more."
               .formatted(Limits.TRANSACTION_READS));
     }
-    readCount++;
-    remember(id);
+    readCount += more;
   }
 
   @Override
@@ -305,12 +337,14 @@ final class Tx extends Run implements OpenTransaction {
   }
 
   private void changeRoots(String name, Consumer<Map<String, Long>> change) {
-    long id = Roots.bucketOf(name);
-    Map<String, Long> before = bucket(id);
-    Map<String, Long> after = new TreeMap<>(before);
-    change.accept(after);
-    if (!after.equals(before)) {
-      writes.put(id, Write.Kind.PUT, Roots.encode(after));
+    try (var _ = viewLock.acquire()) {
+      long id = Roots.bucketOf(name);
+      Map<String, Long> before = bucket(id);
+      Map<String, Long> after = new TreeMap<>(before);
+      change.accept(after);
+      if (!after.equals(before)) {
+        writes.put(id, Write.Kind.PUT, Roots.encode(after));
+      }
     }
   }
 

@@ -50,6 +50,7 @@ public class CachedRead {
   private final byte[] into = new byte[SyntheticGateway.OBJECT_BYTES];
   private Database db;
   private int pages;
+  private long missesOfFilling;
 
   @Setup(Level.Trial)
   public void fillCache() {
@@ -58,11 +59,12 @@ public class CachedRead {
     try (Snapshot view = db.snapshot()) {
       view.prefetch(SyntheticGateway.pages(0, pages));
     }
+    missesOfFilling = db.stats().misses();
   }
 
   @TearDown(Level.Trial)
   public void checkAllWereHits() {
-    if (db.stats().misses() != 0) {
+    if (db.stats().misses() != missesOfFilling) {
       throw new IllegalStateException("Not all reads were cached: " + db.stats());
     }
     db.close();

@@ -107,6 +107,11 @@ public final class Workstation implements Platform {
   }
 
   @Override
+  public Object currentThread() {
+    return Objects.requireNonNull(running, "only a workstation's thread can call the client");
+  }
+
+  @Override
   public Signal newSignal() {
     return new Waiter();
   }
