@@ -82,7 +82,8 @@ final class Fetches {
     } else if (!feed.ledger().topology().hasShard(shard)) {
       sessions.answer(session, call, new Reply.Scanned(List.of(), 0));
     } else {
-      PeerMessage.RangeAt range = new PeerMessage.RangeAt(request.snapshot(), request.fromId(), 0);
+      PeerMessage.RangeAt range =
+          new PeerMessage.RangeAt(request.snapshot(), request.fromId(), ShardReader.LIVE_OBJECTS);
       admit(
           session,
           call,
@@ -119,7 +120,7 @@ final class Fetches {
   private Reply scanned(int shard, ReadResult result) {
     boolean more = feed.ledger().topology().hasShard(shard + 1);
     return new Reply.Scanned(
-        result.versions().stream().filter(version -> version.kind() == Version.Kind.VALUE).toList(),
+        result.versions(),
         result.nextId() != 0 || !more ? result.nextId() : Ids.firstOf(shard + 1));
   }
 

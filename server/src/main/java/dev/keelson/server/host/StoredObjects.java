@@ -13,6 +13,11 @@ public interface StoredObjects {
     scan(fromId, toId, visitor);
   }
 
+  /** The same as {@link #scan}, but it need not visit deleted objects. */
+  default void scanLive(long fromId, long toId, ObjectVisitor visitor) {
+    scan(fromId, toId, visitor);
+  }
+
   /**
    * Whether reading this page's versions after a commit number would now be quick, and all but
    * surely not wait. Never waits.

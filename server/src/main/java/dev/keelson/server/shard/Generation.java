@@ -3,7 +3,7 @@ package dev.keelson.server.shard;
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.host.ObjectVisitor;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -48,6 +48,7 @@ final class Generation {
 
   private final ChunkSupply supply;
   private final Long2LongOpenHashMap heads;
+  private final PageSet pages = new PageSet();
   private byte[][] chunks = {new byte[FIRST_CHUNK_BYTES]};
   private int used;
   private long bytes;
@@ -59,7 +60,7 @@ final class Generation {
   }
 
   long bytes() {
-    return bytes + 32L * heads.size();
+    return bytes + 32L * heads.size() + pages.bytes();
   }
 
   int pages() {
@@ -78,8 +79,11 @@ final class Generation {
     }
     LONG.set(chunk, used, id);
     LONG.set(chunk, used + NUMBER, number);
-    LONG.set(
-        chunk, used + PREVIOUS, heads.put(Ids.page(id), (long) (chunks.length - 1) << 32 | used));
+    long previous = heads.put(Ids.page(id), (long) (chunks.length - 1) << 32 | used);
+    if (previous == NOWHERE) {
+      pages.add(Ids.page(id));
+    }
+    LONG.set(chunk, used + PREVIOUS, previous);
     INT.set(chunk, used + LENGTH, deleted ? ObjectVisitor.DELETED : value.length);
     System.arraycopy(value, 0, chunk, used + VALUE, value.length);
     used += size;
@@ -96,12 +100,17 @@ final class Generation {
     return new Chain(chunks, heads.get(page));
   }
 
+  /** The first pages of a range that have versions here, in order. */
+  long[] pagesIn(long fromPage, long toPage, int most) {
+    LongArrayList found = new LongArrayList();
+    pages.forEachFrom(fromPage, page -> page < toPage && found.add(page) && found.size() < most);
+    return found.toLongArray();
+  }
+
   /** Visits each object's newest version in id order. Any thread may, once nothing is added. */
   void forEachNewest(IntPredicate wantsShard, ObjectVisitor visitor) {
-    long[] pages = heads.keySet().toLongArray();
-    LongArrays.radixSort(pages);
     long[] places = new long[Ids.SLOTS];
-    for (long page : pages) {
+    for (long page : pagesIn(0, Long.MAX_VALUE, Integer.MAX_VALUE)) {
       if (!wantsShard.test(Ids.shardOfPage(page))) {
         continue;
       }

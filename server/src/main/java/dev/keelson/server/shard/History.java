@@ -68,7 +68,22 @@ final class History {
       for (Generation generation : newestFirst) {
         chains.add(generation.chain(page));
       }
-      return new PageSource(page, chains, Objects.requireNonNull(oldest.stored));
+      return new PageSource(page, chains, stored());
+    }
+
+    StoredObjects stored() {
+      return Objects.requireNonNull(oldest.stored);
+    }
+
+    /** The first pages of a range that have versions in memory, in order. */
+    List<PageSource> recentPages(long fromPage, long toPage, int most) {
+      return newestFirst.stream()
+          .flatMapToLong(generation -> Arrays.stream(generation.pagesIn(fromPage, toPage, most)))
+          .sorted()
+          .distinct()
+          .limit(most)
+          .mapToObj(this::page)
+          .toList();
     }
 
     void close() {

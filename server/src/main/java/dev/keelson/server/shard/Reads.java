@@ -20,7 +20,6 @@ import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +40,9 @@ final class Reads {
   /** In one tick. It keeps the logic's thread to its own work when misses are many. */
   private static final int MAX_PAGES_ON_THE_SPOT = 64;
 
+  /** What a range counts as, among the pages in flight. */
   private static final int RANGE_PAGES = 256;
+
   private static final int RANGE_BYTES = 1 << 20;
 
   private record Waiting(int from, Read read, long deadlineMicros) {}
@@ -155,39 +156,8 @@ final class Reads {
   }
 
   private void readRange(Waiting request, RangeAt range, History.Picture picture) {
-    int shard = request.read.shard();
-    long shardEnd = Ids.pageOf(shard, feed.ledger().shard(shard).nextPage());
-    long end = Math.min(shardEnd, Ids.page(range.fromId()) + RANGE_PAGES);
-    List<PageSource> sources =
-        LongStream.range(Ids.page(range.fromId()), end).mapToObj(picture::page).toList();
-    long call = request.read.call();
-    run(
-        request,
-        sources.size(),
-        List.of(picture),
-        () -> gatherRange(call, range, sources, end == shardEnd ? 0 : Ids.of(end, 0)));
-  }
-
-  private static ReadResult gatherRange(
-      long call, RangeAt range, List<PageSource> sources, long idAfter) {
-    PageSource.Budget budget = new PageSource.Budget(RANGE_BYTES);
-    List<Version> versions = new ArrayList<>();
-    for (PageSource source : sources) {
-      long mask =
-          source.page() == Ids.page(range.fromId()) ? -Ids.bit(range.fromId()) : Ids.ALL_SLOTS;
-      for (Version version :
-          source.read(mask, range.snapshot(), range.since(), Integer.MAX_VALUE, budget)) {
-        if (version.kind() != Version.Kind.WITHHELD) {
-          versions.add(version);
-        } else if (versions.isEmpty()) {
-          // Later slots took the budget. Every reply must make progress.
-          versions.add(Objects.requireNonNull(source.readOne(version.id(), range.snapshot())));
-        } else {
-          return new ReadResult(call, Status.OK, versions, version.id());
-        }
-      }
-    }
-    return new ReadResult(call, Status.OK, versions, idAfter);
+    RangeRead read = new RangeRead(request.read.shard(), range, picture);
+    run(request, RANGE_PAGES, List.of(picture), () -> read.gather(request.read.call()));
   }
 
   private void readExactly(Waiting request, Exactly wanted) {

@@ -24,6 +24,9 @@ import java.util.function.Consumer;
  * declines or is slow. The first good answer wins.
  */
 public final class ShardReader {
+  /** As the {@code since} of a range, it asks for all objects that exist, and no deletions. */
+  public static final long LIVE_OBJECTS = -1;
+
   private static final long HEDGE_MICROS = 100_000;
   private static final long AFTER_DECLINE_MICROS = 20_000;
   private static final long AFTER_SILENCE_MICROS = 1_000_000;

@@ -1,0 +1,112 @@
+package dev.keelson.server.shard;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Version;
+import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.wire.PeerMessage.RangeAt;
+import dev.keelson.server.wire.PeerMessage.ReadResult;
+import dev.keelson.server.wire.PeerMessage.Status;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * One answer of a scan or a shard copy. It visits only pages that hold something, so a gap in the
+ * page numbers costs nothing.
+ *
+ * <p>It is made on the logic's thread, which finds the next pages that have versions in memory.
+ * {@link #gather} runs on any thread, and scans the store between those pages.
+ */
+final class RangeRead {
+  private static final int MAX_RECENT_PAGES = 2048;
+  private static final int MAX_BYTES = 1 << 20;
+  private static final int VERSION_OVERHEAD_BYTES = 32;
+
+  /** Bounds the time of an answer that leaves out most of what it visits. */
+  private static final int MAX_VISITS = 1 << 20;
+
+  private final RangeAt range;
+  private final StoredObjects stored;
+  private final List<PageSource> recent;
+  private final long shardEndId;
+  private final List<Version> versions = new ArrayList<>();
+
+  /** Where this answer ends. It moves down if the answer fills up. */
+  private long endId;
+
+  private long bytes;
+  private int visits;
+
+  RangeRead(int shard, RangeAt range, History.Picture picture) {
+    this.range = range;
+    stored = picture.stored();
+    shardEndId = Ids.firstOf(shard + 1);
+    recent =
+        picture.recentPages(Ids.page(range.fromId()), Ids.page(shardEndId), MAX_RECENT_PAGES + 1);
+    endId = recent.size() > MAX_RECENT_PAGES ? Ids.of(recent.getLast().page(), 0) : shardEndId;
+  }
+
+  ReadResult gather(long call) {
+    long nextId = range.fromId();
+    for (int i = 0; i < recent.size() && nextId < endId; i++) {
+      long pageStart = Ids.of(recent.get(i).page(), 0);
+      addStored(nextId, pageStart);
+      if (pageStart < endId) {
+        addPage(recent.get(i), Math.max(nextId, pageStart));
+      }
+      nextId = pageStart + Ids.SLOTS;
+    }
+    addStored(nextId, endId);
+    return new ReadResult(call, Status.OK, versions, endId == shardEndId ? 0 : endId);
+  }
+
+  private void addStored(long fromId, long toId) {
+    if (fromId >= Math.min(toId, endId)) {
+      return;
+    } else if (range.since() == ShardReader.LIVE_OBJECTS) {
+      stored.scanLive(fromId, toId, this::visit);
+    } else {
+      stored.scanNewer(fromId, toId, range.since(), this::visit);
+    }
+  }
+
+  private boolean visit(long id, long number, byte[] value, int offset, int length) {
+    if (bytes >= MAX_BYTES || ++visits > MAX_VISITS) {
+      endId = id;
+      return false;
+    }
+    if (number > range.since() && number <= range.snapshot()) {
+      add(
+          length == ObjectVisitor.DELETED
+              ? Version.deleted(id, number)
+              : Version.value(id, number, Arrays.copyOfRange(value, offset, offset + length)));
+    }
+    return true;
+  }
+
+  private void addPage(PageSource source, long fromId) {
+    PageSource.Budget budget = new PageSource.Budget(MAX_BYTES - bytes);
+    for (Version version :
+        source.read(-Ids.bit(fromId), range.snapshot(), range.since(), Integer.MAX_VALUE, budget)) {
+      boolean withheld = version.kind() == Version.Kind.WITHHELD;
+      if (withheld && versions.isEmpty()) {
+        // Later slots took the budget. Every answer must make progress.
+        add(Objects.requireNonNull(source.readOne(version.id(), range.snapshot())));
+      } else if (withheld || bytes >= MAX_BYTES) {
+        endId = version.id();
+        return;
+      } else {
+        add(version);
+      }
+    }
+  }
+
+  private void add(Version version) {
+    if (version.kind() != Version.Kind.DELETED || range.since() != ShardReader.LIVE_OBJECTS) {
+      versions.add(version);
+      bytes += VERSION_OVERHEAD_BYTES + version.bytes().length;
+    }
+  }
+}
