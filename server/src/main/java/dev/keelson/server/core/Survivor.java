@@ -10,6 +10,8 @@ import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.LogSnapshot;
+import dev.keelson.server.wire.SnapshotAssembler;
+import dev.keelson.server.wire.SnapshotPiece;
 import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.WalRecord;
 import java.util.ArrayList;
@@ -44,11 +46,18 @@ final class Survivor {
     LogSnapshot base = image == null ? null : image.log();
     List<LogEntry> tail = new ArrayList<>();
     List<Staged> staged = new ArrayList<>();
+    SnapshotAssembler pieces = new SnapshotAssembler();
     for (WalRecord record : disk.log()) {
       switch (record) {
         case WalRecord.Snapshot(LogSnapshot snapshot) -> {
           base = snapshot;
           tail.clear();
+        }
+        case WalRecord.Piece(SnapshotPiece piece) -> {
+          if (pieces.add(piece) instanceof LogSnapshot snapshot) {
+            base = snapshot;
+            tail.clear();
+          }
         }
         case WalRecord.Entries(long first, List<LogEntry> entries) -> {
           int kept = (int) (first - 1 - Objects.requireNonNull(base).index());

@@ -14,6 +14,8 @@ import dev.keelson.server.wire.PeerMessage.Install;
 import dev.keelson.server.wire.PeerMessage.Present;
 import dev.keelson.server.wire.PeerMessage.ToLog;
 import dev.keelson.server.wire.PeerMessage.Vote;
+import dev.keelson.server.wire.SnapshotAssembler;
+import dev.keelson.server.wire.SnapshotPiece;
 import dev.keelson.server.wire.WalRecord;
 import java.util.List;
 import java.util.Objects;
@@ -49,6 +51,7 @@ public final class Raft {
   private final StateMachine machine;
   private final RaftLog log;
   private final Waiters applyWaiters = new Waiters();
+  private final SnapshotAssembler replayedPieces = new SnapshotAssembler();
   private final long boot;
 
   /** Keeps terms from repeating when every disk has been rolled back. */
@@ -83,6 +86,11 @@ public final class Raft {
       case WalRecord.Snapshot(LogSnapshot snapshot) -> {
         log.replayBase(snapshot.index(), snapshot.term(), snapshot.voters());
         restore(snapshot);
+      }
+      case WalRecord.Piece(SnapshotPiece piece) -> {
+        if (replayedPieces.add(piece) instanceof LogSnapshot snapshot) {
+          replay(new WalRecord.Snapshot(snapshot));
+        }
       }
       case WalRecord.Stage _ -> {}
     }

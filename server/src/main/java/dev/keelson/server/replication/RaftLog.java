@@ -5,6 +5,7 @@ import static dev.keelson.server.support.Context.check;
 import dev.keelson.server.support.Context;
 import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.LogSnapshot;
+import dev.keelson.server.wire.SnapshotPiece;
 import dev.keelson.server.wire.WalRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,7 +109,12 @@ final class RaftLog {
 
   void write(LogSnapshot snapshot) {
     replayBase(snapshot.index(), snapshot.term(), snapshot.voters());
-    context.log(new WalRecord.Snapshot(snapshot), snapshot.state().length);
+    int offset = 0;
+    do {
+      SnapshotPiece piece = SnapshotPiece.of(snapshot, offset);
+      context.log(new WalRecord.Piece(piece), piece.bytes().length);
+      offset = piece.end();
+    } while (offset < snapshot.state().length);
     noteWhenDurable();
   }
 

@@ -22,4 +22,8 @@ public sealed interface WalRecord {
 
   @Tag(4)
   record Stage(Staged staged) implements WalRecord {}
+
+  /** Part of a snapshot. With its last piece it acts as a {@link Snapshot}, and not before. */
+  @Tag(5)
+  record Piece(SnapshotPiece piece) implements WalRecord {}
 }

@@ -29,7 +29,10 @@ final class DataFolder implements Closeable {
     void furnish(DataFolder folder) throws IOException;
   }
 
-  static final int FORMAT = 3;
+  static final int FORMAT = 4;
+
+  /** The first release's format. Its files are read as they are. */
+  private static final int RELEASED_FORMAT = 3;
 
   private static final Pattern VERSION = Pattern.compile("keelson data folder, format (\\d+)\n");
   private static final Pattern OWNER =
@@ -165,10 +168,11 @@ final class DataFolder implements Closeable {
     String text = Files.readString(markerIn(path), StandardCharsets.ISO_8859_1);
     Matcher version = VERSION.matcher(text);
     boolean hasVersion = version.lookingAt();
-    if (hasVersion && !version.group(1).equals(Integer.toString(FORMAT))) {
+    boolean released = hasVersion && version.group(1).equals(Integer.toString(RELEASED_FORMAT));
+    if (hasVersion && !released && !version.group(1).equals(Integer.toString(FORMAT))) {
       throw new UnusableFolderException(
-          "%s has format %s, and this version of Keelson reads only format %d"
-              .formatted(path, version.group(1), FORMAT));
+          "%s has format %s, and this version of Keelson reads only formats %d and %d"
+              .formatted(path, version.group(1), RELEASED_FORMAT, FORMAT));
     }
     Matcher owner = OWNER.matcher(hasVersion ? text.substring(version.end()) : "");
     if (!owner.matches()) {
@@ -181,6 +185,10 @@ final class DataFolder implements Closeable {
     database = HexFormat.fromHexDigitsToLong(owner.group(2));
     if (expected != 0) {
       belongTo(expected);
+    }
+    if (released) {
+      // The release must refuse the folder before it holds anything that the release cannot read.
+      DurableFiles.replace(markerIn(path), marker(database));
     }
   }
 

@@ -219,6 +219,7 @@ final class WriteAheadLog implements Closeable {
       case WalRecord.Entries entries ->
           entries.entries().stream().mapToLong(LogEntry::weight).sum();
       case WalRecord.Snapshot snapshot -> snapshot.snapshot().state().length;
+      case WalRecord.Piece piece -> piece.piece().bytes().length;
       case WalRecord.Stage stage -> stage.staged().weight();
     };
   }
