@@ -61,7 +61,7 @@ public sealed interface Reply {
   record Allocated(long firstPage, int pages) implements Reply {}
 
   @Tag(12)
-  record Holder(long client, long lock, String name) implements Reply {}
+  record Holder(String name) implements Reply {}
 
   @Tag(13)
   record Status(NodeStatus status) implements Reply {}

@@ -76,11 +76,19 @@ public sealed interface Request {
    * @param snapshot the number up to which the reads are known to be current
    * @param writes in ascending order of id, at least one
    * @param reservation the one that this attempt holds, or 0
+   * @param lockingClient the incarnation under which the client takes its locks, or 0. It can be an
+   *     earlier one than the id's.
    * @param locks the client's locks that cover something read or written, which must still stand
    */
   @Tag(8)
   record Commit(
-      TxId id, long snapshot, ObjectSet reads, List<Write> writes, long reservation, long[] locks)
+      TxId id,
+      long snapshot,
+      ObjectSet reads,
+      List<Write> writes,
+      long reservation,
+      long lockingClient,
+      long[] locks)
       implements Request {}
 
   /** Gives up a reservation that no commit will end. Not answered. */
@@ -89,7 +97,15 @@ public sealed interface Request {
 
   /** A request that the gateway passes to the sequencer. Each may safely be sent again. */
   sealed interface Sequenced extends Request
-      permits Register, Allocate, Resolve, Reserve, Lock, Unlock, Inspect, Admin.Change {}
+      permits Register,
+          Allocate,
+          Resolve,
+          Reserve,
+          Lock,
+          Unlock,
+          CheckLock,
+          Inspect,
+          Admin.Change {}
 
   /** Asks for a client incarnation. Answered {@link Reply.Registered}. */
   @Tag(10)
@@ -135,6 +151,10 @@ public sealed interface Request {
   /** Answered {@link Reply.Done}. */
   @Tag(15)
   record Unlock(long client, long lock) implements Sequenced {}
+
+  /** Answered {@link Reply.Done} if the lock stands, and otherwise refused as lost. */
+  @Tag(24)
+  record CheckLock(long client, long lock) implements Sequenced {}
 
   /** Asks who has locked an object. Answered {@link Reply.Holder} or, for nobody, Done. */
   @Tag(16)

@@ -23,6 +23,7 @@ class WireTest {
                   ObjectSet.of(130, 131, 1L << 45),
                   List.of(new Write(130, Write.Kind.PUT, new byte[] {1, 2})),
                   0,
+                  5,
                   new long[] {1})),
           new Call(5, new Request.Admin.AddNode(4, "kiel:7400", "dock-ø")));
 

@@ -70,7 +70,7 @@ final class Committer {
         };
     while (true) {
       Incarnation incarnation = registrar.incarnation(tx.cache, caller);
-      long[] lockIds = locks.covering(incarnation, tx.reads, tx.writes.ids());
+      Locks.Claim claim = locks.claim(incarnation, tx.reads, tx.writes.ids());
       caller.checkTime();
       TxId id;
       try (var _ = session.lock()) {
@@ -81,7 +81,8 @@ final class Committer {
         continue;
       }
       long held = reservation == null ? 0 : reservation.id();
-      Request.Commit commit = new Request.Commit(id, tx.snapshot(), reads, writes, held, lockIds);
+      Request.Commit commit =
+          new Request.Commit(id, tx.snapshot(), reads, writes, held, claim.owner(), claim.locks());
       Reply outcome = send(incarnation, commit, onReply, caller);
       if (reservation != null && !(outcome instanceof Reply.Fenced)) {
         reservation.onCommitAnswered();
@@ -106,6 +107,7 @@ final class Committer {
             incarnation.onForgotten();
           }
         }
+        case Refused refused when locks.isOutdated(claim, refused) -> {}
         case Refused refused when refused.reason() != Reason.TOO_OLD ->
             throw Caller.exceptionFor(refused);
         default -> {

@@ -22,9 +22,14 @@ final class Incarnation {
     this.cache = cache;
   }
 
-  /** Whether new work may use it. */
+  /** Whether the cluster still knows it, as far as the client has heard. */
+  boolean isKnown() {
+    return !forgotten && !cache.isVoid();
+  }
+
+  /** Whether new commits may use it. It is replaced before they would queue for its last lanes. */
   boolean isUsable() {
-    return !forgotten && !cache.isVoid() && lanesRetired < Limits.LANES;
+    return isKnown() && lanesRetired < Limits.LANES / 2;
   }
 
   void onForgotten() {

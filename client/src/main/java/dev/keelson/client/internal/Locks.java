@@ -3,26 +3,52 @@ package dev.keelson.client.internal;
 import dev.keelson.client.Checkout;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LockedException;
-import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The client's checkouts. Heartbeats renew them for as long as any is open. */
+/**
+ * The client's checkouts. Heartbeats renew them for as long as any is open.
+ *
+ * <p>They all belong to one incarnation, the <i>owner</i>, which stays the same when commits move
+ * on to a new one. The cluster never forgets an incarnation that holds locks, so the owner changes
+ * only after all its locks have ended.
+ */
 final class Locks implements Session.Tenant {
+  /** What a commit tells the sequencer: whose locks are its own, and which of them it relies on. */
+  static final class Claim {
+    private final Incarnation owner;
+    private final List<Held> relied;
+
+    private Claim(Incarnation owner, List<Held> relied) {
+      this.owner = owner;
+      this.relied = relied;
+    }
+
+    long owner() {
+      return owner.id;
+    }
+
+    long[] locks() {
+      return relied.stream().mapToLong(held -> held.lock).toArray();
+    }
+  }
+
   private final Session session;
   private final Registrar registrar;
   private final long timeoutNanos;
-  private final Set<Held> open = new LinkedHashSet<>();
+  private final SequencedSet<Held> open = new LinkedHashSet<>();
 
   /** Unconfirmed releases. They are repeated, or the client's heartbeats would keep them held. */
   private final Set<Held> releasing = new LinkedHashSet<>();
 
+  private @Nullable Incarnation owner;
   private long lastLock;
 
   Locks(Session session, Registrar registrar, long timeoutNanos) {
@@ -51,13 +77,17 @@ final class Locks implements Session.Tenant {
           return false;
         }
       }
-      long id = Ids.of(objects.page(0), Long.numberOfTrailingZeros(objects.mask(0)));
-      Reply.Holder holder = holder(id);
-      // A client's locks lapse together, so an earlier one on the same object vouches for this one.
-      return holder != null
-          && !incarnation.cache.isVoid()
-          && holder.client() == incarnation.id
-          && holder.lock() <= lock;
+      try {
+        Request check = new Request.CheckLock(incarnation.id, lock);
+        Reply reply = new Caller(session, timeoutNanos).call(incarnation.cache, check);
+        if (isRefused(reply, Reply.Reason.LOCK_LOST)) {
+          return false;
+        }
+        Caller.expect(reply, Reply.Done.class);
+        return true;
+      } catch (HistoryChangedException e) {
+        return false;
+      }
     }
 
     @Override
@@ -73,16 +103,16 @@ final class Locks implements Session.Tenant {
   Checkout lock(Cache cache, ObjectSet objects) {
     Caller caller = new Caller(session, timeoutNanos);
     while (true) {
-      Incarnation incarnation = registrar.incarnation(cache, caller);
+      Incarnation current = registrar.incarnation(cache, caller);
       Held held;
       try (var _ = session.lock()) {
-        held = new Held(incarnation, ++lastLock, objects);
+        held = new Held(ownerOr(current), ++lastLock, objects);
         open.add(held);
         updateLease();
       }
       Reply reply = null;
       try {
-        reply = caller.call(cache, new Request.Lock(incarnation.id, held.lock, objects));
+        reply = caller.call(cache, new Request.Lock(held.incarnation.id, held.lock, objects));
       } finally {
         try (var _ = session.lock()) {
           held.granted = reply instanceof Reply.Done;
@@ -93,13 +123,11 @@ final class Locks implements Session.Tenant {
           }
         }
       }
-      if (reply instanceof Reply.Refused refused
-          && refused.reason() == Reply.Reason.UNKNOWN_CLIENT) {
+      if (isRefused(reply, Reply.Reason.UNKNOWN_CLIENT)) {
         try (var _ = session.lock()) {
-          incarnation.onForgotten();
+          held.incarnation.onForgotten();
         }
-      } else if (reply instanceof Reply.Refused refused
-          && refused.reason() == Reply.Reason.LOCK_LOST) {
+      } else if (isRefused(reply, Reply.Reason.LOCK_LOST)) {
         caller.checkTime(); // Another thread's later lock overtook it, so it needs a new number.
       } else {
         Caller.expect(reply, Reply.Done.class);
@@ -113,20 +141,35 @@ final class Locks implements Session.Tenant {
     return reply instanceof Reply.Done ? null : Caller.expect(reply, Reply.Holder.class);
   }
 
-  /** The open checkouts that a commit relies on. */
-  long[] covering(Incarnation incarnation, PageMasks reads, PageMasks writes) {
+  /** The claim of a commit under this incarnation. It relies on the checkouts that it touches. */
+  Claim claim(Incarnation current, PageMasks reads, PageMasks writes) {
     try (var _ = session.lock()) {
+      Incarnation locking = ownerOr(current);
       List<Held> relied = new ArrayList<>();
       for (Held held : open) {
         if (held.granted && (reads.intersects(held.objects) || writes.intersects(held.objects))) {
-          if (held.incarnation != incarnation) {
+          if (held.incarnation != locking) {
             throw new LockedException(
                 "A lock on this transaction's objects has lapsed. Close it and lock them again.");
           }
           relied.add(held);
         }
       }
-      return relied.stream().mapToLong(held -> held.lock).toArray();
+      return new Claim(locking, relied);
+    }
+  }
+
+  /**
+   * Whether a refusal may only be due to what another thread did with the client's own locks while
+   * the commit was on its way. The commit is then worth sending again, with a new claim.
+   */
+  boolean isOutdated(Claim claim, Reply.Refused refused) {
+    try (var _ = session.lock()) {
+      return switch (refused.reason()) {
+        case LOCK_LOST -> !open.containsAll(claim.relied);
+        case LOCKED -> claim.owner != owner;
+        default -> false;
+      };
     }
   }
 
@@ -187,12 +230,21 @@ final class Locks implements Session.Tenant {
     }
   }
 
-  private void updateLease() {
-    session.leases.lockingClient = 0;
-    for (Held held : open) {
-      if (held.incarnation.isUsable()) {
-        session.leases.lockingClient = held.incarnation.id;
-      }
+  /** Needs the client's lock. */
+  private Incarnation ownerOr(Incarnation current) {
+    if (owner == null || (!owner.isKnown() && current.isKnown())) {
+      owner = current;
     }
+    return owner;
+  }
+
+  private void updateLease() {
+    // The newest checkout is the owner's, if any is.
+    Incarnation newest = open.isEmpty() ? null : open.getLast().incarnation;
+    session.leases.lockingClient = newest != null && newest.isKnown() ? newest.id : 0;
+  }
+
+  private static boolean isRefused(Reply reply, Reply.Reason reason) {
+    return reply instanceof Reply.Refused refused && refused.reason() == reason;
   }
 }

@@ -160,6 +160,7 @@ public class Sequencing {
         Long.MAX_VALUE,
         PLACEMENT_VERSION,
         0,
+        id.client(),
         new long[0]);
   }
 }

@@ -87,7 +87,7 @@ final class LargerClusterTest {
       long number = writer.increment(id);
       Request commit =
           new Request.Commit(
-              new TxId(client, 0, value), number, ObjectSet.of(id), lost, 1, noSuchLock);
+              new TxId(client, 0, value), number, ObjectSet.of(id), lost, 1, client, noSuchLock);
       assertThat(scene.ask(loser, commit)).isInstanceOf(Reply.Refused.class);
       assertThat(reader.read(id)).isEqualTo(value);
     }

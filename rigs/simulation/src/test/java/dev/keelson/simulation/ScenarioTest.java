@@ -121,7 +121,8 @@ class ScenarioTest {
     probe.send(new Request.Inspect(id), replies::add);
     probe.send(new Request.Lock(client, 1, object), replies::add);
     probe.send(
-        new Request.Commit(new TxId(client, 0, 1), replaced - 1, object, write, 0, new long[0]),
+        new Request.Commit(
+            new TxId(client, 0, 1), replaced - 1, object, write, 0, client, new long[0]),
         replies::add);
     scene.world.run(10 * MILLIS);
     old.program().thaw();
@@ -394,7 +395,7 @@ class ScenarioTest {
     List<Reason> refusals = new ArrayList<>();
     for (int serial = 1; serial <= 4; serial++) {
       TxId tx = new TxId(client, 0, serial);
-      var commit = new Request.Commit(tx, snapshot, ObjectSet.of(id), write, 0, new long[0]);
+      var commit = new Request.Commit(tx, snapshot, ObjectSet.of(id), write, 0, 0, new long[0]);
       refusals.add(((Reply.Refused) scene.ask(probe, commit)).reason());
     }
     assertThat(refusals)

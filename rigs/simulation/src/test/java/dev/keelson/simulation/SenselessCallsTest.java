@@ -172,7 +172,8 @@ class SenselessCallsTest {
               .toList();
       ObjectSet reads = random.nextInt(8) == 0 ? set() : setOf(ids);
       long[] locks = random.nextInt(8) == 0 ? longs(this::rising) : new long[0];
-      return new Request.Commit(transaction(), number(), reads, writes, small(), locks);
+      TxId id = transaction();
+      return new Request.Commit(id, number(), reads, writes, small(), id.client(), locks);
     }
 
     private PageQuery query() {

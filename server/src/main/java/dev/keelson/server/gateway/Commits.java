@@ -403,6 +403,7 @@ final class Commits {
               expiryMillis,
               placements,
               request.reservation(),
+              request.lockingClient(),
               request.locks()));
     }
 

@@ -1,13 +1,12 @@
 package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.NodeStatus;
-import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.ledger.Ledger;
-import dev.keelson.server.sequencer.Sequencer;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Counts recent conflicts by object, for operators. */
 final class Contention {
@@ -40,9 +39,8 @@ final class Contention {
                 new NodeStatus.Contended(
                     e.getLongKey(),
                     e.getLongValue(),
-                    Sequencer.holder(ledger, e.getLongKey()) instanceof Reply.Holder holder
-                        ? holder.name()
-                        : ""))
+                    Objects.requireNonNullElse(
+                        ledger.locks().holderAgainst(0, e.getLongKey()), "")))
         .toList();
   }
 }

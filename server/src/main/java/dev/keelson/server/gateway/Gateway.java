@@ -86,7 +86,7 @@ public final class Gateway implements Feed.Listener {
     return new ClientLink.Listener() {
       @Override
       public void onCall(Call call) {
-        onProgress();
+        session.heardMicros = context.now();
         if (!session.closed) {
           dispatch(session, call.id(), call.request());
         }
@@ -95,6 +95,7 @@ public final class Gateway implements Feed.Listener {
       @Override
       public void onProgress() {
         session.heardMicros = context.now();
+        heartbeats.onProgress(session);
       }
 
       @Override
@@ -260,6 +261,7 @@ public final class Gateway implements Feed.Listener {
       sessions.refuse(
           session, call, Reason.OVERLOADED, "Too many requests are waiting for the sequencer");
     } else {
+      heartbeats.onForwarded(session, request);
       forwarder.forward(
           session,
           request,

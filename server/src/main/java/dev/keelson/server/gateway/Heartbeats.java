@@ -14,6 +14,7 @@ import java.util.Arrays;
 /** Passes on what heartbeats keep alive: leases to the sequencer, and pins to every node. */
 final class Heartbeats {
   private static final int MAX_PINS = 4096;
+  private static final long RENEW_MICROS = 250_000;
 
   private final Context context;
   private final Feed feed;
@@ -39,15 +40,27 @@ final class Heartbeats {
       return;
     }
     if (session.open) {
-      if (heartbeat.lockingClient() != 0 || heartbeat.reservations().length > 0) {
-        forwarder.hint(
-            new PeerMessage.Renew(
-                session.name, heartbeat.lockingClient(), heartbeat.reservations()));
-      }
+      session.lockingClient = heartbeat.lockingClient();
+      session.reservations = heartbeat.reservations();
+      renewLeases(session);
       session.pins = heartbeat.pins();
       announce(session.pins);
     }
     session.link.send(new Answer(call, null, Reply.DONE));
+  }
+
+  /** A lock's first heartbeat may be held up like any other. */
+  void onForwarded(Session session, Request.Sequenced request) {
+    if (request instanceof Request.Lock lock) {
+      session.lockingClient = lock.client();
+    }
+  }
+
+  /** Part of a large call has come. The heartbeats are behind it, so it stands in for them. */
+  void onProgress(Session session) {
+    if (context.now() - session.renewedMicros >= RENEW_MICROS) {
+      renewLeases(session);
+    }
   }
 
   /** Called once a second. */
@@ -55,6 +68,14 @@ final class Heartbeats {
     announcedPins.clear();
     announce(
         sessions.all().stream().flatMapToLong(session -> Arrays.stream(session.pins)).toArray());
+  }
+
+  private void renewLeases(Session session) {
+    session.renewedMicros = context.now();
+    if (session.lockingClient != 0 || session.reservations.length > 0) {
+      forwarder.hint(
+          new PeerMessage.Renew(session.name, session.lockingClient, session.reservations));
+    }
   }
 
   /** Tells every node of the pins that it has not heard of in this second. */

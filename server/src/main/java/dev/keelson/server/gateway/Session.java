@@ -51,12 +51,18 @@ final class Session {
   ObjectSet watched = ObjectSet.EMPTY;
   boolean pushDue;
   long nextPushMicros = Long.MIN_VALUE;
+
+  // What its heartbeats keep alive, and when the sequencer was last told so.
   long[] pins = {};
+  long lockingClient;
+  long[] reservations = {};
+  long renewedMicros;
 
   Session(int number, ClientLink link, long now) {
     this.number = number;
     this.link = link;
     this.name = link.principal().name();
     this.heardMicros = now;
+    this.renewedMicros = now;
   }
 }

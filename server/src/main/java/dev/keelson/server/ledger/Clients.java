@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The client incarnations that the sequencer has issued, each with its lanes' last outcomes. */
 public final class Clients {
-  // Past either bound, the client that has gone longest without a commit is forgotten.
+  // Past either bound, the client that has gone longest without a commit is forgotten. One that
+  // holds locks is neither counted nor forgotten.
   private static final int MAX_CLIENTS = 50_000;
   private static final int MAX_LANES = 1 << 21;
 
@@ -29,6 +30,7 @@ public final class Clients {
     long[] sequences = {};
     long[] numbers = {};
     long endedLock;
+    boolean holdsLocks;
 
     Client(String name) {
       this.name = name;
@@ -37,6 +39,9 @@ public final class Clients {
 
   private final Long2ObjectLinkedOpenHashMap<Client> byRecentUse =
       new Long2ObjectLinkedOpenHashMap<>();
+
+  // What counts towards the bounds.
+  private int counted;
   private int lanes;
 
   Clients(List<Image> images) {
@@ -45,7 +50,7 @@ public final class Clients {
       client.sequences = image.sequences.clone();
       client.numbers = image.numbers.clone();
       client.endedLock = image.endedLock;
-      lanes += client.sequences.length;
+      count(client, 1);
       byRecentUse.put(image.client, client);
     }
   }
@@ -80,7 +85,16 @@ public final class Clients {
 
   void register(long client, String name) {
     byRecentUse.put(client, new Client(name));
+    counted++;
     forgetOldest();
+  }
+
+  void setHoldsLocks(long client, boolean holds) {
+    if (byRecentUse.get(client) instanceof Client known) {
+      count(known, -1);
+      known.holdsLocks = holds;
+      count(known, 1);
+    }
   }
 
   void onLockEnded(long client, long lock) {
@@ -93,10 +107,11 @@ public final class Clients {
   void settle(TxId id, long number) {
     Client client = Objects.requireNonNull(byRecentUse.getAndMoveToLast(id.client()));
     if (id.lane() >= client.sequences.length) {
-      lanes += id.lane() + 1 - client.sequences.length;
-      forgetOldest();
+      count(client, -1);
       client.sequences = Arrays.copyOf(client.sequences, id.lane() + 1);
       client.numbers = Arrays.copyOf(client.numbers, id.lane() + 1);
+      count(client, 1);
+      forgetOldest();
     }
     Context.check(id.sequence() > client.sequences[id.lane()], "a transaction is decided once");
     client.sequences[id.lane()] = id.sequence();
@@ -118,8 +133,20 @@ public final class Clients {
   }
 
   private void forgetOldest() {
-    while (byRecentUse.size() > MAX_CLIENTS || lanes > MAX_LANES) {
-      lanes -= byRecentUse.removeFirst().sequences.length;
+    for (var oldest = byRecentUse.values().iterator();
+        counted > MAX_CLIENTS || lanes > MAX_LANES; ) {
+      Client client = oldest.next();
+      if (!client.holdsLocks) {
+        count(client, -1);
+        oldest.remove();
+      }
+    }
+  }
+
+  private void count(Client client, int sign) {
+    if (!client.holdsLocks) {
+      counted += sign;
+      lanes += sign * client.sequences.length;
     }
   }
 }

@@ -1,12 +1,11 @@
 package dev.keelson.server.ledger;
 
-import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.server.wire.Command;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -18,32 +17,33 @@ public final class Locks {
   public record Image(long client, long heardMillis, List<Command.Lock> locks) {}
 
   private static final class Holder {
+    final String name;
     final Map<Long, Command.Lock> locks = new TreeMap<>();
     long heardMillis;
     int objects;
+
+    Holder(String name) {
+      this.name = name;
+    }
   }
 
   private final Map<Long, Holder> holders = new TreeMap<>();
-  private final Long2ObjectOpenHashMap<List<Command.Lock>> byPage = new Long2ObjectOpenHashMap<>();
+  private final LockedSlots slots = new LockedSlots();
+  private final Map<String, Integer> pagesByName = new HashMap<>();
   private final Clients clients;
-  private int lockedPages;
+  private int pages;
 
   Locks(List<Image> images, Clients clients) {
     this.clients = clients;
     images.forEach(image -> image.locks.forEach(lock -> add(lock, image.heardMillis)));
   }
 
-  /** A lock on this object that is not the given client's, or null. */
-  public Command.@Nullable Lock heldAgainst(long client, long id) {
-    List<Command.Lock> locks = byPage.isEmpty() ? null : byPage.get(Ids.page(id));
-    if (locks != null) {
-      for (Command.Lock lock : locks) {
-        if (lock.client() != client && lock.objects().contains(id)) {
-          return lock;
-        }
-      }
-    }
-    return null;
+  /** The name of the client that has locked the object, unless that is nobody or this client. */
+  public @Nullable String holderAgainst(long client, long id) {
+    long holder = slots.holderOf(id);
+    return holder == 0 || holder == client
+        ? null
+        : Objects.requireNonNull(holders.get(holder)).name;
   }
 
   public boolean stands(long client, long lock) {
@@ -54,37 +54,37 @@ public final class Locks {
     return holders.get(client) instanceof Holder holder ? holder.objects : 0;
   }
 
-  /** A page counts once for each lock on it. */
-  public int lockedPages() {
-    return lockedPages;
+  /** The pages that all locks cover. A page counts once for each lock on it. */
+  public int pages() {
+    return pages;
+  }
+
+  /** The part of {@link #pages} that the clients with this name hold. */
+  public int pagesHeldBy(String name) {
+    return pagesByName.getOrDefault(name, 0);
   }
 
   void add(Command.Lock lock, long timeMillis) {
-    Holder holder = holders.computeIfAbsent(lock.client(), _ -> new Holder());
+    Holder holder =
+        holders.computeIfAbsent(
+            lock.client(),
+            client -> new Holder(Objects.requireNonNullElse(clients.nameOf(client), "")));
+    clients.setHoldsLocks(lock.client(), true);
     holder.heardMillis = timeMillis;
     holder.locks.put(lock.lock(), lock);
-    holder.objects += lock.objects().size();
-    lockedPages += lock.objects().pageCount();
-    for (int i = 0; i < lock.objects().pageCount(); i++) {
-      byPage.computeIfAbsent(lock.objects().page(i), _ -> new ArrayList<>(1)).add(lock);
-    }
+    slots.add(lock.client(), lock.objects());
+    account(holder, lock, 1);
   }
 
   void remove(long client, long number) {
     clients.onLockEnded(client, number);
     if (holders.get(client) instanceof Holder holder
         && holder.locks.remove(number) instanceof Command.Lock lock) {
-      holder.objects -= lock.objects().size();
-      lockedPages -= lock.objects().pageCount();
+      slots.remove(client, lock.objects());
+      account(holder, lock, -1);
       if (holder.locks.isEmpty()) {
         holders.remove(client);
-      }
-      for (int i = 0; i < lock.objects().pageCount(); i++) {
-        List<Command.Lock> locks = byPage.get(lock.objects().page(i));
-        locks.remove(lock);
-        if (locks.isEmpty()) {
-          byPage.remove(lock.objects().page(i));
-        }
+        clients.setHoldsLocks(client, false);
       }
     }
   }
@@ -112,5 +112,12 @@ public final class Locks {
                 new Image(
                     e.getKey(), e.getValue().heardMillis, List.copyOf(e.getValue().locks.values())))
         .toList();
+  }
+
+  private void account(Holder holder, Command.Lock lock, int sign) {
+    int added = sign * lock.objects().pageCount();
+    holder.objects += sign * lock.objects().size();
+    pages += added;
+    pagesByName.merge(holder.name, added, (held, more) -> held + more == 0 ? null : held + more);
   }
 }

@@ -1,7 +1,6 @@
 package dev.keelson.server.sequencer;
 
 import dev.keelson.protocol.Ids;
-import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
@@ -27,7 +26,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
@@ -39,7 +37,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Sequencer {
   private static final long MAX_BACKLOG_BYTES = 16 << 20;
-  private static final int MAX_LOCKED_PAGES = 1 << 20;
 
   private final Context context;
   private final Raft raft;
@@ -174,8 +171,14 @@ public final class Sequencer {
       case Request.Resolve resolve -> resolve(forward.principal(), resolve.id());
       case Request.Lock lock -> lock(name, lock);
       case Request.Unlock unlock -> unlock(name, unlock);
+      case Request.CheckLock(long client, long lock) ->
+          tip.ledger().locks().stands(client, lock)
+              ? Reply.DONE
+              : new Refused(Reason.LOCK_LOST, "That lock has ended");
       case Request.Inspect inspect ->
-          holder(tip.ledger(), inspect.id()) instanceof Reply holder ? holder : Reply.DONE;
+          tip.ledger().locks().holderAgainst(0, inspect.id()) instanceof String holder
+              ? new Reply.Holder(holder)
+              : Reply.DONE;
       case Admin.AddNode add -> placer.addNode(add);
       case Admin.DrainNode drain -> placer.drainNode(drain.node());
       case Admin.Provision provision -> placer.provision(provision);
@@ -184,16 +187,6 @@ public final class Sequencer {
         yield Reply.DONE;
       }
     };
-  }
-
-  /** Who has locked the object, or null. */
-  public static Reply.@Nullable Holder holder(Ledger ledger, long id) {
-    return ledger.locks().heldAgainst(0, id) instanceof Command.Lock lock
-        ? new Reply.Holder(
-            lock.client(),
-            lock.lock(),
-            Objects.requireNonNullElse(ledger.clients().nameOf(lock.client()), ""))
-        : null;
   }
 
   private Reply resolve(Principal principal, TxId id) {
@@ -218,12 +211,8 @@ public final class Sequencer {
       return Reply.DONE;
     } else if (ledger.clients().mayHaveEnded(request.client(), request.lock())) {
       return new Refused(Reason.LOCK_LOST, "That lock, or a later one, has already ended");
-    } else if (ledger.locks().objectsHeldBy(request.client()) + request.objects().size()
-        > Limits.LOCKED_OBJECTS) {
-      return new Refused(
-          Reason.LIMIT, "A client may lock " + Limits.LOCKED_OBJECTS + " objects at most");
-    } else if (ledger.locks().lockedPages() > MAX_LOCKED_PAGES) {
-      return busy();
+    } else if (LockQuota.check(ledger.locks(), name, request) instanceof Refused refusal) {
+      return refusal;
     }
     LongArrayList ids = new LongArrayList();
     request.objects().forEach(ids::add);

@@ -40,10 +40,10 @@ public final class Validator {
       objection = checkOwnLocks(request, ledger);
     }
     if (objection == null) {
-      objection = checkUnlocked(ledger, commit.id().client(), commit.written());
+      objection = checkUnlocked(ledger, request.lockingClient(), commit.written());
     }
     if (objection == null) {
-      objection = checkUnlocked(ledger, commit.id().client(), commit.deleted());
+      objection = checkUnlocked(ledger, request.lockingClient(), commit.deleted());
     }
     return objection != null ? objection : checkReads(request, tip, feed);
   }
@@ -51,10 +51,8 @@ public final class Validator {
   /** The refusal that names another client's lock on one of these objects, or null. */
   static @Nullable Refused checkUnlocked(Ledger ledger, long client, long[] ids) {
     for (long id : ids) {
-      if (ledger.locks().heldAgainst(client, id) instanceof Command.Lock lock) {
-        return new Refused(
-            Reason.LOCKED,
-            "Object " + id + " is locked by " + ledger.clients().nameOf(lock.client()));
+      if (ledger.locks().holderAgainst(client, id) instanceof String holder) {
+        return new Refused(Reason.LOCKED, "Object " + id + " is locked by " + holder);
       }
     }
     return null;
@@ -75,8 +73,13 @@ public final class Validator {
   }
 
   private static @Nullable Refused checkOwnLocks(Decide request, Ledger ledger) {
+    // A forgotten incarnation holds no locks, so naming one gains nothing.
+    Refused refusal = checkOwner(ledger, request.lockingClient(), request.name());
+    if (refusal != null && refusal.reason() == Reason.DENIED) {
+      return refusal;
+    }
     for (long lock : request.locks()) {
-      if (!ledger.locks().stands(request.commit().id().client(), lock)) {
+      if (!ledger.locks().stands(request.lockingClient(), lock)) {
         return new Refused(Reason.LOCK_LOST, "A lock that this transaction relied on has lapsed");
       }
     }

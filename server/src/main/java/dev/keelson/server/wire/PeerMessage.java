@@ -128,6 +128,7 @@ public sealed interface PeerMessage {
       long expiryMillis,
       long placements,
       long reservation,
+      long lockingClient,
       long[] locks)
       implements ToSequencer {
     @Override

@@ -45,14 +45,52 @@ class LedgerTest {
 
   @Test
   void locksLapseOnTheLogsClockUnlessRenewed() {
+    ledger.apply(new Command.Register(2, "bob"));
     ledger.apply(new Command.Lock(1, 1, ObjectSet.of(128)));
     ledger.apply(new Command.Lock(2, 1, ObjectSet.of(129)));
     ledger.advanceTo(5_000);
     ledger.apply(new Command.Renew(new long[] {2}));
     ledger.advanceTo(8_000);
-    assertThat(ledger.locks().heldAgainst(9, 128)).isNull();
-    assertThat(ledger.locks().heldAgainst(9, 129).client()).isEqualTo(2);
-    assertThat(ledger.locks().heldAgainst(2, 129)).isNull();
+    assertThat(ledger.locks().holderAgainst(9, 128)).isNull();
+    assertThat(ledger.locks().holderAgainst(9, 129)).isEqualTo("bob");
+    assertThat(ledger.locks().holderAgainst(2, 129)).isNull();
+  }
+
+  @Test
+  void anObjectStaysLockedUntilTheLastOfItsHoldersLocksEnds() {
+    for (long client = 1; client <= 3; client++) {
+      ledger.apply(new Command.Register(client, "user" + client));
+      for (long lock = 1; lock <= 3; lock++) {
+        ledger.apply(new Command.Lock(client, lock, ObjectSet.of(128 + client)));
+      }
+    }
+    for (long client : new long[] {2, 3, 1}) {
+      for (long lock = 1; lock <= 3; lock++) {
+        assertThat(ledger.locks().holderAgainst(0, 128 + client)).isEqualTo("user" + client);
+        ledger.apply(new Command.Unlock(client, lock));
+      }
+      assertThat(ledger.locks().holderAgainst(0, 128 + client)).isNull();
+      assertThat(ledger.locks().pagesHeldBy("user" + client)).isZero();
+    }
+    assertThat(ledger.locks().pages()).isZero();
+  }
+
+  @Test
+  void aLockHolderIsRememberedBesideTheBoundAlsoAfterASnapshot() {
+    ledger.apply(new Command.Register(1, "ann"));
+    ledger.apply(new Command.Lock(1, 1, ObjectSet.of(128)));
+    Ledger restored = new Ledger(ledger.image());
+    for (long client = 2; client <= 50_002; client++) {
+      restored.apply(new Command.Register(client, "bob"));
+    }
+    assertThat(restored.clients().nameOf(1)).isEqualTo("ann");
+    assertThat(restored.clients().nameOf(2)).isNull();
+    assertThat(restored.clients().nameOf(3)).isEqualTo("bob");
+
+    restored.apply(new Command.Unlock(1, 1));
+    restored.apply(new Command.Register(60_000, "bob"));
+    assertThat(restored.clients().nameOf(1)).isNull();
+    assertThat(restored.image().clients()).hasSize(50_000);
   }
 
   @Test

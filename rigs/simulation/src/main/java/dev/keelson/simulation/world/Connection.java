@@ -9,6 +9,8 @@ import dev.keelson.protocol.Wire;
 import dev.keelson.server.host.ClientLink;
 import dev.keelson.server.wire.Principal;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A workstation's connection to a gateway: two ordered streams, which break but never skip. */
@@ -24,6 +26,8 @@ public final class Connection {
   private @Nullable GatewayEnd server;
   private boolean answersAreLost;
   private boolean callsAreLost;
+  private boolean uploading;
+  private final List<Call> behindUpload = new ArrayList<>();
 
   Connection(
       Cluster cluster,
@@ -60,6 +64,28 @@ public final class Connection {
   /** From now on the client hears nothing, not even that the connection has ended. */
   public void loseAnswers() {
     answersAreLost = true;
+  }
+
+  /** Holds calls back for this long, as behind a large one whose bytes both ends see moving. */
+  public void uploadSlowly(long micros) {
+    uploading = true;
+    world.after(
+        micros,
+        () -> {
+          uploading = false;
+          behindUpload.forEach(client::send);
+          behindUpload.clear();
+        });
+    reportProgress();
+  }
+
+  private void reportProgress() {
+    GatewayEnd end = server;
+    if (end != null && uploading) {
+      end.onProgress();
+      workstation.program().run(client.listener::onProgress);
+      world.after(50 * World.MILLIS, this::reportProgress);
+    }
   }
 
   Platform.Link link() {
@@ -102,6 +128,10 @@ public final class Connection {
     @Override
     public void send(Call call) {
       if (!isOpen()) {
+        return;
+      }
+      if (uploading) {
+        behindUpload.add(call);
         return;
       }
       byte[] encoded = Wire.CALL.encode(call);
@@ -205,6 +235,15 @@ public final class Connection {
       closed = true;
       host.afterStep(() -> down.send(client::onClosed));
       onClosed();
+    }
+
+    void onProgress() {
+      host.post(
+          () -> {
+            if (listener != null && !closed) {
+              listener.onProgress();
+            }
+          });
     }
 
     void onCall(byte[] encoded) {

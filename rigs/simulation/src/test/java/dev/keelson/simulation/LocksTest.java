@@ -1,0 +1,195 @@
+package dev.keelson.simulation;
+
+import static dev.keelson.simulation.world.World.MILLIS;
+import static dev.keelson.simulation.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.keelson.client.Checkout;
+import dev.keelson.client.InDoubtException;
+import dev.keelson.client.LimitExceededException;
+import dev.keelson.client.LockedException;
+import dev.keelson.client.Outcome;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Connection;
+import dev.keelson.simulation.world.Tap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A client in contact keeps its locks, and they cause no error but a true one. */
+class LocksTest {
+  private final Scene scene = new Scene();
+  private final User ann = connect("ann");
+  private final User bob = connect("bob");
+  private final long[] ids = bob.create(2);
+  private final long x = ids[0];
+  private final long y = ids[1];
+
+  @Test
+  void aLockOutlastsAnyNumberOfCommitsInDoubt() {
+    User user = scene.connect(scene.leader(), Duration.ofMillis(100));
+    Checkout checkout = user.call(db -> db.lock(x));
+    boolean[] losing = {false};
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public void onRequest(Connection connection, Request request) {
+            if (losing[0] && request instanceof Request.Commit) {
+              losing[0] = false;
+              connection.loseAnswers();
+            }
+          }
+        });
+    List<String> doubts = new ArrayList<>();
+    for (int i = 0; i < Limits.LANES + 10; i++) {
+      user.read(y);
+      Supplier<Long> commit =
+          user.start(
+              db ->
+                  db.write(
+                      tx -> {
+                        tx.overwrite(y, new byte[1]);
+                        losing[0] = true;
+                      }));
+      doubts.add(catchThrowableOfType(InDoubtException.class, commit::get).transactionId());
+      scene.cluster.connections(user.workstation.site()).forEach(Connection::reset);
+      scene.world.run(50 * MILLIS);
+    }
+
+    assertKept(user, checkout);
+    assertThat(user.<Outcome>call(db -> db.resolve(doubts.getFirst())))
+        .isInstanceOf(Outcome.Committed.class);
+  }
+
+  @Test
+  void aLockOutlastsAnyNumberOfOtherClients() {
+    Checkout checkout = ann.call(db -> db.lock(x));
+    registerMany();
+    assertKept(ann, checkout);
+  }
+
+  @Test
+  void aForgottenClientLocksAgain() {
+    ann.increment(x);
+    registerMany();
+    assertKept(ann, ann.call(db -> db.lock(x)));
+  }
+
+  @Test
+  void aLockOutlastsAnUploadThatHoldsUpTheHeartbeats() {
+    Checkout checkout = ann.call(db -> db.lock(x));
+    scene.cluster.connections(ann.workstation.site()).getFirst().uploadSlowly(12 * SECONDS);
+    assertKept(ann, checkout);
+  }
+
+  @Test
+  void closingACheckoutDoesNotFailAnotherThreadsCommit() {
+    Supplier<Boolean> locking =
+        ann.start(
+            db -> {
+              for (int i = 0; i < 200; i++) {
+                db.lock(x).close();
+              }
+              return true;
+            });
+    for (int i = 0; i < 100; i++) {
+      ann.call(
+          db -> db.write(tx -> tx.put(y, new byte[] {(byte) (tx.get(x)[0] + tx.get(y)[0] + 1)})));
+    }
+    assertThat(locking.get()).isTrue();
+    assertThat(bob.read(y)).isEqualTo(100);
+  }
+
+  @Test
+  void aLockThatHasLapsedFailsCommitsUntilItIsClosed() {
+    Checkout checkout = ann.call(db -> db.lock(x));
+    ann.workstation.program().freeze();
+    scene.world.run(9 * SECONDS);
+    ann.workstation.program().thaw();
+
+    assertThat(ann.<Boolean>call(_ -> checkout.isHeld())).isFalse();
+    assertThatThrownBy(() -> ann.increment(x)).isInstanceOf(LockedException.class);
+    ann.call(
+        db -> {
+          checkout.close();
+          return db.write(tx -> tx.put(x, new byte[] {7}));
+        });
+    assertThat(bob.read(x)).isEqualTo(7);
+  }
+
+  @Test
+  void overlappingLocksAreBothHeldWhicheverWasGrantedFirst() {
+    ann.increment(y);
+    scene.loseNext(PeerMessage.Forward.class, () -> {});
+    Supplier<Checkout> overtaken = ann.start(db -> db.lock(x));
+    scene.world.run(20 * MILLIS);
+    Checkout later = ann.call(db -> db.lock(x));
+    Checkout earlier = overtaken.get();
+    assertThat(ann.<Boolean>call(_ -> earlier.isHeld() && later.isHeld())).isTrue();
+  }
+
+  @Test
+  void largeHoldersAreRefusedAtOnceAndLeaveRoomForSmallOnes() {
+    for (int client = 0; client < 11; client++) {
+      lockScattered(connect("bob"), client, Limits.LOCKED_OBJECTS);
+    }
+    List<Reply> replies = scene.repliesTo(Request.Lock.class);
+    assertThatThrownBy(() -> lockScattered(bob, 11, Limits.LOCKED_OBJECTS))
+        .isInstanceOf(LimitExceededException.class)
+        .hasMessageContaining("1000 objects");
+    assertThat(replies).hasSize(1);
+
+    for (int client = 0; client < 100; client++) {
+      lockScattered(connect("bob"), 12 + client, 1000);
+    }
+    assertThatThrownBy(() -> bob.call(db -> db.lock(y)))
+        .isInstanceOf(LimitExceededException.class)
+        .hasMessageContaining("bob");
+    Checkout checkout = ann.call(db -> db.lock(x));
+    assertThat(ann.<Boolean>call(_ -> checkout.isHeld())).isTrue();
+  }
+
+  private User connect(String name) {
+    return scene.connect(scene.leader(), options -> options.withName(name));
+  }
+
+  /** Locks one object on each of so many pages, in a region that no other number shares. */
+  private static void lockScattered(User user, int region, int objects) {
+    long first = 1000 + (long) region * Limits.LOCKED_OBJECTS;
+    user.call(
+        db -> db.lock(LongStream.range(first, first + objects).map(p -> Ids.of(p, 0)).toArray()));
+  }
+
+  /** Registers more clients than the ledger remembers. */
+  private void registerMany() {
+    Probe probe = scene.open(scene.leader());
+    List<Reply> replies = new ArrayList<>();
+    for (int sent = 1; sent <= 51_000; sent++) {
+      probe.send(new Request.Register(), replies::add);
+      int due = sent;
+      if (sent % 1000 == 0) {
+        scene.await("registrations", () -> replies.size() == due);
+      }
+    }
+    assertThat(replies).allMatch(Reply.Registered.class::isInstance);
+  }
+
+  private void assertKept(User holder, Checkout checkout) {
+    scene.world.run(13 * SECONDS);
+    assertThat(holder.<Boolean>call(_ -> checkout.isHeld())).isTrue();
+    assertThatThrownBy(() -> bob.increment(x)).isInstanceOf(LockedException.class);
+    int before = bob.read(x);
+    holder.increment(x);
+    assertThat(bob.read(x)).isEqualTo(before + 1);
+  }
+}
