@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -70,6 +71,11 @@ final class CredentialsCommand {
       CertificateAuthority.Issued issued =
           cluster.authority().issue(name, role, Duration.ofDays(days));
       Path made = issued.writeTo(target == null ? Path.of(name) : target);
+      List<String> nodes =
+          cluster.revoked().stream().filter(one -> one.startsWith("node-")).toList();
+      if (!nodes.isEmpty()) {
+        PrivateFiles.write(made.resolve(Credentials.REVOKED_FILE), String.join("\n", nodes) + "\n");
+      }
       String password = newPassword();
       issued.writePkcs12(made.resolve("browser.p12"), password);
       PrivateFiles.write(made.resolve("browser.password"), password + "\n");

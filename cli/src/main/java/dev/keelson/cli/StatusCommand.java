@@ -1,12 +1,8 @@
 package dev.keelson.cli;
 
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.cfg.EnumFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.node.health.Health;
-import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,11 +33,11 @@ final class StatusCommand extends Subcommand {
   Duration wait = Duration.ZERO;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() {
     ClientOptions cluster = connection.clientOptions();
     Health health = progress().await(cluster, wait, Health::isHealthy);
     if (json) {
-      out().println(toJson(health));
+      out().println(health.toJson());
     } else {
       print(health, out());
       if (health.nodes().isEmpty()
@@ -61,21 +57,8 @@ final class StatusCommand extends Subcommand {
     };
   }
 
-  private static String toJson(Health health) throws IOException {
-    return JsonMapper.builder()
-        .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-        .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
-        .build()
-        .writeValueAsString(health);
-  }
-
   static void print(Health health, PrintWriter out) {
-    out.println(
-        switch (health.state()) {
-          case HEALTHY -> "Healthy: every group counts every node.";
-          case DEGRADED -> "Degraded: the cluster serves, but do not stop another node.";
-          case UNAVAILABLE -> "Unavailable: some or all transactions cannot commit.";
-        });
+    out.println(health.headline());
     health.problems().forEach(line -> out.println("  " + line));
     health.activity().forEach(line -> out.println("  " + line));
     if (health.nodes().isEmpty()) {
@@ -97,8 +80,7 @@ final class StatusCommand extends Subcommand {
               member.zone().isEmpty() ? "-" : member.zone(),
               member.node() == health.leader() ? "leader" : member.voter() ? "voter" : "learner",
               String.valueOf(member.replicas()),
-              (!member.up() ? "down" : member.waiting().isEmpty() ? "up" : "waiting")
-                  + (member.draining() ? ", draining" : "")));
+              member.condition() + (member.draining() ? ", draining" : "")));
     }
     printTable(rows, out);
   }

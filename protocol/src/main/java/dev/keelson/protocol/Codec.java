@@ -47,7 +47,11 @@ public final class Codec<T> {
    * @throws MalformedException if they are not one whole value
    */
   public T decode(byte[] bytes, int offset, int length) {
-    Input in = new Input(bytes, offset, length);
+    return decode(new Input(bytes, offset, length));
+  }
+
+  /** Decodes all that is left of the input. */
+  public T decode(Input in) {
     Object value = form.reader().read(in);
     if (in.remaining() != 0) {
       throw new MalformedException(in.remaining() + " bytes follow the message");

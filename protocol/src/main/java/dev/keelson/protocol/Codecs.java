@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Builds encoders and decoders from types. A record is its components in order; a sealed type is a
  * {@link Tag} byte and its case; numbers and enum ordinals are varints; lists, strings and arrays
  * start with their length; {@code long[]} holds zigzag differences, which makes sorted ids short; a
- * nullable value starts with a readIndex byte.
+ * nullable value starts with a presence byte.
  */
 final class Codecs {
   interface Writer {
@@ -36,6 +36,9 @@ final class Codecs {
   }
 
   record Form(String layout, Writer writer, Reader reader) {}
+
+  /** A small record, the header of an array in it, and its place in a list. */
+  private static final int ELEMENT_HEAP_BYTES = 64;
 
   private static final Form LONG =
       new Form("long", (v, out) -> out.writeVarLong((Long) v), Input::readVarLong);
@@ -121,7 +124,7 @@ final class Codecs {
           }
         },
         in -> {
-          int count = in.readCount();
+          int count = in.readCount(ELEMENT_HEAP_BYTES);
           List<@Nullable Object> list = new ArrayList<>(count);
           for (int i = 0; i < count; i++) {
             list.add(element.reader.read(in));
@@ -265,7 +268,7 @@ final class Codecs {
   }
 
   private static long[] readLongs(Input in) {
-    long[] values = new long[in.readCount()];
+    long[] values = new long[in.readCount(Long.BYTES)];
     long previous = 0;
     for (int i = 0; i < values.length; i++) {
       long zigzag = in.readVarLong();

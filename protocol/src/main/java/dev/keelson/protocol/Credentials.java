@@ -2,6 +2,7 @@ package dev.keelson.protocol;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,13 +10,16 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.naming.InvalidNameException;
@@ -25,6 +29,7 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 
 /**
@@ -36,6 +41,9 @@ public final class Credentials {
   /** The one protocol that either side enables. */
   public static final String PROTOCOL = "TLSv1.3";
 
+  /** An optional file with the nodes that were revoked when the folder was made, one a line. */
+  public static final String REVOKED_FILE = "revoked-nodes";
+
   private static final Pattern KEY =
       Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END PRIVATE KEY-----");
 
@@ -44,14 +52,30 @@ public final class Credentials {
     public boolean isNode() {
       return role.equals("node");
     }
+
+    /** The subject of a node's certificate. */
+    public static Subject ofNode(int node) {
+      return new Subject("node-" + node, "node");
+    }
   }
 
   private final SSLContext context;
-  private final X509Certificate certificate;
+  private final List<X509Certificate> authorities;
+  private final List<X509Certificate> chain;
+  private final PrivateKey key;
+  private final List<String> revokedNames;
 
-  private Credentials(SSLContext context, X509Certificate certificate) {
+  private Credentials(
+      SSLContext context,
+      X509Certificate[] authorities,
+      X509Certificate[] chain,
+      PrivateKey key,
+      List<String> revokedNames) {
+    this.revokedNames = revokedNames;
     this.context = context;
-    this.certificate = certificate;
+    this.authorities = List.of(authorities);
+    this.chain = List.of(chain);
+    this.key = key;
   }
 
   /** Reads a folder, or says which of its files is missing or unusable. */
@@ -60,6 +84,9 @@ public final class Credentials {
     X509Certificate[] chain = certificates(folder.resolve("cert.pem"));
     PrivateKey key = key(folder.resolve("key.pem"), chain[0].getPublicKey().getAlgorithm());
     try {
+      if (!belongTogether(key, chain[0])) {
+        throw new IOException(folder.resolve("key.pem") + " is not the key that cert.pem needs");
+      }
       char[] noPassword = {};
       KeyStore own = emptyStore();
       own.setKeyEntry("own", key, noPassword, chain);
@@ -75,7 +102,13 @@ public final class Credentials {
 
       SSLContext context = SSLContext.getInstance(PROTOCOL);
       context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
-      return new Credentials(context, chain[0]);
+      Path revoked = folder.resolve(REVOKED_FILE);
+      return new Credentials(
+          context,
+          authorities,
+          chain,
+          key,
+          Files.exists(revoked) ? Files.readAllLines(revoked) : List.of());
     } catch (GeneralSecurityException e) {
       throw new IOException("The credentials in " + folder + " are unusable: " + e.getMessage(), e);
     }
@@ -86,9 +119,51 @@ public final class Credentials {
     return context;
   }
 
+  /** Starts TLS on a connected socket, as the caller, and checks that a node is at its far end. */
+  public SSLSocket secure(Socket socket) throws IOException {
+    String host = socket.getInetAddress().getHostAddress();
+    SSLSocket secure =
+        (SSLSocket) context.getSocketFactory().createSocket(socket, host, socket.getPort(), true);
+    secure.setEnabledProtocols(new String[] {PROTOCOL});
+    secure.startHandshake();
+    if (!peerOf(secure.getSession()).isNode()) {
+      throw new SSLPeerUnverifiedException("its certificate is not a node's");
+    }
+    return secure;
+  }
+
   /** The holder's own certificate. */
   public X509Certificate certificate() {
-    return certificate;
+    return chain.getFirst();
+  }
+
+  public List<X509Certificate> chain() {
+    return chain;
+  }
+
+  public List<X509Certificate> authorities() {
+    return authorities;
+  }
+
+  public List<String> revokedNames() {
+    return revokedNames;
+  }
+
+  public PrivateKey key() {
+    return key;
+  }
+
+  /** Why the certificate is not valid at this time, if it is not. */
+  public static Optional<String> invalidity(X509Certificate certificate, Instant now) {
+    Instant from = certificate.getNotBefore().toInstant();
+    Instant until = certificate.getNotAfter().toInstant();
+    String whose = "the certificate of " + subjectOf(certificate).name();
+    if (!now.isBefore(until)) {
+      return Optional.of(whose + " expired at " + until);
+    }
+    return now.isBefore(from)
+        ? Optional.of(whose + " is not valid before " + from)
+        : Optional.empty();
   }
 
   /** Who is at the other end of a finished handshake. */
@@ -104,6 +179,21 @@ public final class Credentials {
     } catch (InvalidNameException e) {
       return new Subject("", "");
     }
+  }
+
+  private static boolean belongTogether(PrivateKey key, X509Certificate certificate)
+      throws GeneralSecurityException {
+    Signature signature =
+        Signature.getInstance(
+            switch (key.getAlgorithm()) {
+              case "EC" -> "SHA256withECDSA";
+              case "RSA" -> "SHA256withRSA";
+              default -> key.getAlgorithm();
+            });
+    signature.initSign(key);
+    byte[] signed = signature.sign();
+    signature.initVerify(certificate.getPublicKey());
+    return signature.verify(signed);
   }
 
   private static String only(List<Rdn> parts, String type) {

@@ -13,10 +13,24 @@ public final class Input {
   /** Bounds the memory that a frame of tiny elements can make a reader allocate. */
   private int elementsLeft = 8_000_000;
 
+  private final long maxHeapBytes;
+  private long heapBytes;
+
   public Input(byte[] bytes, int offset, int length) {
+    this(bytes, offset, length, Long.MAX_VALUE);
+  }
+
+  /** Throws {@link TooLargeException} before its arrays and lists would pass this size in all. */
+  public Input(byte[] bytes, int offset, int length, long maxHeapBytes) {
+    this.maxHeapBytes = maxHeapBytes;
     this.bytes = bytes;
     this.position = offset;
     this.end = offset + length;
+  }
+
+  /** An estimate of the memory in the arrays and lists that were read so far. */
+  public long heapBytes() {
+    return heapBytes;
   }
 
   public int remaining() {
@@ -55,9 +69,13 @@ public final class Input {
     return (int) value;
   }
 
-  /** The number of elements that follow, each of at least one byte. */
-  public int readCount() {
-    int count = readBelow(Math.min(remaining(), elementsLeft + 1L));
+  /** The number of elements that follow, each of at least one byte here and this many decoded. */
+  public int readCount(int heapBytesEach) {
+    int count = readBelow(remaining());
+    charge((long) count * heapBytesEach);
+    if (count > elementsLeft) {
+      throw new MalformedException("the message has too many elements");
+    }
     elementsLeft -= count;
     return count;
   }
@@ -65,8 +83,16 @@ public final class Input {
   public byte[] readBytes() {
     int length = readBelow(Integer.MAX_VALUE);
     need(length);
+    charge(length);
     position += length;
     return length == 0 ? EMPTY : Arrays.copyOfRange(bytes, position - length, position);
+  }
+
+  private void charge(long size) {
+    heapBytes += size;
+    if (heapBytes > maxHeapBytes) {
+      throw new TooLargeException(heapBytes);
+    }
   }
 
   private void need(int count) {

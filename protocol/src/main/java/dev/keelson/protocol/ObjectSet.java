@@ -8,6 +8,9 @@ import java.util.function.LongUnaryOperator;
 public final class ObjectSet {
   public static final ObjectSet EMPTY = new ObjectSet(new long[0], new long[0]);
 
+  /** The memory that a set takes for each of its pages. */
+  public static final int PAGE_HEAP_BYTES = 2 * Long.BYTES;
+
   private final long[] pages;
   private final long[] masks;
 
@@ -95,7 +98,7 @@ public final class ObjectSet {
   }
 
   static ObjectSet read(Input in) {
-    long[] pages = new long[in.readCount()];
+    long[] pages = new long[in.readCount(PAGE_HEAP_BYTES)];
     long[] masks = new long[pages.length];
     long previous = -1;
     for (int i = 0; i < pages.length; i++) {

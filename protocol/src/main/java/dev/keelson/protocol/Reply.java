@@ -66,7 +66,14 @@ public sealed interface Reply {
   @Tag(13)
   record Status(NodeStatus status) implements Reply {}
 
-  /** The request was not carried out. The message is for people. */
+  /** The names of revoked nodes. Also sent unasked, as a session opens and when they change. */
+  @Tag(50)
+  record RevokedNodes(List<String> names) implements Reply {}
+
+  /**
+   * The request was not carried out. The message is for people. Sent unasked, it says why the
+   * connection is about to end, and nothing about the calls in flight.
+   */
   @Tag(14)
   record Refused(Reason reason, String message) implements Reply {}
 

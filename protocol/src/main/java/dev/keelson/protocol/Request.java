@@ -172,6 +172,10 @@ public sealed interface Request {
     @Tag(30)
     record Status() implements Local {}
 
+    /** Answered {@link Reply.RevokedNodes}. */
+    @Tag(50)
+    record RevokedNodes() implements Local {}
+
     /** Declares this node's disk to be its newest, so that it votes without catching up. */
     @Tag(31)
     record Vouch() implements Local {}

@@ -2,11 +2,11 @@ package dev.keelson.client.internal;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
-import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Output;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Wire;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -18,9 +18,11 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,18 +33,30 @@ final class SocketLink implements Platform.Link {
   private static final int READ_BUFFER_BYTES = 16 << 10;
   private static final int CHUNK_BYTES = 256 << 10;
 
+  /** How long one of a host's IP addresses may take while there are others to try. */
+  private static final int CONNECT_MILLIS = 500;
+
   /** The connection is not allowed, and trying again will not change that. */
-  private static final class Denied extends IOException {
+  static final class Denied extends IOException {
     Denied(String message) {
       super(message);
     }
   }
 
+  /** Secures one connection, on the thread that reads it. */
+  interface Security {
+    /** Starts TLS, or throws to refuse the node. Nothing has been sent yet. */
+    Socket secure(Socket connected) throws IOException;
+
+    /** Sees each answer before the listener does. */
+    default void onAnswer(Answer answer) {}
+  }
+
   private final String address;
-  private final @Nullable Credentials credentials;
+  private final @Nullable Security security;
   private final Hello.Client hello;
   private final Platform.Listener listener;
-  private final Socket socket = new Socket();
+  private volatile Socket socket = new Socket();
 
   /** Belongs to whoever is writing. */
   private final Output encoded = new Output();
@@ -55,12 +69,9 @@ final class SocketLink implements Platform.Link {
   private volatile long bytesReceived;
 
   SocketLink(
-      String address,
-      @Nullable Credentials credentials,
-      Hello.Client hello,
-      Platform.Listener listener) {
+      String address, @Nullable Security security, Hello.Client hello, Platform.Listener listener) {
     this.address = address;
-    this.credentials = credentials;
+    this.security = security;
     this.hello = hello;
     this.listener = listener;
   }
@@ -141,7 +152,15 @@ final class SocketLink implements Platform.Link {
       greet(ready.getOutputStream(), in);
       byte[] small = new byte[READ_BUFFER_BYTES];
       while (true) {
-        listener.onAnswer(readAnswer(in, small));
+        Answer answer = readAnswer(in, small);
+        if (answer.id() == 0 && answer.reply() instanceof Reply.Refused last) {
+          throw last.reason() == Reply.Reason.DENIED
+              ? new Denied(last.message())
+              : new IOException(last.message());
+        } else if (security != null) {
+          security.onAnswer(answer);
+        }
+        listener.onAnswer(answer);
       }
     } catch (IOException | RuntimeException | Error e) {
       close();
@@ -152,26 +171,31 @@ final class SocketLink implements Platform.Link {
 
   private Socket connect() throws IOException {
     InetSocketAddress named = parse(address);
-    InetAddress host = InetAddress.getByName(named.getHostString());
-    if (credentials == null && !host.isLoopbackAddress()) {
+    Iterator<InetAddress> hosts =
+        Stream.of(InetAddress.getAllByName(named.getHostString()))
+            .filter(host -> security != null || host.isLoopbackAddress())
+            .iterator();
+    if (!hosts.hasNext()) {
       throw new Denied("it is not on this machine, so the client needs credentials");
     }
-    socket.setTcpNoDelay(true);
-    socket.connect(new InetSocketAddress(host, named.getPort()));
-    if (credentials == null) {
+    while (!socket.isConnected()) {
+      InetSocketAddress target = new InetSocketAddress(hosts.next(), named.getPort());
+      try {
+        socket.setTcpNoDelay(true);
+        socket.connect(target, hosts.hasNext() ? CONNECT_MILLIS : 0);
+      } catch (IOException e) {
+        socket.close();
+        socket = new Socket();
+        if (closed || !hosts.hasNext()) {
+          throw e;
+        }
+        listener.onProgress();
+      }
+    }
+    if (security == null) {
       return socket;
     }
-    SSLSocket secure =
-        (SSLSocket)
-            credentials
-                .context()
-                .getSocketFactory()
-                .createSocket(socket, named.getHostString(), named.getPort(), true);
-    secure.setEnabledProtocols(new String[] {Credentials.PROTOCOL});
-    secure.startHandshake();
-    if (!Credentials.peerOf(secure.getSession()).isNode()) {
-      throw new Denied("its certificate is not a node's");
-    }
+    Socket secure = security.secure(socket);
     listener.onProgress();
     return secure;
   }
@@ -191,7 +215,7 @@ final class SocketLink implements Platform.Link {
       in.readFully(preamble);
     } catch (IOException e) {
       // A node with TLS just hangs up on a client without, which looks like a node that died.
-      throw credentials == null
+      throw security == null
           ? new IOException("it hung up at once. If it uses TLS, the client needs credentials", e)
           : e;
     }
@@ -250,6 +274,7 @@ final class SocketLink implements Platform.Link {
   private static boolean isDenial(Throwable failure) {
     String message = String.valueOf(failure.getMessage());
     return failure instanceof Denied
+        || failure instanceof SSLPeerUnverifiedException
         || (failure instanceof SSLException
             && (failure.getCause() instanceof CertificateException
                 || message.contains("Received fatal alert")

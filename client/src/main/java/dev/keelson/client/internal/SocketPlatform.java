@@ -2,7 +2,6 @@ package dev.keelson.client.internal;
 
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.KeelsonException;
-import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Hello;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,7 +28,7 @@ final class SocketPlatform implements Platform {
   /** A workstation's few links are read by platform threads, which the kernel wakes directly. */
   private static final Semaphore OWN_THREADS = new Semaphore(8);
 
-  private final @Nullable Credentials credentials;
+  private final @Nullable ClientTls tls;
 
   /** Sets this client apart from one in another process that started at the same instant. */
   private final long salt = SEEDS.nextLong();
@@ -38,7 +37,7 @@ final class SocketPlatform implements Platform {
     options.addresses().forEach(SocketLink::parse);
     Path folder = options.credentials();
     try {
-      credentials = folder == null ? null : Credentials.load(folder);
+      tls = folder == null ? null : new ClientTls(folder, options.addresses());
     } catch (IOException e) {
       throw new KeelsonException("Cannot load credentials: " + e.getMessage(), e);
     }
@@ -56,7 +55,8 @@ final class SocketPlatform implements Platform {
 
   @Override
   public Link connect(String address, Hello.Client hello, Listener listener) {
-    SocketLink link = new SocketLink(address, credentials, hello, listener);
+    SocketLink link =
+        new SocketLink(address, tls == null ? null : tls.forLink(listener), hello, listener);
     if (OWN_THREADS.tryAcquire()) {
       Runnable reader =
           () -> {

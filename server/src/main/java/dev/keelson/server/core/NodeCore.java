@@ -54,6 +54,7 @@ public final class NodeCore implements NodeLogic {
   public NodeCore(int node, Tuning tuning, Host host, Recovered recovered) {
     context = new Context(node, tuning, host);
     feed = new Feed(tuning);
+    context.shutOut(this::isRevoked);
     raft = new Raft(context, feed);
     quorumRead = new QuorumRead(context, raft);
     reader = new ShardReader(context, feed);
@@ -92,9 +93,7 @@ public final class NodeCore implements NodeLogic {
 
   @Override
   public void onMessage(int from, PeerMessage message) {
-    if (feed.ledger().hasRevocations()
-        && from != context.node()
-        && feed.ledger().isRevoked("node-" + from)) {
+    if (isRevoked(from)) {
       context.count(Counter.FOREIGN_MESSAGES);
       return;
     }
@@ -202,6 +201,12 @@ public final class NodeCore implements NodeLogic {
         counters,
         gauges,
         gateway.contended());
+  }
+
+  private boolean isRevoked(int node) {
+    return feed.ledger().hasRevocations()
+        && node != context.node()
+        && feed.ledger().isRevoked("node-" + node);
   }
 
   private List<String> waiting() {

@@ -50,6 +50,7 @@ public final class Gateway implements Feed.Listener {
   private final Commits commits;
   private final ReadIndex readIndex;
   private final Heartbeats heartbeats;
+  private final Revocations revocations;
   private final Period housekeeping = new Period(1_000_000);
   private final Period fading = new Period(10_000_000);
   private boolean draining;
@@ -69,6 +70,7 @@ public final class Gateway implements Feed.Listener {
     this.values = new Values(context, shards, reader);
     this.previews = new Previews(context, feed, values);
     this.sessions = new Sessions(context, feed, values);
+    this.revocations = new Revocations(feed, sessions);
     this.forwarder = new Forwarder(context, raft);
     this.remotePages = new RemotePages(feed, shards, context.tuning().valueCacheBytes());
     this.fetches = new Fetches(context, feed, sessions, values, reader, remotePages);
@@ -107,6 +109,7 @@ public final class Gateway implements Feed.Listener {
 
   @Override
   public void onDecision(Decision decision) {
+    revocations.catchUp();
     previews.onDecision(decision);
     sessions.onDecision(decision, commits.writerOf(decision.commit()));
   }
@@ -153,6 +156,7 @@ public final class Gateway implements Feed.Listener {
   }
 
   public void step() {
+    revocations.catchUp();
     commits.step();
     admission.step();
     sessions.step();
@@ -170,6 +174,7 @@ public final class Gateway implements Feed.Listener {
     readIndex.tick(now, admission.isBusy());
     if (housekeeping.isDue(now)) {
       sessions.lapseSilent();
+      revocations.endSessions();
       heartbeats.renewPins();
     }
     if (fading.isDue(now)) {
@@ -222,7 +227,7 @@ public final class Gateway implements Feed.Listener {
 
   private static Role roleFor(Request request) {
     return switch (request) {
-      case Admin.Status _, Request.Inspect _ -> Role.READER;
+      case Admin.Status _, Admin.RevokedNodes _, Request.Inspect _ -> Role.READER;
       case Admin _ -> Role.ADMIN;
       case Request.Commit _, Request.Sequenced _ -> Role.WRITER;
       default -> Role.READER;
@@ -232,6 +237,7 @@ public final class Gateway implements Feed.Listener {
   private void serve(Session session, long call, Request request) {
     switch (request) {
       case Admin.Status _ -> sessions.answer(session, call, new Reply.Status(status.get()));
+      case Admin.RevokedNodes _ -> sessions.answer(session, call, revocations.nodes());
       case Admin.Vouch _ ->
           sessions.answer(
               session,
@@ -295,6 +301,7 @@ public final class Gateway implements Feed.Listener {
             turnAway(session, call);
             return;
           }
+          revocations.inform(session);
           session.open = true;
           context.count(Counter.SESSIONS_OPENED);
           boolean trusted =
@@ -377,14 +384,13 @@ public final class Gateway implements Feed.Listener {
           Reason.LIMIT,
           "A client may watch " + Limits.WATCHED_OBJECTS + " objects at most");
     } else {
-      session.watched = objects;
+      sessions.watch(session, objects);
       sessions.answer(session, call, Reply.DONE);
     }
   }
 
   private void turnAway(Session session, long call) {
-    sessions.refuse(
-        session, call, Reason.DENIED, "The credentials of " + session.name + " have been revoked");
+    sessions.answer(session, call, Revocations.refusalOf(session));
     sessions.close(session);
   }
 }

@@ -3,6 +3,7 @@ package dev.keelson.server.gateway;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Version;
@@ -13,6 +14,8 @@ import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Counter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -45,12 +48,22 @@ final class Sessions {
   private final Interest interest;
   private final List<Session> watchesDue = new ArrayList<>();
   private final List<Session> overflowing = new ArrayList<>();
+
+  /** The sessions whose watched objects did not fit. Each is pushed all of its changes instead. */
+  private final IntSet watchingAll = new IntOpenHashSet();
+
+  /** The most pending changes, and the most watched pages, of all sessions together. */
+  private final long capacity;
+
+  private long pendingChanges;
+  private long watchedPages;
   private int lastNumber;
 
   Sessions(Context context, Feed feed, Values values) {
     this.context = context;
     this.feed = feed;
     this.values = values;
+    this.capacity = Math.max(2L * Limits.TRANSACTION_WRITES, context.tuning().rememberedChanges());
     this.interest =
         new Interest(8L * context.tuning().rememberedChanges(), number -> byNumber.get(number));
   }
@@ -72,10 +85,24 @@ final class Sessions {
   void close(Session session) {
     if (!session.closed) {
       session.closed = true;
-      session.pending = null;
+      clearPending(session);
+      watch(session, ObjectSet.EMPTY);
       byNumber.remove(session.number);
       interest.onSessionClosed(session);
       session.link.close();
+    }
+  }
+
+  /** Replaces the objects whose changes are pushed to the session. */
+  void watch(Session session, ObjectSet objects) {
+    watchedPages -= session.watched.pageCount();
+    boolean fits = watchedPages + objects.pageCount() <= capacity;
+    session.watched = fits ? objects : ObjectSet.EMPTY;
+    watchedPages += session.watched.pageCount();
+    if (fits) {
+      watchingAll.remove(session.number);
+    } else {
+      watchingAll.add(session.number);
     }
   }
 
@@ -136,6 +163,9 @@ final class Sessions {
       push(session, 0);
     }
     overflowing.clear();
+    if (pendingChanges > capacity / 2) {
+      List.copyOf(all()).forEach(session -> push(session, 0));
+    }
   }
 
   void tick() {
@@ -162,13 +192,32 @@ final class Sessions {
     if (session.pending == null) {
       session.pending = new Long2LongOpenHashMap(8);
     }
-    if (session.pending.put(id, change) == 0 && session.pending.size() == MAX_PENDING) {
-      overflowing.add(session);
+    if (session.pending.put(id, change) == 0) {
+      int size = session.pending.size();
+      // No push can leave in the middle of a commit. The client checks its cache in a new session.
+      if (++pendingChanges > capacity && size > capacity / byNumber.size()) {
+        context.count(Counter.SESSIONS_DROPPED);
+        close(session);
+        return;
+      } else if (size == MAX_PENDING) {
+        overflowing.add(session);
+      }
     }
-    if (!session.pushDue && session.watched.pageCount() > 0 && session.watched.contains(id)) {
+    if (!session.pushDue && isWatching(session, id)) {
       session.pushDue = true;
       watchesDue.add(session);
     }
+  }
+
+  private boolean isWatching(Session session, long id) {
+    return session.watched.pageCount() > 0
+        ? session.watched.contains(id)
+        : !watchingAll.isEmpty() && watchingAll.contains(session.number);
+  }
+
+  private void clearPending(Session session) {
+    pendingChanges -= session.pending == null ? 0 : session.pending.size();
+    session.pending = null;
   }
 
   private void push(Session session, int valueBytes) {
@@ -199,7 +248,7 @@ final class Sessions {
     if (pending == null) {
       return List.of();
     }
-    session.pending = null;
+    clearPending(session);
     List<Version> versions = new ArrayList<>(pending.size());
     for (var changes = pending.long2LongEntrySet().fastIterator(); changes.hasNext(); ) {
       var change = changes.next();

@@ -128,6 +128,10 @@ public final class Ledger {
     return revoked.contains(name);
   }
 
+  public Set<String> revoked() {
+    return Collections.unmodifiableSet(revoked);
+  }
+
   public boolean hasRevocations() {
     return !revoked.isEmpty();
   }

@@ -9,6 +9,7 @@ import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.node.disk.Disk;
 import dev.keelson.server.node.net.Loop;
 import dev.keelson.server.node.net.Network;
+import dev.keelson.server.node.web.ClusterHealth;
 import dev.keelson.server.node.web.Site;
 import dev.keelson.server.node.web.StatusQuery;
 import dev.keelson.server.wire.PeerMessage;
@@ -44,6 +45,7 @@ final class RealHost implements Host, Closeable {
   private final Loop loop;
   private final Consumer<Throwable> halt;
   private final boolean usesTls;
+  private final ClusterHealth health;
   private final Jvm jvm = new Jvm();
   private final Disk disk;
   private final Network network;
@@ -58,6 +60,7 @@ final class RealHost implements Host, Closeable {
     this.loop = loop;
     this.halt = halt;
     usesTls = port.tls() != null;
+    health = new ClusterHealth(port);
     disk = Disk.open(folder, ticket -> loop.submit(() -> logic().onDurable(ticket)), halt);
     network = new Network(port, loop, this::logic);
     readers =
@@ -174,7 +177,8 @@ final class RealHost implements Host, Closeable {
     Site.serve(
         channel,
         usesTls,
-        onReply -> loop.submit(() -> onReply.accept(StatusQuery.ask(logic(), principal))));
+        onReply -> loop.submit(() -> onReply.accept(StatusQuery.ask(logic(), principal))),
+        health);
   }
 
   private NodeLogic logic() {

@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A node's parts reach the host, and each other's mailboxes, through this. */
@@ -35,6 +36,7 @@ public final class Context {
   private final Long2ObjectOpenHashMap<BiConsumer<Integer, Result>> calls =
       new Long2ObjectOpenHashMap<>();
   private final Map<Counter, Count> counts = new EnumMap<>(Counter.class);
+  private IntPredicate isShutOut = _ -> false;
   private long lastCall;
   private long appendedTicket;
   private long durableTicket;
@@ -88,9 +90,14 @@ public final class Context {
   public void send(int to, PeerMessage message) {
     if (to == node) {
       toSelf.add(message);
-    } else {
+    } else if (!isShutOut.test(to)) {
       host.send(to, message);
     }
+  }
+
+  /** From now on, nothing is sent to the nodes that pass this test. */
+  public void shutOut(IntPredicate nodes) {
+    isShutOut = nodes;
   }
 
   public @Nullable PeerMessage takeOwnMessage() {

@@ -183,6 +183,28 @@ class ClientConnectionsTest {
   }
 
   @Test
+  void unansweredCallsShareATotalThatLeavesRoomForSmallOnes() throws Exception {
+    Request large = new Request.Sync(Collections.nCopies(200_000, new Request.Held(1, 0)));
+    node.withholds = Request.Sync.class::isInstance;
+    List<Caller> callers = new ArrayList<>();
+    for (Reply reply = Reply.DONE; reply.equals(Reply.DONE); ) {
+      Caller caller = Caller.client(node);
+      callers.add(caller);
+      reply = caller.send(1, large).send(2, new Request.Register()).read(Wire.ANSWER).reply();
+      assertThat(node.measure("client_call_bytes"))
+          .isLessThan(Runtime.getRuntime().maxMemory() / 2);
+      if (reply instanceof Reply.Refused refused) {
+        assertThat(refused.reason()).isEqualTo(Reply.Reason.OVERLOADED);
+      }
+    }
+    bystander.expectService();
+    for (Caller caller : callers) {
+      caller.close();
+    }
+    Puppet.await(() -> node.measure("client_call_bytes") == 0);
+  }
+
+  @Test
   void stalledLargeFramesGiveWayToOneThatMoves() throws Exception {
     List<Caller> stalled = new ArrayList<>();
     while (node.measure("client_frames_waiting") == 0) {

@@ -29,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -47,6 +48,7 @@ final class Puppet implements NodeLogic, AutoCloseable {
   final List<WalRecord> recoveredLog = new ArrayList<>();
   final Node node;
   volatile Function<Request, Reply> answerer = _ -> Reply.DONE;
+  volatile Predicate<Request> withholds = _ -> false;
   volatile long identity;
   Recovered recovered;
 
@@ -119,7 +121,9 @@ final class Puppet implements NodeLogic, AutoCloseable {
       @Override
       public void onCall(Call call) {
         assertThat(closed).doesNotContain(link);
-        link.send(new Answer(call.id(), null, answerer.apply(call.request())));
+        if (!withholds.test(call.request())) {
+          link.send(new Answer(call.id(), null, answerer.apply(call.request())));
+        }
       }
 
       @Override

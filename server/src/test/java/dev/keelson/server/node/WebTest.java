@@ -30,11 +30,13 @@ class WebTest {
 
   @TempDir Path folder;
   private Puppet node;
+  private String absent;
   private long seconds;
 
   @BeforeEach
   void start() {
     node = new Puppet(Puppet.config(1, folder));
+    absent = Puppet.config(2, folder).listen();
     node.answerer = _ -> new Reply.Status(statusAfter(++seconds));
   }
 
@@ -99,8 +101,10 @@ class WebTest {
       browser.destroyForcibly();
     }
     assertThat(Files.readString(page))
-        .contains("<title>Keelson node 1</title>", "<li>Node 1 is copying shard 1</li>")
-        .contains("<td>voter, draining</td>", "<td>3.0 GiB</td>")
+        .contains("<title>Keelson node 1</title>", "<li>Node 1 is copying shard 1.</li>")
+        .contains(
+            "class=\"badge bad\"", "Unavailable: ", "<li>Node 2 at " + absent + " does not answer")
+        .contains("<td>down, draining</td>", "<td>3.0 GiB</td>")
         .contains("<output>1,200</output>", "<output>2.50 ms</output>")
         .contains("<td>&lt;img src=x&gt; \"O'Hara\" &amp; Åse</td>")
         .doesNotContain("<img");
@@ -116,7 +120,7 @@ class WebTest {
     }
   }
 
-  private static NodeStatus statusAfter(long seconds) {
+  private NodeStatus statusAfter(long seconds) {
     return new NodeStatus(
         1,
         Long.MAX_VALUE,
@@ -125,7 +129,8 @@ class WebTest {
         1200 * seconds,
         List.of("is copying shard 1"),
         List.of(
-            new Member(1, "a:7400", "north", true, false), new Member(2, "b:7400", "", true, true)),
+            new Member(1, node.config.listen(), "north", true, false),
+            new Member(2, absent, "", true, true)),
         List.of(new Shard(0, List.of(1, 2), 0, 9, 3L << 30), new Shard(1, List.of(2), 1, 9, 0)),
         List.of(
             new Measure("commits", 400 * seconds),

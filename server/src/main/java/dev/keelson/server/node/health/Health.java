@@ -1,6 +1,10 @@
 package dev.keelson.server.node.health;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.cfg.EnumFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.keelson.protocol.NodeStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,7 +19,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * What the nodes' answers say about the cluster. This is also the form of {@code status --json}.
+ * What the nodes' answers say about the cluster. This is also the form of {@code status --json} and
+ * of the status page.
  *
  * @param database its identity in hexadecimal, or empty if no node that answered has joined one
  * @param leader the sequencer's leader, or 0 if none answered
@@ -33,6 +38,12 @@ public record Health(
     List<String> activity) {
 
   private static final long FOUNDING_TERM = 1;
+
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+          .build();
 
   public enum State {
     /** Every group counts every node, so any one may be stopped. */
@@ -58,7 +69,27 @@ public record Health(
       int replicas,
       boolean up,
       List<String> waiting,
-      Map<String, Long> measures) {}
+      Map<String, Long> measures) {
+    /** Down, waiting or up. */
+    @JsonProperty
+    public String condition() {
+      return !up ? "down" : waiting.isEmpty() ? "up" : "waiting";
+    }
+  }
+
+  /** The state, in a sentence. */
+  @JsonProperty
+  public String headline() {
+    return switch (state) {
+      case HEALTHY -> "Healthy: every group counts every node.";
+      case DEGRADED -> "Degraded: the cluster serves, but do not stop another node.";
+      case UNAVAILABLE -> "Unavailable: some or all transactions cannot commit.";
+    };
+  }
+
+  public String toJson() {
+    return JSON.valueToTree(this).toString();
+  }
 
   public Optional<Member> node(int id) {
     return nodes.stream().filter(member -> member.node == id).findFirst();

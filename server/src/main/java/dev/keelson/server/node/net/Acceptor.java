@@ -23,9 +23,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -46,11 +46,10 @@ final class Acceptor implements AutoCloseable {
     /** On the logic's thread. */
     Connection addPeer(Channel channel, Hello.Peer hello);
 
-    /** On a acceptor thread. */
+    /** On an acceptor thread. */
     void serveHttp(Channel channel, Principal principal);
   }
 
-  private static final int MAX_CONNECTIONS = 30_000;
   private static final int ACCEPT_BACKLOG = 8192;
   private static final int CONNECT_MILLIS = 1000;
   private static final Duration CALLER_PATIENCE = Duration.ofSeconds(10);
@@ -59,10 +58,11 @@ final class Acceptor implements AutoCloseable {
   private final Network.Settings settings;
   private final Loop loop;
   private final Complaints complaints;
-  private final AtomicInteger connections = new AtomicInteger();
+  private final ConnectionLimit limit;
   private final EventLoopGroup threads;
 
-  Acceptor(Network.Settings settings, Loop loop, Complaints complaints) {
+  Acceptor(Network.Settings settings, Loop loop, Complaints complaints, ConnectionLimit limit) {
+    this.limit = limit;
     this.settings = settings;
     this.loop = loop;
     this.complaints = complaints;
@@ -81,6 +81,7 @@ final class Acceptor implements AutoCloseable {
             .channelFactory(Transport.listeners())
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .handler(limit)
             .childHandler(initializer(false, () -> new Answering(inside)))
             .bind(settings.listen())
             .awaitUninterruptibly();
@@ -96,11 +97,14 @@ final class Acceptor implements AutoCloseable {
   /**
    * Makes one attempt to reach a node. One of the callbacks follows, on the logic's thread, and
    * that of a failure is told why.
+   *
+   * @param failures how many attempts have failed, which picks among a host's IP addresses
    */
   void dial(
       int node,
       String address,
       boolean bulk,
+      int failures,
       Function<Channel, Connection> onConnected,
       Consumer<String> onFailed) {
     Dialing greeting = new Dialing(node, bulk, onConnected);
@@ -116,7 +120,8 @@ final class Acceptor implements AutoCloseable {
     Thread.startVirtualThread(
         () -> {
           try {
-            InetSocketAddress target = resolve(address);
+            List<InetSocketAddress> targets = Addresses.toCall(address, settings.tls() != null);
+            InetSocketAddress target = targets.get(Math.floorMod(failures, targets.size()));
             EventLoop thread = threads.next();
             thread.execute(() -> connect(thread, target, greeting, onClosed));
           } catch (IOException | IllegalArgumentException e) {
@@ -130,16 +135,6 @@ final class Acceptor implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
-  }
-
-  private InetSocketAddress resolve(String address) throws IOException {
-    InetSocketAddress target = Addresses.resolve(address);
-    if (target.isUnresolved()) {
-      throw new IOException("the host is unknown");
-    } else if (settings.tls() == null && !target.getAddress().isLoopbackAddress()) {
-      throw new IOException("without `credentials`, a node calls only loopback addresses");
-    }
-    return target;
   }
 
   /** Runs on the thread that will own the channel, which thus cannot stop half way through. */
@@ -180,10 +175,6 @@ final class Acceptor implements AutoCloseable {
           channel.pipeline().addLast(settings.tls().handler(channel, dialing));
         }
         channel.pipeline().addLast(greeting.get());
-        channel.closeFuture().addListener(_ -> connections.decrementAndGet());
-        if (connections.incrementAndGet() > MAX_CONNECTIONS && !dialing) {
-          complaints.close(channel, "there are over " + MAX_CONNECTIONS + " connections");
-        }
       }
     };
   }
@@ -226,6 +217,7 @@ final class Acceptor implements AutoCloseable {
       String start = received.toString(0, Wire.PREAMBLE_BYTES, StandardCharsets.ISO_8859_1);
       if (HTTP.matcher(start).matches()) {
         inside.serveHttp(context.channel(), principalOf(context.channel(), ""));
+        Tls.onExpiry(context.channel(), why -> complaints.close(context.channel(), why));
         context.pipeline().remove(this);
         context.fireChannelRead(received);
         return false;
@@ -239,6 +231,7 @@ final class Acceptor implements AutoCloseable {
       return switch (hello) {
         case Hello.Client client -> {
           Principal principal = principalOf(channel, client.name());
+          limit.onGreeted(channel);
           yield () -> inside.addClient(channel, principal);
         }
         case Hello.Peer peer -> {
@@ -248,6 +241,7 @@ final class Acceptor implements AutoCloseable {
           } else if (!Addresses.isValid(peer.address())) {
             throw new MalformedException("the caller's address is not host:port");
           }
+          limit.onGreeted(channel);
           yield () -> {
             // Only now, so that of two connections the one that carries messages is the later.
             send(channel, ownHello(peer.bulk()));

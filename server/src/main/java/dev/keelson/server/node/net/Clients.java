@@ -1,6 +1,7 @@
 package dev.keelson.server.node.net;
 
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Reply;
 import dev.keelson.server.host.NodeLogic;
 import dev.keelson.server.wire.Principal;
 import io.netty.channel.Channel;
@@ -23,13 +24,17 @@ final class Clients {
   private final Supplier<NodeLogic> logic;
   private final Set<ClientConnection> connections = new HashSet<>();
   private final FrameBudget frames;
+  private final CallBudget calls;
+  private final int maxClients;
   private final long maxTotalBacklogBytes;
   private long totalBacklogBytes;
 
-  Clients(Traffic traffic, Supplier<NodeLogic> logic, long heapBytes) {
+  Clients(Traffic traffic, Supplier<NodeLogic> logic, long heapBytes, int maxClients) {
+    this.maxClients = maxClients;
     this.traffic = traffic;
     this.logic = logic;
-    frames = new FrameBudget(Math.max(Limits.FRAME_BYTES, heapBytes / 16));
+    frames = new FrameBudget(Math.max(Limits.FRAME_BYTES, heapBytes / 16), heapBytes / 32);
+    calls = new CallBudget(heapBytes);
     maxTotalBacklogBytes = Math.max(BACKLOG_BYTES, heapBytes / 4);
     var _ =
         traffic
@@ -43,6 +48,13 @@ final class Clients {
     ClientConnection client = new ClientConnection(channel, traffic, this, principal);
     connections.add(client);
     traffic.loop.post(() -> client.introduceTo(logic.get()));
+    if (connections.size() > maxClients) {
+      client.turnAway(
+          Reply.Reason.OVERLOADED,
+          "the node has "
+              + maxClients
+              + " clients, which is all that its heap and open files allow");
+    }
     return client;
   }
 
@@ -57,6 +69,10 @@ final class Clients {
 
   FrameBudget frames() {
     return frames;
+  }
+
+  CallBudget calls() {
+    return calls;
   }
 
   long backlogBytes() {

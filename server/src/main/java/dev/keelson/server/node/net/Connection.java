@@ -42,6 +42,16 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   void onBacklogChange(long bytes) {}
 
+  /** One side's certificate is no longer valid, so the connection must end. */
+  void onExpired(String why) {
+    drop(why);
+  }
+
+  /** The memory that holds a frame which has only partly come. */
+  final int bufferedBytes() {
+    return frames.bufferedBytes();
+  }
+
   /** Bytes that were sent, and that the kernel has not taken yet. */
   final long backlogBytes() {
     return backlogBytes;
@@ -106,6 +116,8 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
       if (!ended) {
         traffic.bytesReceived += bytes;
         frames.read(input);
+      }
+      if (!ended) {
         onInput(bytes, frames.unfinishedLength());
       }
     } catch (RuntimeException e) {

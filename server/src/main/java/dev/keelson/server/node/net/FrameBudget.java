@@ -8,7 +8,8 @@ import java.util.Map;
 
 /**
  * Bounds the memory in clients' partly received frames. A large frame claims its whole length when
- * it begins. If that much is not free, its client is not read from until its turn comes.
+ * it begins. If that much is not free, its client is not read from until its turn comes. Small
+ * frames and the starts of waiting ones share a second budget, which drops the oldest when full.
  */
 final class FrameBudget {
   /** Smaller frames need no claim. */
@@ -30,18 +31,39 @@ final class FrameBudget {
 
   private final Map<ClientConnection, Claim> granted = new HashMap<>();
   private final LinkedHashMap<ClientConnection, Claim> waiting = new LinkedHashMap<>();
+  private final LinkedHashMap<ClientConnection, Integer> unclaimed = new LinkedHashMap<>();
   private long freeBytes;
+  private long freeUnclaimedBytes;
 
-  FrameBudget(long bytes) {
-    freeBytes = bytes;
+  FrameBudget(long claimedBytes, long unclaimedBytes) {
+    freeBytes = claimedBytes;
+    freeUnclaimedBytes = unclaimedBytes;
   }
 
   int waitingCount() {
     return waiting.size();
   }
 
-  /** More of a large frame has come. */
+  /** More of a frame has come, but not all. */
   void onInput(ClientConnection client, int frameLength, int bytes) {
+    if (frameLength > FREE_BYTES) {
+      claim(client, frameLength, bytes);
+    }
+    setUnclaimed(client, granted.containsKey(client) ? 0 : client.bufferedBytes());
+    while (freeUnclaimedBytes < 0) {
+      unclaimed
+          .firstEntry()
+          .getKey()
+          .drop("too many requests are unfinished, and its is the oldest");
+    }
+  }
+
+  private void setUnclaimed(ClientConnection client, int bytes) {
+    Integer before = bytes == 0 ? unclaimed.remove(client) : unclaimed.put(client, bytes);
+    freeUnclaimedBytes += (before == null ? 0 : before) - bytes;
+  }
+
+  private void claim(ClientConnection client, int frameLength, int bytes) {
     Claim claim = granted.get(client);
     if (claim != null) {
       claim.progressBytes += bytes;
@@ -53,6 +75,7 @@ final class FrameBudget {
 
   /** The client's frame is complete, or its connection has ended. */
   void release(ClientConnection client) {
+    setUnclaimed(client, 0);
     Claim claim = granted.remove(client);
     if (claim != null) {
       freeBytes += claim.length;

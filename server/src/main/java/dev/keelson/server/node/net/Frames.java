@@ -14,6 +14,9 @@ final class Frames {
 
   private static final byte[] NONE = {};
 
+  /** Below this a buffer grows slowly, since its frame may have to wait for room. */
+  private static final int FAST_GROWTH_BYTES = 128 << 10;
+
   private final byte[] scratch;
   private final Sink sink;
   private int lengthBytes;
@@ -30,6 +33,10 @@ final class Frames {
   /** The length of the frame that has begun and not ended, or 0. */
   int unfinishedLength() {
     return lengthBytes == Integer.BYTES ? length : 0;
+  }
+
+  int bufferedBytes() {
+    return partial.length;
   }
 
   /** Consumes all of the input, or throws {@link MalformedException}. */
@@ -63,7 +70,10 @@ final class Frames {
   private void readPart(ByteBuf input) {
     int count = Math.min(input.readableBytes(), length - filled);
     if (filled + count > partial.length) {
-      partial = Arrays.copyOf(partial, (int) Math.min(length, 4L * (filled + count)));
+      long needed = (long) filled + count;
+      partial =
+          Arrays.copyOf(
+              partial, (int) Math.min(length, needed * (needed > FAST_GROWTH_BYTES ? 4 : 2)));
     }
     input.readBytes(partial, filled, count);
     filled += count;

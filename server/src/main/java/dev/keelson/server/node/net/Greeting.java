@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The start of a connection, at either end: the preamble and the hello, under a deadline. It runs
- * on a acceptor thread, as the TLS handshake does, so that strangers and crowds cannot stall the
+ * on an acceptor thread, as the TLS handshake does, so that strangers and crowds cannot stall the
  * logic. It ends by moving the connection to the logic's thread.
  */
 abstract class Greeting extends ChannelInboundHandlerAdapter {
@@ -127,6 +127,7 @@ abstract class Greeting extends ChannelInboundHandlerAdapter {
       Connection opened = connection.get();
       channel.pipeline().replace(this, null, opened);
       channel.config().setAutoRead(true);
+      Tls.onExpiry(channel, opened::onExpired);
       opened.read(received);
     }
   }

@@ -34,8 +34,10 @@ public final class Network implements AutoCloseable {
     node = settings.node();
     this.logic = logic;
     traffic = new Traffic(loop, new Complaints(node));
-    acceptor = new Acceptor(settings, loop, traffic.complaints);
-    clients = new Clients(traffic, logic, Runtime.getRuntime().maxMemory());
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    ConnectionLimit limit = new ConnectionLimit(heapBytes, traffic.complaints);
+    acceptor = new Acceptor(settings, loop, traffic.complaints, limit);
+    clients = new Clients(traffic, logic, heapBytes, limit.maxClients());
     peers = new Peers(traffic, logic, acceptor);
   }
 
@@ -91,6 +93,7 @@ public final class Network implements AutoCloseable {
     return List.of(
         new Measure("client_connections", clients.count()),
         new Measure("client_backlog_bytes", clients.backlogBytes()),
+        new Measure("client_call_bytes", clients.calls().usedBytes()),
         new Measure("client_frames_waiting", clients.frames().waitingCount()),
         new Measure("peer_backlog_bytes", peers.backlogBytes()));
   }

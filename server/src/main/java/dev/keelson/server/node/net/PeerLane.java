@@ -35,6 +35,7 @@ final class PeerLane {
   private long waitingBytes;
   private @Nullable Connection connection;
   private boolean dialing;
+  private int failures;
   private long lastDialNanos = System.nanoTime() - REDIAL_NANOS;
 
   PeerLane(int node, boolean bulk, Traffic traffic, Dialer dialer, Runnable onDown) {
@@ -73,7 +74,12 @@ final class PeerLane {
     return opened;
   }
 
+  int failures() {
+    return failures;
+  }
+
   void onFailed() {
+    failures++;
     endAttempt();
     onDown.run();
   }

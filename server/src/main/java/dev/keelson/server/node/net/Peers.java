@@ -127,7 +127,8 @@ final class Peers {
             unreachable = true;
             lane.onFailed();
           };
-      acceptor.dial(node, Objects.requireNonNull(address), lane.bulk, onConnected, onFailed);
+      acceptor.dial(
+          node, Objects.requireNonNull(address), lane.bulk, lane.failures(), onConnected, onFailed);
     }
 
     void reportDown() {

@@ -2,36 +2,52 @@ package dev.keelson.server.node.net;
 
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Renewable;
 import dev.keelson.server.wire.Principal;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import java.io.File;
+import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
-import java.security.cert.CertificateException;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** Mutual TLS 1.3 with a node's credentials, and what a certificate entitles its holder to. */
 public final class Tls {
-  private final SslContext answering;
-  private final SslContext dialing;
+  private static final AttributeKey<X509Certificate> OWN_CERTIFICATE =
+      AttributeKey.valueOf("keelson.certificate");
 
-  private Tls(Path folder) throws IOException {
-    File certificate = folder.resolve("cert.pem").toFile();
-    File key = folder.resolve("key.pem").toFile();
-    answering = build(SslContextBuilder.forServer(certificate, key), folder);
-    dialing = build(SslContextBuilder.forClient().keyManager(certificate, key), folder);
+  private record Contexts(Credentials credentials, SslContext answering, SslContext dialing) {}
+
+  private final Renewable<Contexts> contexts;
+
+  private Tls(Renewable<Contexts> contexts) {
+    this.contexts = contexts;
   }
 
-  /** Loads a folder, and checks that it holds this node's valid certificate and a private key. */
+  /**
+   * Loads a folder, and checks that it holds this node's valid certificate and a private key. If
+   * its files are renewed, later connections use the new ones.
+   */
   public static Tls load(Path folder, int node) throws IOException {
+    return new Tls(new Renewable<>(folder, _ -> contextsOf(folder, node)));
+  }
+
+  private static Contexts contextsOf(Path folder, int node) throws IOException {
     Credentials credentials = Credentials.load(folder);
     checkPrivate(folder.resolve("key.pem"));
     Credentials.Subject subject = Credentials.subjectOf(credentials.certificate());
@@ -41,16 +57,53 @@ public final class Tls {
           "%s is for CN=%s, OU=%s, but this node needs CN=node-%s, OU=node"
               .formatted(file, subject.name(), subject.role(), node));
     }
-    try {
-      credentials.certificate().checkValidity();
-    } catch (CertificateException e) {
-      throw new IOException(file + " is not valid today: " + e.getMessage(), e);
+    Optional<String> invalidity = Credentials.invalidity(credentials.certificate(), Instant.now());
+    if (invalidity.isPresent()) {
+      throw new IOException(file + " is not valid today: " + invalidity.get());
     }
-    return new Tls(folder);
+    PrivateKey key = credentials.key();
+    return new Contexts(
+        credentials,
+        build(SslContextBuilder.forServer(key, credentials.chain()), credentials),
+        build(SslContextBuilder.forClient().keyManager(key, credentials.chain()), credentials));
+  }
+
+  Credentials credentials() {
+    return contexts.get().credentials();
   }
 
   SslHandler handler(Channel channel, boolean isDialing) {
-    return (isDialing ? dialing : answering).newHandler(channel.alloc());
+    Contexts current = contexts.get();
+    channel.attr(OWN_CERTIFICATE).set(current.credentials().certificate());
+    return (isDialing ? current.dialing() : current.answering()).newHandler(channel.alloc());
+  }
+
+  /**
+   * Says why, on the channel's thread, once either side's certificate has expired. That may be at
+   * once, since a resumed TLS session is not checked again.
+   */
+  static void onExpiry(Channel channel, Consumer<String> end) {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls == null) {
+      return;
+    }
+    try {
+      X509Certificate own = channel.attr(OWN_CERTIFICATE).get();
+      var other = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
+      X509Certificate first =
+          own.getNotAfter().toInstant().isBefore(other.getNotAfter().toInstant()) ? own : other;
+      Instant expiry = first.getNotAfter().toInstant();
+      Runnable expire = () -> end.accept(Credentials.invalidity(first, expiry).orElseThrow());
+      long millis = Duration.between(Instant.now(), expiry).toMillis();
+      if (millis < 0) {
+        expire.run();
+      } else {
+        Future<?> timer = channel.eventLoop().schedule(expire, millis + 1, TimeUnit.MILLISECONDS);
+        channel.closeFuture().addListener(_ -> timer.cancel(false));
+      }
+    } catch (SSLPeerUnverifiedException e) {
+      end.accept(String.valueOf(e.getMessage()));
+    }
   }
 
   /** Whose certificate the other side has shown, or null on a connection without TLS. */
@@ -61,7 +114,7 @@ public final class Tls {
   }
 
   static boolean isNode(Credentials.Subject subject, int node) {
-    return subject.isNode() && subject.name().equals("node-" + node);
+    return subject.equals(Credentials.Subject.ofNode(node));
   }
 
   /** A node could do anything as a peer, so as a client it is an admin. */
@@ -80,9 +133,10 @@ public final class Tls {
   }
 
   /** Uses BoringSSL where its library loads, and the JDK's TLS elsewhere. */
-  private static SslContext build(SslContextBuilder builder, Path folder) throws IOException {
+  private static SslContext build(SslContextBuilder builder, Credentials credentials)
+      throws IOException {
     return builder
-        .trustManager(folder.resolve("ca.pem").toFile())
+        .trustManager(credentials.authorities())
         .clientAuth(ClientAuth.REQUIRE)
         .protocols(Credentials.PROTOCOL)
         .endpointIdentificationAlgorithm(null) // The subject says who a node is, not its host.

@@ -29,26 +29,29 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** Serves one HTTP connection, a request at a time. Nothing here changes anything. */
 public final class Site extends SimpleChannelInboundHandler<HttpRequest> {
   private static final int IDLE_SECONDS = 60;
   private static final String TEXT = "text/plain; charset=utf-8";
+  private static final String JSON = "application/json";
+  private static final String METRICS = "text/plain; version=0.0.4";
   private static final String POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self';"
           + " frame-ancestors 'none'";
 
   /** Any other name could be a stranger's, pointed at loopback to read from here in a browser. */
   private static final Pattern LOOPBACK_HOST =
-      Pattern.compile("(?i)(localhost|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?");
+      Pattern.compile("(?i)(localhost\\.?|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?");
 
   private final boolean certified;
   private final Consumer<Consumer<Reply>> askStatus;
+  private final ClusterHealth health;
   private boolean answering;
 
-  private Site(boolean certified, Consumer<Consumer<Reply>> askStatus) {
+  private Site(boolean certified, Consumer<Consumer<Reply>> askStatus, ClusterHealth health) {
+    this.health = health;
     this.certified = certified;
     this.askStatus = askStatus;
   }
@@ -60,14 +63,17 @@ public final class Site extends SimpleChannelInboundHandler<HttpRequest> {
    * @param askStatus passes the result of a {@link StatusQuery} to its argument, on any thread
    */
   public static void serve(
-      Channel channel, boolean certified, Consumer<Consumer<Reply>> askStatus) {
+      Channel channel,
+      boolean certified,
+      Consumer<Consumer<Reply>> askStatus,
+      ClusterHealth health) {
     channel
         .pipeline()
         .addLast(
             new ReadTimeoutHandler(IDLE_SECONDS),
             new HttpServerCodec(),
             new HttpServerKeepAliveHandler(),
-            new Site(certified, askStatus));
+            new Site(certified, askStatus, health));
   }
 
   @Override
@@ -100,26 +106,41 @@ public final class Site extends SimpleChannelInboundHandler<HttpRequest> {
       case "/" -> respond(context, OK, "text/html; charset=utf-8", resource("status.html"));
       case "/status.css" -> respond(context, OK, "text/css", resource("status.css"));
       case "/status.js" -> respond(context, OK, "text/javascript", resource("status.js"));
-      case "/status.json" -> respondWithStatus(context, "application/json", StatusFormats::json);
+      case "/status.json" ->
+          withStatus(context, status -> respond(context, OK, JSON, StatusFormats.json(status)));
+      case "/health.json" -> withStatus(context, status -> respondWithHealth(context, status));
       case "/metrics" ->
-          respondWithStatus(context, "text/plain; version=0.0.4", StatusFormats::prometheus);
-      default -> respond(context, NOT_FOUND, TEXT, "The pages are /, /status.json and /metrics\n");
+          withStatus(
+              context, status -> respond(context, OK, METRICS, StatusFormats.prometheus(status)));
+      default ->
+          respond(
+              context,
+              NOT_FOUND,
+              TEXT,
+              "The pages are /, /health.json, /status.json and /metrics\n");
     }
   }
 
-  private void respondWithStatus(
-      ChannelHandlerContext context, String type, Function<NodeStatus, String> format) {
+  private void withStatus(ChannelHandlerContext context, Consumer<NodeStatus> then) {
     // A promise, because its listener runs back on this connection's thread.
     Promise<Reply> answered = context.executor().newPromise();
     answered.addListener(
         _ -> {
           switch (answered.getNow()) {
-            case Reply.Status reply -> respond(context, OK, type, format.apply(reply.status()));
+            case Reply.Status reply -> then.accept(reply.status());
             case Reply.Refused refused -> respond(context, FORBIDDEN, TEXT, refused.message());
             default -> throw new IllegalStateException("Not a status: " + answered.getNow());
           }
         });
     askStatus.accept(answered::trySuccess);
+  }
+
+  private void respondWithHealth(ChannelHandlerContext context, NodeStatus own) {
+    var _ =
+        health
+            .poll(own)
+            .thenAcceptAsync(
+                found -> respond(context, OK, JSON, found.toJson()), context.executor());
   }
 
   private void respond(

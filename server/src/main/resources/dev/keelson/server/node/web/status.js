@@ -1,7 +1,8 @@
-// Polls status.json once a second. Everything reaches the page as text, never as markup.
+// Polls status.json and health.json once a second. Everything reaches the page as text, never as markup.
 
 const POLL_MILLIS = 1000;
 const TIMEOUT_MILLIS = 3000;
+const HEALTH_TIMEOUT_MILLIS = 20000; // The node itself waits for frozen ones.
 const POINTS = 60;
 const SVG = "http://www.w3.org/2000/svg";
 
@@ -56,7 +57,7 @@ const charts = [
 
 function fillTable(id, rows, whenEmpty) {
   const filled = rows.map((cells) => cells.map((cell) => element("td", cell)));
-  const none = Object.assign(element("td", whenEmpty), { className: "none", colSpan: 5 });
+  const none = Object.assign(element("td", whenEmpty), { className: "none", colSpan: 6 });
   byId(id).replaceChildren(
     ...(filled.length > 0 ? filled : [[none]]).map((cells) => {
       const row = element("tr");
@@ -66,35 +67,41 @@ function fillTable(id, rows, whenEmpty) {
   );
 }
 
-function showState(text, mood) {
+const MOODS = { healthy: "good", degraded: "warn", unavailable: "bad" };
+
+function showState(text, mood, stale) {
   Object.assign(byId("state"), { textContent: text, className: `badge ${mood}` });
-  document.querySelector("main").classList.toggle("stale", mood === "bad");
+  document.querySelector("main").classList.toggle("stale", stale);
 }
 
-function roleOf(member, leader) {
-  const role = member.node === leader ? "leader" : member.voter ? "voter" : "learner";
-  return member.draining ? `${role}, draining` : role;
+function showHealth(health) {
+  showState(health.headline, MOODS[health.state], false);
+  const lines = [...health.problems, ...health.activity];
+  byId("waiting").replaceChildren(...lines.map((line) => element("li", line)));
+  fillTable(
+    "nodes",
+    health.nodes.map((m) => [
+      m.node,
+      m.address,
+      m.zone,
+      m.node === health.leader ? "leader" : m.voter ? "voter" : "learner",
+      m.draining ? `${m.condition}, draining` : m.condition,
+      m.replicas,
+    ]),
+    "This node has not joined a database yet",
+  );
 }
 
 function show(status) {
-  const { node, members, shards, waiting, gauges } = status;
+  const { node, shards, gauges } = status;
   document.title = `Keelson node ${node}`;
   byId("node").textContent = `node ${node}`;
-  showState(...(waiting.length === 0 ? ["Ready", "good"] : ["Waiting", "warn"]));
   byId("summary").textContent = [
     `Database ${status.identity}`,
     `commit ${count(status.commitNumber)}`,
     `${count(gauges.client_connections)} connected`,
     `${size(gauges.disk_used_bytes)} on disk, ${size(gauges.disk_free_bytes)} free`,
   ].join(" · ");
-  byId("waiting").replaceChildren(...waiting.map((why) => element("li", `Node ${node} ${why}`)));
-
-  const replicasOn = (id) => shards.filter((shard) => shard.replicas.includes(id)).length;
-  fillTable(
-    "nodes",
-    members.map((m) => [m.node, m.address, m.zone, roleOf(m, status.leader), replicasOn(m.node)]),
-    "This node has not joined a database yet",
-  );
   fillTable(
     "shards",
     shards.map((s) => [s.shard, s.replicas.join(", "), s.moving ? `node ${s.moving}` : "", size(s.bytes)]),
@@ -120,21 +127,23 @@ function plot(status) {
   previous = { totals, uptime };
 }
 
-async function poll() {
+async function poll(path, timeoutMillis, use) {
   try {
-    const response = await fetch("status.json", { signal: AbortSignal.timeout(TIMEOUT_MILLIS) });
+    const response = await fetch(path, { signal: AbortSignal.timeout(timeoutMillis) });
     if (response.ok) {
-      const status = await response.json();
-      show(status);
-      plot(status);
+      use(await response.json());
     } else {
-      showState(await response.text(), "bad");
+      showState(await response.text(), "bad", true);
     }
   } catch {
     previous = null;
-    showState("Not answering", "bad");
+    showState("Not answering", "bad", true);
   }
-  setTimeout(poll, POLL_MILLIS);
+  setTimeout(poll, POLL_MILLIS, path, timeoutMillis, use);
 }
 
-poll();
+poll("health.json", HEALTH_TIMEOUT_MILLIS, showHealth);
+poll("status.json", TIMEOUT_MILLIS, (status) => {
+  show(status);
+  plot(status);
+});

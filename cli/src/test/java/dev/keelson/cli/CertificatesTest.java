@@ -1,0 +1,191 @@
+package dev.keelson.cli;
+
+import static dev.keelson.cli.Clusters.PATIENCE;
+import static dev.keelson.cli.Clusters.at;
+import static dev.keelson.cli.Clusters.small;
+import static dev.keelson.cli.Run.keelson;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.cli.deploy.CertificateAuthority.Role;
+import dev.keelson.client.AccessDeniedException;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.Database;
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Call;
+import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.PageQuery;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Wire;
+import dev.keelson.server.node.net.Addresses;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Certificates that are revoked, expire and are renewed while a cluster runs. */
+@Timeout(180)
+class CertificatesTest {
+  private static final Duration DAY = Duration.ofDays(1);
+
+  @TempDir static Path scratch;
+  static LocalCluster cluster;
+
+  @BeforeAll
+  static void start() {
+    cluster = Clusters.started(scratch.resolve("cluster"), small(3).withTls(true));
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aRevokedWatcherThatMakesNoCallHearsNothingMore() throws IOException {
+    try (Database admin = Database.connect(cluster.clientOptions());
+        RawClient reader = new RawClient(cluster.address(1), issue("rita", "rita", DAY))) {
+      long id = admin.update(tx -> tx.create(new byte[] {1}));
+      long now = reader.open();
+      reader.call(new Request.Fetch(now, List.of(new PageQuery(Ids.page(id), -1, 0, true))));
+      reader.call(new Request.Watch(ObjectSet.of(id)));
+      admin.write(tx -> tx.put(id, new byte[] {2}));
+      assertThat(reader.read().changes().versions()).hasSize(1);
+
+      revoke("rita");
+      admin.write(tx -> tx.put(id, new byte[] {3}));
+      Answer last = reader.read();
+      assertThat(last.changes()).isNull();
+      assertThat(((Reply.Refused) last.reply()).message()).contains("rita", "revoked");
+      assertThatThrownBy(reader::read).isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void expiryEndsASessionAndRenewalNeedsNoRestart() throws Exception {
+    Path folder = issue("walt", "walt", Duration.ofSeconds(8));
+    ClientOptions options = cluster.clientOptions().withCredentials(folder);
+    try (Database db = Database.connect(options);
+        RawClient raw = new RawClient(cluster.address(1), folder)) {
+      raw.open();
+      long id = db.update(tx -> tx.create(new byte[] {1}));
+      assertThat(((Reply.Refused) raw.read().reply()).message()).contains("walt expired at");
+      assertThat(Instant.now())
+          .isAfterOrEqualTo(Credentials.load(folder).certificate().getNotAfter().toInstant());
+      assertThatThrownBy(raw::read).isInstanceOf(IOException.class);
+
+      assertThatThrownBy(() -> Database.connect(options))
+          .isInstanceOf(AccessDeniedException.class)
+          .hasMessageContaining("walt expired at");
+      assertThatThrownBy(() -> db.write(tx -> tx.put(id, new byte[] {2})))
+          .isInstanceOf(AccessDeniedException.class)
+          .hasMessageContaining("walt expired at");
+
+      copyCertificate(issue("walt", "renewed", DAY), folder);
+      Waiting.until(PATIENCE, () -> isLetIn(db));
+      db.write(tx -> tx.put(id, new byte[] {(byte) (tx.get(id)[0] + 10)}));
+      assertThat(db.<byte[]>read(view -> view.get(id))).containsExactly(11);
+    }
+  }
+
+  @Test
+  void aNodeShowsItsRenewedCertificateWithoutARestart() throws IOException {
+    Path renewed =
+        cluster.folder().authority().issueNode(2, "127.0.0.1").writeTo(scratch.resolve("node-2"));
+    copyCertificate(renewed, cluster.folder().config(2).credentials());
+    try (RawClient client = new RawClient(cluster.address(2), cluster.credentials())) {
+      assertThat(client.nodeCertificate()).isEqualTo(Credentials.load(renewed).certificate());
+    }
+  }
+
+  @Test
+  void aServerWithARevokedNodesCertificateIsAskedToOpenNoSession() throws Exception {
+    Path old = cluster.folder().authority().issueNode(9, "127.0.0.1").writeTo(scratch.resolve("9"));
+    Path before = issue("bea", "bea", DAY);
+    revoke("node-9");
+    Path after = scratch.resolve("abe");
+    keelson(
+            "credentials",
+            "issue",
+            "--folder",
+            cluster.folder().path(),
+            "--name=abe",
+            "--role=reader",
+            "--out",
+            after)
+        .succeeds();
+    String address = LocalCluster.freeAddresses().findFirst().orElseThrow();
+    List<Request> heard = new CopyOnWriteArrayList<>();
+    try (ServerSocket server =
+        Credentials.load(old).context().getServerSocketFactory().createServerSocket()) {
+      server.bind(Addresses.resolve(address));
+      Thread.startVirtualThread(() -> recordFirstCalls(server, heard));
+      for (int i = 0; i < 20; i++) { // Each starts at a random address.
+        ClientOptions mixed = ClientOptions.of(address, cluster.address(1 + i % 3));
+        Database.connect(mixed.withCredentials(before)).close();
+      }
+      ClientOptions alone = ClientOptions.of(address).withTimeout(Duration.ofSeconds(10));
+      assertThatThrownBy(() -> Database.connect(alone.withCredentials(after)))
+          .isInstanceOf(AccessDeniedException.class)
+          .hasMessageContaining("node-9 has been revoked");
+    }
+    assertThat(heard).noneMatch(Request.Open.class::isInstance);
+  }
+
+  private static void recordFirstCalls(ServerSocket server, List<Request> heard) {
+    while (!server.isClosed()) {
+      try (Socket socket = server.accept()) {
+        DataInputStream in = new DataInputStream(socket.getInputStream());
+        in.skipNBytes(Wire.PREAMBLE_BYTES);
+        in.skipNBytes(in.readInt());
+        Call call = Wire.CALL.decode(in.readNBytes(in.readInt()));
+        heard.add(call.request());
+      } catch (IOException hungUp) {
+        // As a client should.
+      }
+    }
+  }
+
+  private static boolean isLetIn(Database db) {
+    try {
+      db.snapshot().close();
+      return true;
+    } catch (AccessDeniedException e) {
+      return false;
+    }
+  }
+
+  private static Path issue(String name, String folder, Duration life) throws IOException {
+    return cluster
+        .folder()
+        .authority()
+        .issue(name, Role.WRITER, life)
+        .writeTo(scratch.resolve(folder));
+  }
+
+  private static void revoke(String name) {
+    keelson("credentials", "revoke", name, "--folder", cluster.folder().path(), at(cluster))
+        .succeeds();
+  }
+
+  private static void copyCertificate(Path from, Path to) throws IOException {
+    for (String file : List.of("cert.pem", "key.pem")) {
+      Files.copy(from.resolve(file), to.resolve(file), REPLACE_EXISTING);
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package dev.keelson.cli;
+
+import static dev.keelson.cli.Clusters.small;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.client.Database;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.PageQuery;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.node.net.Addresses;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Clients that are each within their own limits, and together want more than a node has. */
+@Timeout(120)
+class NodeBoundsTest {
+  private static final int HEAP_MEGABYTES = 256;
+
+  @TempDir Path scratch;
+  private final List<AutoCloseable> opened = new ArrayList<>();
+  private LocalCluster cluster;
+
+  @AfterEach
+  void stop() throws Exception {
+    for (AutoCloseable each : opened.reversed()) {
+      each.close();
+    }
+  }
+
+  @Test
+  void watchesThatDoNotFitAreStillServed() throws Exception {
+    start();
+    Database db = connect();
+    long id = db.update(tx -> tx.create(new byte[] {1}));
+    long[] scattered =
+        LongStream.range(0, Limits.WATCHED_OBJECTS).map(i -> id + i * Ids.SLOTS).toArray();
+    Request watch = new Request.Watch(ObjectSet.of(scattered));
+    RawClient last = null;
+    for (int i = 0; i < HEAP_MEGABYTES; i++) { // 1.6 MB each.
+      last = raw();
+      long now = last.open();
+      last.call(new Request.Fetch(now, List.of(new PageQuery(Ids.page(id), -1, 0, true))));
+      assertThat(last.call(watch).reply()).isEqualTo(Reply.DONE);
+    }
+    db.write(tx -> tx.put(id, new byte[] {2}));
+    assertThat(last.read().changes().versions().getFirst().id()).isEqualTo(id);
+  }
+
+  @Test
+  void aLargeCommitThatEverySessionHoldsIsSurvived() throws Exception {
+    start();
+    Database db = connect();
+    long[] ids =
+        db.update(tx -> LongStream.range(0, 60_000).map(_ -> tx.create(new byte[1])).toArray());
+    List<PageQuery> pages =
+        LongStream.of(ids)
+            .map(Ids::page)
+            .distinct()
+            .mapToObj(page -> new PageQuery(page, 3, 0, true))
+            .toList();
+    for (int i = 0; i < 150; i++) { // 2 MB of changes for each.
+      RawClient holder = raw();
+      long now = holder.open();
+      for (int from = 0; from < pages.size(); from += Limits.FETCH_PAGES) {
+        int to = Math.min(pages.size(), from + Limits.FETCH_PAGES);
+        holder.call(new Request.Fetch(now, pages.subList(from, to)));
+      }
+    }
+    Database watcher = connect();
+    watcher.read(view -> view.getMany(ids));
+    BlockingQueue<byte[]> seen = new LinkedBlockingQueue<>();
+    watcher.watch(new long[] {ids[0]}, changes -> seen.add(changes.getFirst().value()));
+    db.write(tx -> LongStream.of(ids).forEach(id -> tx.put(id, new byte[] {7})));
+    assertThat(cluster.isRunning(1)).isTrue();
+    assertThat(seen.take()).containsExactly(7);
+    assertThat(watcher.<List<byte[]>>read(view -> view.getMany(ids)))
+        .allMatch(value -> value[0] == 7);
+  }
+
+  @Test
+  void aRequestThatWouldSwellIsRefusedBeforeItIsDecoded() throws Exception {
+    start();
+    RawClient client = raw();
+    client.open();
+    Request swelling = new Request.Sync(Collections.nCopies(7_900_000, new Request.Held(1, 0)));
+    for (int i = 0; i < 5; i++) {
+      assertThat(((Reply.Refused) client.call(swelling).reply()).reason())
+          .isEqualTo(Reply.Reason.LIMIT);
+    }
+    assertThat(client.call(Request.Sync.PLAIN).reply()).isInstanceOf(Reply.Synced.class);
+  }
+
+  @Test
+  void idleConnectionsLeaveRoomForFilesAndClients() throws Exception {
+    cluster = LocalCluster.create(scratch.resolve("cluster"), small(1).withTls(true));
+    Process node =
+        new ProcessBuilder(
+                "sh",
+                "-c",
+                "ulimit -n 512 && exec \"$@\"",
+                "sh",
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx" + HEAP_MEGABYTES + "m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "node",
+                "--config",
+                cluster.folder().configFile(1).toString())
+            .redirectErrorStream(true)
+            .redirectOutput(scratch.resolve("log").toFile())
+            .start();
+    opened.add(() -> node.destroyForcibly().waitFor());
+    Database db = connect();
+    for (int round = 0; round < 6; round++) { // Enough for new log and table files.
+      for (int i = 0; i < 300; i++) {
+        Socket idle = new Socket();
+        opened.add(idle);
+        idle.connect(Addresses.resolve(cluster.address(1)));
+      }
+      long id = db.update(tx -> tx.create(new byte[6 << 20]));
+      assertThat(connect().<byte[]>read(view -> view.get(id))).hasSize(6 << 20);
+    }
+    assertThat(node.isAlive()).isTrue();
+    assertThat(scratch.resolve("log")).content().doesNotContain("Too many open files");
+  }
+
+  private void start() {
+    cluster =
+        Clusters.started(scratch.resolve("cluster"), small(1).withHeapMegabytes(HEAP_MEGABYTES));
+    opened.add(cluster);
+  }
+
+  private Database connect() {
+    Database db = Database.connect(cluster.clientOptions());
+    opened.add(db);
+    return db;
+  }
+
+  private RawClient raw() throws IOException {
+    RawClient client = new RawClient(cluster.address(1), null);
+    opened.add(client);
+    return client;
+  }
+}

@@ -1,0 +1,65 @@
+package dev.keelson.server.gateway;
+
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Reply;
+import dev.keelson.server.ledger.Feed;
+import java.util.List;
+
+/** Ends the sessions of revoked names, and tells the others which nodes not to trust. */
+final class Revocations {
+  private final Feed feed;
+  private final Sessions sessions;
+
+  /** How many names were revoked at the last look. No revocation is ever undone. */
+  private int seen;
+
+  private Reply.RevokedNodes nodes = new Reply.RevokedNodes(List.of());
+
+  Revocations(Feed feed, Sessions sessions) {
+    this.feed = feed;
+    this.sessions = sessions;
+  }
+
+  static Reply.Refused refusalOf(Session session) {
+    return new Reply.Refused(
+        Reply.Reason.DENIED, "The credentials of " + session.name + " have been revoked");
+  }
+
+  Reply.RevokedNodes nodes() {
+    return nodes;
+  }
+
+  /** Acts on new revocations. It must run before a later commit reaches any session. */
+  void catchUp() {
+    if (feed.ledger().revoked().size() == seen) {
+      return;
+    }
+    seen = feed.ledger().revoked().size();
+    endSessions();
+    List<String> names =
+        feed.ledger().revoked().stream().filter(name -> name.matches("node-\\d+")).toList();
+    if (!names.equals(nodes.names())) {
+      nodes = new Reply.RevokedNodes(names);
+      sessions.all().stream().filter(session -> session.open).toList().forEach(this::inform);
+    }
+  }
+
+  /** Also ends those that have connected since, and have not finished a call. */
+  void endSessions() {
+    if (seen > 0) {
+      for (Session session : List.copyOf(sessions.all())) {
+        if (feed.ledger().isRevoked(session.name)) {
+          // Not as the answer to a call, since a commit that is under way may still succeed.
+          session.link.send(new Answer(0, null, refusalOf(session)));
+          sessions.close(session);
+        }
+      }
+    }
+  }
+
+  void inform(Session session) {
+    if (!nodes.names().isEmpty()) {
+      session.link.send(new Answer(0, null, nodes));
+    }
+  }
+}
