@@ -90,7 +90,7 @@ final class BenchCommand implements Callable<Integer> {
             : Site.start(store, serverOptions, workers.prefetch, console, cleanup);
     Optional<Ship> found =
         cluster.isGiven() ? KeelsonStore.findShip(site.endpoint(), size.seed) : Optional.empty();
-    Ship ship = found.orElse(wanted);
+    Ship ship = found.map(size::checked).orElse(wanted);
     Roster roster = roster(ship, traffic);
     Caches caches = workers.caches(roster, size.coldPages());
     Driver driver = cleanup.add(store.open(site.endpoint(), ship));
@@ -101,7 +101,8 @@ final class BenchCommand implements Callable<Integer> {
     Fleet fleet = cleanup.add(new Fleet());
     double fillRate =
         workers.start(fleet, site.endpoint(), roster, caches, site.workerCores(), console);
-    var conductor = new Conductor(fleet, site.servers(), site.meter(), crash, console::progress);
+    var conductor =
+        new Conductor(size.workload, fleet, site.servers(), site.meter(), crash, console::progress);
     Measurement measurement = measure(conductor, traffic, load, saturation, warmUpSeconds);
     site.checkAlive();
     fleet.close();

@@ -1,6 +1,7 @@
 package dev.keelson.bench;
 
 import dev.keelson.bench.load.Workload;
+import dev.keelson.bench.ship.Ship;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -33,6 +34,19 @@ final class FleetSize {
       paramLabel = "N",
       description = "Further tiny pages that each workstation caches and never reads.")
   int coldPages;
+
+  @Option(names = "--typed", description = "In drift and aged, store records instead of bytes.")
+  boolean typed;
+
+  /** A ship that was found in a cluster, if it is stored as these options ask. */
+  Ship checked(Ship found) {
+    Require.that(
+        found.layout() == workload.layout() && found.typed() == typed,
+        "The ship of seed "
+            + seed
+            + " was loaded for another --workload, or differs in --typed. Choose another --seed.");
+    return found;
+  }
 
   /** Unless their number was given, takes as many workstations as fit, within reason. */
   void raiseDefaultTo(long fitting) {

@@ -72,6 +72,7 @@ final class RunCommand implements Callable<Integer> {
     Endpoint endpoint = cluster.endpoint(workers.prefetch);
     Ship ship =
         KeelsonStore.findShip(endpoint, size.seed)
+            .map(size::checked)
             .orElseThrow(
                 () ->
                     new IllegalStateException(
@@ -98,7 +99,13 @@ final class RunCommand implements Callable<Integer> {
             "This slice was ready " + late + " ms after measuring began. Give a later --start-at.");
       }
       var conductor =
-          new Conductor(fleet, servers, new ServerMeter(servers, null), null, console::progress);
+          new Conductor(
+              size.workload,
+              fleet,
+              servers,
+              new ServerMeter(servers, null),
+              null,
+              console::progress);
       SliceResult result = conductor.runSlice(roster, caches, step);
       result.write(out);
       result.result().evidence().examples().forEach(console::progress);

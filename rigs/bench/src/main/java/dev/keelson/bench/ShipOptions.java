@@ -38,13 +38,15 @@ final class ShipOptions {
             ? objects
             : Math.max(MIN_DEFAULT_OBJECTS, Ship.objectsFor(size.workstations()));
     Require.within("--objects", (double) wanted, 1000, 64_000_000_000L);
+    Require.that(!size.typed || size.workload.isLinked(), "--typed needs --workload drift or aged");
     return Ship.of(
-        size.seed,
-        wanted,
-        Require.within("--object-bytes", objectBytes, Part.MIN_BYTES, 512 << 10),
-        Require.within("--plans", plans, 1, 10_000),
-        Require.within("--plan-bytes", planBytes, Part.MIN_BYTES, Limits.OBJECT_BYTES),
-        // Four times what each holds, so that workstations do not all hold the same ones.
-        4 * size.coldPages());
+            size.seed,
+            wanted,
+            Require.within("--object-bytes", objectBytes, Part.MIN_BYTES, 512 << 10),
+            Require.within("--plans", plans, 1, 10_000),
+            Require.within("--plan-bytes", planBytes, Part.MIN_BYTES, Limits.OBJECT_BYTES),
+            // Four times what each holds, so that workstations do not all hold the same ones.
+            4 * size.coldPages())
+        .storedAs(size.workload.layout(), size.typed);
   }
 }

@@ -85,8 +85,14 @@ final class TrafficOptions {
   @Option(
       names = "--anywhere-share",
       paramLabel = "0..1",
-      description = "Visits that go anywhere in the ship. Default: 0.")
-  double anywhereShare;
+      description = "Visits that go anywhere in the ship. Default: 0; two thirds in aged.")
+  @Nullable Double anywhereShare;
+
+  @Option(
+      names = "--anywhere-skew",
+      paramLabel = "S",
+      description = "Their Zipf exponent in drift and aged. Default: 0.8.")
+  double anywhereSkew = 0.8;
 
   @Option(
       names = "--catalogue-share",
@@ -97,7 +103,8 @@ final class TrafficOptions {
   @Option(
       names = "--skew",
       paramLabel = "S",
-      description = "The catalogue's Zipf exponent. Default: 0.99.")
+      description =
+          "The Zipf exponent of the catalogue, and of what is under review. Default: 0.99.")
   double catalogueSkew = 0.99;
 
   @Option(
@@ -111,6 +118,12 @@ final class TrafficOptions {
       paramLabel = "N",
       description = "Changes of the deck plan a second. Default: 50.")
   double hotRate = 50;
+
+  @Option(
+      names = "--review-rate",
+      paramLabel = "N",
+      description = "In drift and aged, changes a second to assemblies under review. Default: 100.")
+  double reviewRate = 100;
 
   @Option(
       names = "--watchers",
@@ -157,6 +170,7 @@ final class TrafficOptions {
   Traffic traffic(FleetSize size) {
     Require.that(!restart || watchers == 0, "--restart-workstations does not go with --watchers");
     Workload workload = size.workload;
+    Require.that(!workload.isLinked() || reports == 0, "--reports does not go with drift or aged");
     int most = Require.within("--max-reads", maxReads, 1, 1_000_000);
     int least =
         Objects.requireNonNullElse(minReads, workload.isSpiral() ? most : Math.min(200, most));
@@ -171,12 +185,16 @@ final class TrafficOptions {
         share("--update-share", Objects.requireNonNullElse(updateShare, workload.updateShare())),
         share("--plan-share", Objects.requireNonNullElse(planShare, workload.planShare())),
         share("--stray-share", strayShare),
-        share("--anywhere-share", anywhereShare),
+        share(
+            "--anywhere-share",
+            Objects.requireNonNullElse(anywhereShare, workload == Workload.AGED ? 2.0 / 3 : 0.0)),
+        Require.within("--anywhere-skew", anywhereSkew, 0, 10),
         share("--catalogue-share", catalogueShare),
         Require.within("--skew", catalogueSkew, 0, 10),
         Require.within("--home-skew", homeSkew, 0, 10),
         Require.within("--compute-ms", compute, 0, 60_000),
         Require.within("--hot-rate", hotRate, 0, 100_000),
+        workload.isLinked() ? Require.within("--review-rate", reviewRate, 0, 100_000) : 0,
         Require.within("--watchers", watchers, 0, size.workstations()),
         Require.within("--reports", reports, 0, 1000),
         Require.within("--report-objects", reportObjects, 1, Limits.TRANSACTION_READS),

@@ -28,7 +28,7 @@ final class WorkerOptions {
       names = "--cache-mb",
       paramLabel = "N",
       description =
-          "Each workstation's cache. Default: enough for its home and the catalogue, if 35%% of the memory allows.")
+          "Each workstation's cache. Default: enough for its home and the catalogue, or in aged a tenth of the ship, if 35%% of the memory allows.")
   @Nullable Double cacheMegabytes;
 
   @Option(
@@ -44,7 +44,8 @@ final class WorkerOptions {
 
   @Option(
       names = "--prefetch",
-      description = "Begin each Keelson transaction with a prefetch of what it will read.")
+      description =
+          "Begin each Keelson transaction with a prefetch of what it will read. In drift and aged, prefetch the parts to be read of each assembly.")
   boolean prefetch;
 
   @Option(

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The commands, with real worker processes and real servers. */
 class BenchTest {
@@ -79,6 +80,25 @@ class BenchTest {
     assertThat(result.at("/server_counters/sessions_opened").asInt()).isGreaterThanOrEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"drift", "aged --typed"})
+  void aLinkedShipIsLoadedInSlicesAndWalked(String workload) throws IOException {
+    try (TestDatabase database = TestDatabase.start()) {
+      String cluster = " --json --cluster " + String.join(",", database.addresses());
+      String load = "bench load --objects 8000 --workload " + workload + cluster + " --slice";
+      assertThat(keelson(load, "1/2").status).isZero();
+      assertThat(keelson(load, "0/2").status).isZero();
+      assertThat(keelson("bench" + cluster).err).contains("another --workload");
+
+      String run = "bench --seconds 2 --update-share 1 --cold-start --prefetch --workload ";
+      JsonNode result = keelson(run + workload + cluster + SMALL).json();
+      assertThat(result.get("correct").asBoolean()).isTrue();
+      assertThat(result.get("audited_writes").asLong()).isPositive();
+      assertThat(result.get("fetch_waits_per_tx").asDouble()).isPositive();
+      assertThat(result.get("shipped_per_byte_read").asDouble()).isPositive();
+    }
+  }
+
   @Test
   void slicesLoadRunAndMerge() throws IOException {
     try (TestDatabase database = TestDatabase.start()) {
@@ -130,6 +150,7 @@ class BenchTest {
     "bench --seconds 0, --seconds must be",
     "bench --processes 0, --processes must be",
     "bench --kill-node 4, --kill-node must be",
+    "bench --typed, --typed needs",
     "bench load, --cluster",
     "bench load --slice 2/2, --slice"
   })

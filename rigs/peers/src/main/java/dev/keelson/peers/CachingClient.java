@@ -48,6 +48,7 @@ public final class CachingClient implements Client {
   private final LongAdder bytesSent = new LongAdder();
   private final LongAdder bytesReceived = new LongAdder();
   private final LongAdder planFetches = new LongAdder();
+  private final LongAdder fetchWaits = new LongAdder();
 
   CachingClient(Backend backend, Ship ship, AssemblyCache cache, AssemblyCache common) {
     this.backend = backend;
@@ -87,7 +88,8 @@ public final class CachingClient implements Client {
         requests.sum(),
         bytesSent.sum(),
         bytesReceived.sum(),
-        planFetches.sum());
+        planFetches.sum(),
+        fetchWaits.sum());
   }
 
   @Override
@@ -120,6 +122,7 @@ public final class CachingClient implements Client {
     hits.add(footprint.objects() - picture.misses);
     misses.add(picture.misses);
     requests.add(steps);
+    fetchWaits.add(picture.fetchedBytes > 0 ? 1 : 0);
     planFetches.add(picture.planFetches);
     bytesReceived.add(picture.fetchedBytes);
     bytesSent.add(2L * Integer.BYTES * picture.numbers().length * steps);

@@ -1,5 +1,6 @@
 package dev.keelson.bench.keelson;
 
+import dev.keelson.bench.ship.Layout;
 import dev.keelson.bench.ship.Ship;
 import dev.keelson.client.Database;
 import java.nio.ByteBuffer;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +18,25 @@ import org.jspecify.annotations.Nullable;
  * Which id each of a ship's objects got. The loaders keep it in the database, one piece under a
  * root for each range of assemblies, so a workstation needs only the seed to find its way.
  *
- * <p>Objects that are created together get consecutive ids, so it is kept as runs.
+ * <p>Objects that are created together get consecutive ids, so it is kept as runs. Of a linked
+ * assembly, it holds only the head.
  *
  * @param starts the number of each run's first object, ascending
  * @param offsets what to add to a number in that run to get the id
+ * @param borders the first assembly of each piece
  */
-record Catalog(Ship ship, long[] starts, long[] offsets) {
-  private static final long FORMAT = 1;
+record Catalog(Ship ship, long[] starts, long[] offsets, int[] borders) {
+  private static final long FLAT_FORMAT = 1;
+  private static final long LINKED_FORMAT = 2;
+
+  /** Some of a ship has been loaded, and some has not. */
+  static final class IncompleteException extends IllegalStateException {
+    IncompleteException(long seed, long assembly) {
+      super(
+          "The ship of seed %d breaks off at assembly %d. Load every slice with the same options, or choose another --seed."
+              .formatted(seed, assembly));
+    }
+  }
 
   /** Describes the assemblies of one range, as they are created. */
   static final class Piece {
@@ -32,7 +46,15 @@ record Catalog(Ship ship, long[] starts, long[] offsets) {
 
     Piece(Ship ship, int from, int to) {
       root = prefix(ship.seed()) + "%010d".formatted(from);
-      words.add(FORMAT).add(ship.plans()).add(ship.planBytes()).add(ship.objectBytes());
+      if (ship.layout() == Layout.FLAT) {
+        words.add(FLAT_FORMAT);
+      } else {
+        words
+            .add(LINKED_FORMAT)
+            .add(ship.layout() == Layout.SCATTERED ? 1 : 0)
+            .add(ship.typed() ? 1 : 0);
+      }
+      words.add(ship.plans()).add(ship.planBytes()).add(ship.objectBytes());
       words.add(ship.catalogue()).add(ship.zones()).add(ship.coldPages()).add(from).add(to);
     }
 
@@ -63,15 +85,17 @@ record Catalog(Ship ship, long[] starts, long[] offsets) {
                         .toArray()));
     LongStream.Builder starts = LongStream.builder();
     LongStream.Builder offsets = LongStream.builder();
+    IntStream.Builder borders = IntStream.builder();
     Ship ship = null;
     long covered = 0;
     for (byte[] piece : pieces) {
       LongBuffer words = ByteBuffer.wrap(Objects.requireNonNull(piece)).asLongBuffer();
       Ship described = readShip(seed, words);
       if (words.get() != covered || (ship != null && !ship.equals(described))) {
-        throw incomplete(seed, covered);
+        throw new IncompleteException(seed, covered);
       }
       ship = described;
+      borders.add((int) covered);
       covered = words.get();
       while (words.hasRemaining()) {
         starts.add(words.get());
@@ -82,9 +106,11 @@ record Catalog(Ship ship, long[] starts, long[] offsets) {
       return Optional.empty();
     }
     if (covered != ship.assemblies()) {
-      throw incomplete(seed, covered);
+      throw new IncompleteException(seed, covered);
     }
-    return Optional.of(new Catalog(ship, starts.build().toArray(), offsets.build().toArray()));
+    return Optional.of(
+        new Catalog(
+            ship, starts.build().toArray(), offsets.build().toArray(), borders.build().toArray()));
   }
 
   /** Turns numbers into ids, quickly while they stay within one run. For one thread. */
@@ -92,6 +118,10 @@ record Catalog(Ship ship, long[] starts, long[] offsets) {
     private long from;
     private long to;
     private long offset;
+
+    long head(int assembly) {
+      return id(Ship.object(assembly, 0));
+    }
 
     long id(long object) {
       if (object < from || object >= to) {
@@ -106,19 +136,18 @@ record Catalog(Ship ship, long[] starts, long[] offsets) {
   }
 
   private static Ship readShip(long seed, LongBuffer words) {
-    if (words.get() != FORMAT) {
+    long format = words.get();
+    if (format != FLAT_FORMAT && format != LINKED_FORMAT) {
       throw new IllegalStateException(
           "Another version of bench loaded the ship of seed " + seed + ". Choose another --seed.");
     }
+    Layout layout =
+        format == FLAT_FORMAT ? Layout.FLAT : words.get() == 1 ? Layout.SCATTERED : Layout.LINKED;
+    boolean typed = format == LINKED_FORMAT && words.get() == 1;
     int[] shape = new int[6];
     Arrays.setAll(shape, _ -> (int) words.get());
-    return new Ship(seed, shape[0], shape[1], shape[2], shape[3], shape[4], shape[5]);
-  }
-
-  private static IllegalStateException incomplete(long seed, long assembly) {
-    return new IllegalStateException(
-        "The ship of seed %d breaks off at assembly %d. Load every slice with the same options, or choose another --seed."
-            .formatted(seed, assembly));
+    return new Ship(
+        seed, shape[0], shape[1], shape[2], shape[3], shape[4], shape[5], layout, typed);
   }
 
   private static String prefix(long seed) {

@@ -1,7 +1,9 @@
 package dev.keelson.bench.keelson;
 
 import dev.keelson.bench.ship.Footprint;
+import dev.keelson.bench.ship.Head;
 import dev.keelson.bench.store.Client;
+import dev.keelson.bench.store.Navigator;
 import dev.keelson.bench.store.StoreException;
 import dev.keelson.client.ClientStats;
 import dev.keelson.client.Database;
@@ -14,13 +16,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** A workstation on the public client. */
 final class KeelsonClient implements Client {
   private final Database database;
   private final Catalog catalog;
   private final boolean prefetch;
+  private final LongAdder prefetchWaits = new LongAdder();
   private final List<Watch> watches = new ArrayList<>();
 
   KeelsonClient(Database database, Catalog catalog, boolean prefetch) {
@@ -40,9 +45,21 @@ final class KeelsonClient implements Client {
   }
 
   @Override
+  public void navigate(boolean updates, Consumer<Navigator> body) {
+    attempt(
+        () ->
+            Encoding.transact(
+                database, catalog.ship(), updates, tx -> body.accept(new Navigation(tx))));
+  }
+
+  @Override
   public void warm(Footprint footprint) {
-    long[] ids = ids(footprint);
-    attempt(() -> view(view -> view.prefetch(ids)));
+    if (footprint.visits() > 0 && catalog.ship().isLinked(footprint.assembly(0))) {
+      navigate(false, navigator -> fetchAssemblies(navigator, footprint));
+    } else {
+      long[] ids = ids(footprint);
+      attempt(() -> view(view -> view.prefetch(ids)));
+    }
   }
 
   @Override
@@ -66,7 +83,8 @@ final class KeelsonClient implements Client {
         stats.requests(),
         stats.bytesSent(),
         stats.bytesReceived(),
-        0);
+        0,
+        stats.misses() + prefetchWaits.sum());
   }
 
   @Override
@@ -90,6 +108,31 @@ final class KeelsonClient implements Client {
     return ids;
   }
 
+  private static void fetchAssemblies(Navigator navigator, Footprint footprint) {
+    long[] heads = new long[footprint.visits()];
+    Arrays.setAll(heads, visit -> navigator.find(footprint.assembly(visit)));
+    navigator.fetch(heads);
+    var head = new Head();
+    LongStream.Builder parts = LongStream.builder();
+    for (long id : heads) {
+      if (navigator.readHead(id, head)) {
+        Arrays.stream(head.parts, 0, head.partCount).forEach(parts);
+      }
+    }
+    navigator.fetch(parts.build().toArray());
+  }
+
+  /**
+   * The client counts no prefetch as a miss, so one counts as a wait if anything came meanwhile.
+   */
+  private void prefetch(View view, long[] ids) {
+    long before = database.stats().bytesReceived();
+    view.prefetch(ids);
+    if (database.stats().bytesReceived() != before) {
+      prefetchWaits.increment();
+    }
+  }
+
   private static void attempt(Runnable transaction) {
     try {
       transaction.run();
@@ -97,6 +140,68 @@ final class KeelsonClient implements Client {
       throw StoreException.inDoubt(e);
     } catch (KeelsonException e) {
       throw StoreException.refused(e);
+    }
+  }
+
+  /** One run of a body on a linked ship. */
+  private final class Navigation implements Navigator {
+    private final Encoding tx;
+    private final Catalog.Cursor cursor = catalog.new Cursor();
+
+    Navigation(Encoding tx) {
+      this.tx = tx;
+    }
+
+    @Override
+    public int readPlan(int plan, byte[] into) {
+      return tx.raw().read(cursor.head(plan), into);
+    }
+
+    @Override
+    public long find(int assembly) {
+      return cursor.head(assembly);
+    }
+
+    @Override
+    public boolean readHead(long id, Head into) {
+      return tx.readHead(id, into);
+    }
+
+    @Override
+    public int readPart(long id, byte[] into) {
+      return tx.readPart(id, into);
+    }
+
+    @Override
+    public void willRead(long[] ids, int count) {
+      if (prefetch) {
+        prefetch(tx.raw(), Arrays.copyOf(ids, count));
+      }
+    }
+
+    @Override
+    public void fetch(long[] ids) {
+      tx.raw().prefetch(ids);
+    }
+
+    @Override
+    public void writeHead(long id, Head head) {
+      tx.writeHead(id, head);
+    }
+
+    @Override
+    public void writePart(long id, byte[] value) {
+      tx.writePart(id, value);
+    }
+
+    @Override
+    public long createPart(long head, int slot, byte[] value) {
+      return tx.createPart(value, head);
+    }
+
+    @Override
+    public void deletePart(long id) {
+      ((Transaction) tx.raw()).delete(id);
     }
   }
 
@@ -108,7 +213,7 @@ final class KeelsonClient implements Client {
     Access(View view, Footprint footprint) {
       this.view = view;
       if (prefetch) {
-        view.prefetch(ids(footprint));
+        prefetch(view, ids(footprint));
       }
     }
 

@@ -1,5 +1,6 @@
 package dev.keelson.bench.keelson;
 
+import dev.keelson.bench.ship.Layout;
 import dev.keelson.bench.ship.Ship;
 import dev.keelson.bench.store.Client;
 import dev.keelson.bench.store.Driver;
@@ -33,6 +34,25 @@ final class KeelsonDriver implements Driver {
 
   @Override
   public void load(int from, int to) {
+    if (ship.layout() == Layout.FLAT) {
+      loadFlat(from, to);
+      return;
+    }
+    int first = Math.clamp(ship.firstOfCatalogue(), from, to);
+    int end = Math.clamp(ship.firstColdPage(), from, to);
+    loadFlat(from, first);
+    loadFlat(end, to);
+    if (first < end) {
+      new GraphLoader(options, ship, first, end).load(LOADERS);
+    }
+    try (Database database = Database.connect(options)) {
+      GraphLoader.join(database, catalog());
+    } catch (Catalog.IncompleteException e) {
+      // Another slice is still to be loaded. The last to finish joins them all.
+    }
+  }
+
+  private void loadFlat(int from, int to) {
     int total = to - from;
     int rounds = Math.ceilDiv(total, LOADERS * PIECE_ASSEMBLIES);
     int pieces = Math.min(total, rounds * LOADERS);

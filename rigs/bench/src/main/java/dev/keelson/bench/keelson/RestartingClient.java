@@ -2,6 +2,7 @@ package dev.keelson.bench.keelson;
 
 import dev.keelson.bench.ship.Footprint;
 import dev.keelson.bench.store.Client;
+import dev.keelson.bench.store.Navigator;
 import dev.keelson.cli.deploy.FileTrees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,7 +23,7 @@ final class RestartingClient implements Client {
   private final ReadWriteLock running = new ReentrantReadWriteLock();
 
   private volatile Client current;
-  private volatile Stats earlier = new Stats(0, 0, 0, 0, 0, 0);
+  private volatile Stats earlier = Stats.NONE;
 
   RestartingClient(Function<Path, Client> connector) {
     this.connector = connector;
@@ -42,6 +43,11 @@ final class RestartingClient implements Client {
   @Override
   public void update(Footprint footprint, Consumer<Writer> body) {
     holding(running.readLock(), () -> current.update(footprint, body));
+  }
+
+  @Override
+  public void navigate(boolean updates, Consumer<Navigator> body) {
+    holding(running.readLock(), () -> current.navigate(updates, body));
   }
 
   @Override

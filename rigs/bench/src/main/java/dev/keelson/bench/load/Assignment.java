@@ -10,6 +10,8 @@ import java.util.List;
  * @param workstations the numbers of its workstations
  * @param hotRate its share of the deck plan's changes a second
  * @param hotWriters how many further workstations it has to make those changes
+ * @param reviewRate its share of the changes a second to assemblies under review
+ * @param reviewers how many further workstations it has to make those
  * @param reports how many further workstations it has that run long reports, one after another
  * @param freezeMillis how long the process freezes in the measured step, or 0. The latencies of a
  *     process that freezes are not recorded; its answers are checked like any others.
@@ -23,6 +25,8 @@ public record Assignment(
     List<Integer> workstations,
     double hotRate,
     int hotWriters,
+    double reviewRate,
+    int reviewers,
     int reports,
     long freezeMillis,
     boolean late) {}

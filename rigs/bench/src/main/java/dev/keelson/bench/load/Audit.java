@@ -1,6 +1,7 @@
 package dev.keelson.bench.load;
 
 import dev.keelson.bench.ship.Footprint;
+import dev.keelson.bench.ship.Layout;
 import dev.keelson.bench.ship.Part;
 import dev.keelson.bench.ship.Ship;
 import dev.keelson.bench.store.Client;
@@ -30,11 +31,16 @@ public final class Audit {
 
   /** Returns the run's evidence, with what the audit finds wrong added. */
   public static Evidence check(Driver driver, Ship ship, Traffic traffic, int run, Evidence told) {
-    int end =
+    int written =
         ship.firstColdPage() * ship.assemblyBytes() <= WHOLE_SHIP_BYTES
             ? ship.firstColdPage()
             : ship.home(traffic.working() - 1, traffic.workstations()) + ship.homeSize();
     var audit = new Audit(ship, run);
+    boolean linked = ship.layout() != Layout.FLAT;
+    if (linked) {
+      new GraphAudit(driver, ship, run, audit.found).read();
+    }
+    int end = linked ? ship.plans() : written;
     Parallel.run(
         THREADS,
         THREADS,

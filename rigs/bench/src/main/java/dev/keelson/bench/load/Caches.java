@@ -18,9 +18,19 @@ public record Caches(long bytes, boolean warm, int coldPages, int full) {
 
   private static final int COLD_PAGE_BYTES = 512;
 
-  /** A cache that holds a home, the catalogue, the deck plans and a hundred stray assemblies. */
+  /**
+   * A cache that holds a home, the catalogue, the deck plans, what is under review and a hundred
+   * stray assemblies. On an aged ship, one that holds a tenth of it.
+   */
   public static long ampleBytes(Ship ship) {
-    return (ship.homeSize() + ship.catalogue() + 100) * assemblyBytes(ship) + planBytes(ship);
+    int usual = ship.homeSize() + ship.catalogue() + 100;
+    long assemblies =
+        switch (ship.layout()) {
+          case FLAT -> usual;
+          case LINKED -> usual + Walks.UNDER_REVIEW;
+          case SCATTERED -> (ship.catalogue() + ship.zones()) / 10;
+        };
+    return assemblies * assemblyBytes(ship) + planBytes(ship);
   }
 
   /** The size of this workstation's cache. */

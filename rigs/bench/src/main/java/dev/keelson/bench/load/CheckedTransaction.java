@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>The run that commits must see nothing older than the ledger held before it began.
  * </ul>
  */
-final class CheckedTransaction {
+final class CheckedTransaction implements Job {
   /** What the application does between reading and writing. */
   interface Compute {
     void run(long nanos, boolean isRerun);
@@ -73,18 +73,33 @@ final class CheckedTransaction {
     return random;
   }
 
-  /** How often the body ran. */
-  int attempts() {
+  @Override
+  public Kind kind() {
+    return script.kind;
+  }
+
+  @Override
+  public long bytesRead() {
+    long bytes = 0;
+    for (int visit = 0; visit < script.reads.visits(); visit++) {
+      long objects = Long.bitCount(script.reads.mask(visit));
+      bytes += objects * ship.objectBytesIn(script.reads.assembly(visit));
+    }
+    return bytes;
+  }
+
+  @Override
+  public int attempts() {
     return attempts;
   }
 
-  /** How long the last run of the body computed. */
-  long computedNanos() {
+  @Override
+  public long computedNanos() {
     return computedNanos;
   }
 
-  /** Runs the script until it commits, or throws {@link StoreException}. */
-  void execute(Client client) {
+  @Override
+  public void execute(Client client) {
     attempts = 0;
     flaw = null;
     judgeEveryRun = client.everyRunIsConsistent();

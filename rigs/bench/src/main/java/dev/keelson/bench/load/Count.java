@@ -6,6 +6,8 @@ public enum Count {
   COMMITTED,
   /** Changes of the deck plan acknowledged while measuring. */
   HOT_WRITES,
+  /** Changes of assemblies under review acknowledged while measuring. */
+  REVIEWS,
   STARVED,
   REFUSED,
   IN_DOUBT,
@@ -19,6 +21,11 @@ public enum Count {
   BYTES_RECEIVED,
   /** Reads of the deck plan from a store that has no counter of them itself. */
   PLAN_FETCHES,
+  /** This and the next three count only the engineers' workstations. */
+  FETCH_WAITS,
+  BYTES_SHIPPED,
+  BYTES_READ,
+  BYTES_UNCACHED,
   NOTIFICATIONS,
   FROZEN_WORKSTATIONS,
   /** Transactions frozen in the middle of a rerun, which is when they hold a reservation. */

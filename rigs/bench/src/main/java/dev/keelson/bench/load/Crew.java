@@ -1,5 +1,6 @@
 package dev.keelson.bench.load;
 
+import dev.keelson.bench.load.Workstation.Role;
 import dev.keelson.bench.ship.Footprint;
 import dev.keelson.bench.ship.Part;
 import dev.keelson.bench.ship.Ship;
@@ -8,6 +9,7 @@ import dev.keelson.bench.store.Driver;
 import dev.keelson.bench.store.Parallel;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The workstations of one process, which keep their caches from step to step. */
@@ -24,10 +27,15 @@ public final class Crew implements AutoCloseable {
   private static final long WARM_BATCH_BYTES = 4 << 20;
   private static final int WARM_BATCH_COLD_PAGES = 4096;
 
+  private static final int WARM_BATCH_LINKED = 16;
+  private static final long REVIEWER_CACHE_ASSEMBLIES = 2 * Walks.UNDER_REVIEW;
+
   private final Assignment assignment;
   private final Driver driver;
   private final Ship ship;
   private final Traffic traffic;
+  private final Scripts scripts;
+  private final Walks walks;
   private final Ledger ledger;
   private final Freezer freezer;
   private final SplittableRandom seeds;
@@ -36,6 +44,13 @@ public final class Crew implements AutoCloseable {
   private final List<Workstation> engineers = new ArrayList<>();
   private final List<Workstation> hotWriters = new ArrayList<>();
   private final List<Workstation> reporters = new ArrayList<>();
+  private final List<Workstation> reviewers = new ArrayList<>();
+
+  /** How long the steps so far have lasted. Homes and reviews move only during steps. */
+  private long loadNanos;
+
+  /** When the load would have begun, had there been no pauses between the steps. */
+  private volatile long origin;
 
   /** Connects the workstations. */
   public Crew(Assignment assignment, Driver driver, Ledger ledger) {
@@ -46,7 +61,8 @@ public final class Crew implements AutoCloseable {
     traffic = assignment.traffic();
     freezer = new Freezer(assignment.freezeMillis());
     seeds = new SplittableRandom(Part.weight(ship.seed()) + assignment.workstations().hashCode());
-    var scripts = new Scripts(ship, traffic);
+    scripts = new Scripts(ship, traffic);
+    walks = new Walks(ship, traffic);
     Caches caches = assignment.caches();
     var connected = new Workstation[assignment.late() ? 0 : assignment.workstations().size()];
     Parallel.run(
@@ -54,27 +70,33 @@ public final class Crew implements AutoCloseable {
         16,
         i -> {
           int number = assignment.workstations().get(i);
-          int home = ship.home(number, traffic.workstations());
           String name = "workstation-" + number;
           Client client =
               traffic.upheaval().restart()
                   ? driver.connectWithFile(name, caches.bytesOf(number))
                   : driver.connect(name, caches.bytesOf(number));
-          connected[i] =
-              new Workstation(
-                  number,
-                  client,
-                  traffic.lanes(),
-                  (script, random) -> scripts.engineer(script, home, random));
+          connected[i] = new Workstation(number, client, traffic.lanes(), engineerRole(number));
         });
     engineers.addAll(List.of(connected));
     for (int i = 0; i < assignment.hotWriters(); i++) {
       Client client = driver.connect("planner-" + i, (1 << 20) + Caches.planBytes(ship));
-      hotWriters.add(new Workstation(i, client, 4, scripts::hotWrite));
+      hotWriters.add(new Workstation(i, client, 4, Role.scripted(scripts::hotWrite)));
     }
     for (int i = 0; i < assignment.reports(); i++) {
       Client client = driver.connect("reporter-" + i, caches.bytes());
-      reporters.add(new Workstation(i, client, 1, scripts::report));
+      reporters.add(new Workstation(i, client, 1, Role.scripted(scripts::report)));
+    }
+    for (int i = 0; i < assignment.reviewers(); i++) {
+      Client client =
+          driver.connect(
+              "reviewer-" + i,
+              Math.min(caches.bytes(), REVIEWER_CACHE_ASSEMBLIES * ship.assemblyBytes()));
+      reviewers.add(
+          new Workstation(
+              i,
+              client,
+              4,
+              Role.walking((walk, random) -> walks.reviewer(walk, seconds(), random))));
     }
     rehearseRecording();
   }
@@ -90,9 +112,13 @@ public final class Crew implements AutoCloseable {
   }
 
   public Result run(Step step) throws InterruptedException {
-    var runner = new StepRunner(step, this::newTransaction, findings);
-    List<Workstation> working = engineers.stream().filter(w -> w.number < step.working()).toList();
-    double share = (double) working.size() / step.working();
+    var runner = new StepRunner(step, this::newBlank, findings);
+    origin = runner.start - step.leadInMillis() * 1_000_000 - loadNanos;
+    loadNanos = runner.end - origin;
+    List<Workstation> working = weighted(step.working());
+    double share =
+        (double) working.size()
+            / IntStream.range(0, step.working()).map(traffic.workload()::weight).sum();
     boolean freezes = assignment.freezeMillis() > 0 && !step.trial();
     if (step.saturates()) {
       runner.closedLoop(working, (int) Math.ceil(share * step.concurrency()));
@@ -100,6 +126,7 @@ public final class Crew implements AutoCloseable {
       runner.openLoop(working, share * step.rate(), !freezes, split());
     }
     runner.openLoop(hotWriters, assignment.hotRate(), true, split());
+    runner.openLoop(reviewers, assignment.reviewRate(), true, split());
     runner.closedLoop(reporters, reporters.size());
 
     CompletableFuture<Void> upheaval =
@@ -130,6 +157,41 @@ public final class Crew implements AutoCloseable {
   public void close() {
     List<Client> clients = clients();
     Parallel.run(clients.size(), 16, i -> clients.get(i).close());
+  }
+
+  private Role engineerRole(int number) {
+    if (!traffic.workload().isLinked()) {
+      int home = ship.home(number, traffic.workstations());
+      return Role.scripted((script, random) -> scripts.engineer(script, home, random));
+    }
+    var model = new ModelCache(ship, assignment.caches().bytesOf(number));
+    for (int assembly : favourites(number)) {
+      model.read(assembly, -1L);
+    }
+    return Role.walking(
+        (walk, random) -> {
+          walks.engineer(walk, number, seconds(), random);
+          walk.model = model;
+        });
+  }
+
+  /** How long the load has been running. */
+  private double seconds() {
+    return Math.max(0, System.nanoTime() - origin) / 1e9;
+  }
+
+  /** The engineers that work, each as many times as its weight. */
+  private List<Workstation> weighted(int working) {
+    List<Workstation> entries = new ArrayList<>();
+    for (Workstation engineer : engineers) {
+      if (engineer.number < working) {
+        entries.addAll(Collections.nCopies(traffic.workload().weight(engineer.number), engineer));
+      }
+    }
+    if (traffic.workload().isLinked()) {
+      Collections.shuffle(entries, split());
+    }
+    return entries;
   }
 
   private void upset(Step step, long startNanos) {
@@ -163,7 +225,9 @@ public final class Crew implements AutoCloseable {
       int first = ship.firstColdPage() + Math.floorMod(Part.weight(number), choices);
       bytes += fetch(client, first, caches.coldPages());
     }
-    if (caches.warm() && number < traffic.working()) {
+    if (traffic.workload().isLinked()) {
+      bytes += fetchFavourites(client, number);
+    } else if (caches.warm() && number < traffic.working()) {
       int room = caches.assembliesOf(number, ship);
       int home = Math.min(room, ship.homeSize());
       int catalogue = Math.min(room - home, ship.catalogue());
@@ -179,6 +243,31 @@ public final class Crew implements AutoCloseable {
       watchPlan(client);
     }
     return bytes;
+  }
+
+  /** The assemblies of a linked ship with which a workstation's cache starts. */
+  private int[] favourites(int number) {
+    Caches caches = assignment.caches();
+    return walks
+        .favourites(number)
+        .limit(caches.warm() ? caches.assembliesOf(number, ship) : 0)
+        .toArray();
+  }
+
+  /** Stops once a cacheful has come: with scattered parts, a store may ship far more than asked. */
+  private long fetchFavourites(Client client, int number) {
+    int[] assemblies = favourites(number);
+    long full = assignment.caches().bytesOf(number);
+    var batch = new Footprint();
+    int next = 0;
+    while (next < assemblies.length && client.stats().bytesReceived() < full) {
+      batch.clear();
+      while (next < assemblies.length && batch.visits() < WARM_BATCH_LINKED) {
+        batch.add(assemblies[next++], -1L);
+      }
+      client.warm(batch);
+    }
+    return next * ship.assemblyBytes();
   }
 
   private long fetch(Client client, int first, int assemblies) {
@@ -226,17 +315,24 @@ public final class Crew implements AutoCloseable {
       tally.add(Count.BYTES_SENT, sign * stats.bytesSent());
       tally.add(Count.BYTES_RECEIVED, sign * stats.bytesReceived());
     }
+    for (Workstation engineer : engineers) {
+      Client.Stats stats = engineer.client.stats();
+      tally.add(Count.FETCH_WAITS, sign * stats.fetchWaits());
+      tally.add(Count.BYTES_SHIPPED, sign * stats.bytesReceived());
+    }
   }
 
   private List<Client> clients() {
-    return Stream.of(engineers, hotWriters, reporters)
+    return Stream.of(engineers, hotWriters, reviewers, reporters)
         .flatMap(List::stream)
         .map(workstation -> workstation.client)
         .toList();
   }
 
-  private CheckedTransaction newTransaction() {
-    return new CheckedTransaction(ship, assignment.run(), ledger, findings, freezer, split());
+  private Job.Blank newBlank() {
+    return new Job.Blank(
+        new CheckedTransaction(ship, assignment.run(), ledger, findings, freezer, split()),
+        new CheckedWalk(ship, assignment.run(), ledger, findings, freezer, split()));
   }
 
   private synchronized RandomGenerator split() {

@@ -5,10 +5,14 @@ public enum Kind {
   READ(10_000),
   UPDATE(50_000),
   HOT_WRITE(50_000),
+  REVIEW(50_000),
   REPORT(Long.MAX_VALUE);
 
   /** A transaction that takes longer, a report aside, is starved. */
   static final long STARVED_MICROS = 10_000_000;
+
+  /** The limit for reads on a linked ship, where some misses cannot be avoided. */
+  private static final long LINKED_READ_MICROS = 25_000;
 
   private final long limitMicros;
 
@@ -16,7 +20,7 @@ public enum Kind {
     this.limitMicros = limitMicros;
   }
 
-  public long limitMicros() {
-    return limitMicros;
+  public long limitMicros(Workload workload) {
+    return this == READ && workload.isLinked() ? LINKED_READ_MICROS : limitMicros;
   }
 }

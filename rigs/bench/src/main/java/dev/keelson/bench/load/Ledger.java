@@ -2,6 +2,7 @@ package dev.keelson.bench.load;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import dev.keelson.bench.ship.Graph;
 import dev.keelson.bench.ship.Ship;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -24,7 +25,7 @@ public final class Ledger {
   /** Maps the file, which starts empty and stays sparse. */
   public Ledger(Path file, Ship ship) throws IOException {
     try (var channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-      long bytes = Ship.object(ship.assemblies(), 0) * Integer.BYTES;
+      long bytes = (long) ship.assemblies() * Graph.SLOTS * Integer.BYTES;
       versions = channel.map(FileChannel.MapMode.READ_WRITE, 0, bytes, Arena.global());
     }
   }

@@ -28,7 +28,7 @@ final class Scripts {
     int objects =
         script.reads.objects() + random.nextInt(traffic.minReads(), traffic.maxReads() + 1);
     while (script.reads.objects() < objects) {
-      long mask = drawMask(random);
+      long mask = traffic.drawMask(random);
       int wanted = objects - script.reads.objects();
       if (Long.bitCount(mask) > wanted) {
         mask = Long.expand((1L << wanted) - 1, mask);
@@ -36,7 +36,7 @@ final class Scripts {
       script.visit(drawAssembly(script, homeStart, random), mask);
     }
     if (random.nextDouble() < traffic.strayShare()) {
-      script.visit(anywhere(random), drawMask(random));
+      script.visit(anywhere(random), traffic.drawMask(random));
     }
     if (updates) {
       chooseWrites(script, homeStart, random);
@@ -88,16 +88,6 @@ final class Scripts {
 
   private int anywhere(RandomGenerator random) {
     return random.nextInt(ship.firstOfCatalogue(), ship.firstColdPage());
-  }
-
-  private long drawMask(RandomGenerator random) {
-    long mask = traffic.perAssembly() == Ship.SLOTS / 2 ? random.nextLong() : 0;
-    if (mask == 0) {
-      while (Long.bitCount(mask) < traffic.perAssembly()) {
-        mask |= 1L << random.nextInt(Ship.SLOTS);
-      }
-    }
-    return mask;
   }
 
   /** Picks evenly among the home objects read; fewer than drawn only if few of those are read. */

@@ -26,15 +26,15 @@ final class StepRunner {
 
   private final long leadIn;
   private final long cutOff;
-  private final Supplier<CheckedTransaction> factory;
+  private final Supplier<Job.Blank> factory;
   private final Findings findings;
   private final ExecutorService lanes = Executors.newVirtualThreadPerTaskExecutor();
   private final List<Thread> schedulers = new ArrayList<>();
 
   /** Last in, first out, so that the few in use stay in the processor's caches. */
-  private final Deque<CheckedTransaction> spare = new ConcurrentLinkedDeque<>();
+  private final Deque<Job.Blank> spare = new ConcurrentLinkedDeque<>();
 
-  StepRunner(Step step, Supplier<CheckedTransaction> factory, Findings findings) {
+  StepRunner(Step step, Supplier<Job.Blank> factory, Findings findings) {
     this.factory = factory;
     this.findings = findings;
     long now = System.nanoTime();
@@ -46,7 +46,7 @@ final class StepRunner {
   }
 
   /**
-   * Starts random arrivals, spread evenly over the workstations.
+   * Starts random arrivals, spread evenly over the entries of the list.
    *
    * @param catchesUp false to skip the arrivals that a frozen process has slept through
    */
@@ -109,16 +109,17 @@ final class StepRunner {
   }
 
   private void transact(Workstation workstation, long scheduled) {
-    CheckedTransaction pooled = spare.pollFirst();
-    CheckedTransaction transaction = pooled != null ? pooled : factory.get();
-    workstation.role.draw(transaction.script, transaction.random());
-    Kind kind = transaction.script.kind;
+    Job.Blank pooled = spare.pollFirst();
+    Job.Blank blank = pooled != null ? pooled : factory.get();
+    Job transaction = workstation.role.draw(blank);
+    Kind kind = transaction.kind();
     try {
       if (System.nanoTime() - cutOff > 0) {
         tally.unserved(kind, scheduled);
       } else {
         transaction.execute(workstation.client);
         tally.committed(kind, scheduled, transaction.computedNanos(), transaction.attempts());
+        tally.read(kind, transaction.bytesRead(), transaction.bytesUncached());
       }
     } catch (StoreException e) {
       tally.failed(kind, scheduled, e);
@@ -126,6 +127,6 @@ final class StepRunner {
       var where = Arrays.stream(e.getStackTrace()).limit(4).toList();
       findings.violation("A transaction ended with " + e + " at " + where);
     }
-    spare.addFirst(transaction);
+    spare.addFirst(blank);
   }
 }

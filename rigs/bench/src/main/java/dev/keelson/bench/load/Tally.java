@@ -41,11 +41,25 @@ final class Tally {
   void committed(Kind kind, long scheduled, long computedNanos, int runs) {
     long now = System.nanoTime();
     if (isMeasuring(now) && kind != Kind.REPORT) {
-      add(kind == Kind.HOT_WRITE ? Count.HOT_WRITES : Count.COMMITTED, 1);
+      add(
+          switch (kind) {
+            case HOT_WRITE -> Count.HOT_WRITES;
+            case REVIEW -> Count.REVIEWS;
+            default -> Count.COMMITTED;
+          },
+          1);
     }
     if (isMeasuring(scheduled)) {
       waited(kind, scheduled, now - computedNanos);
       record(attempts, kind, 2, runs);
+    }
+  }
+
+  /** Records what a transaction that was acknowledged just now has read. */
+  void read(Kind kind, long bytes, long bytesUncached) {
+    if ((kind == Kind.READ || kind == Kind.UPDATE) && isMeasuring(System.nanoTime())) {
+      add(Count.BYTES_READ, bytes);
+      add(Count.BYTES_UNCACHED, bytesUncached);
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.keelson.bench.load;
 
+import dev.keelson.bench.ship.Ship;
+import java.util.random.RandomGenerator;
+
 /**
  * What the workstations do, whatever the rate.
  *
@@ -7,8 +10,10 @@ package dev.keelson.bench.load;
  * @param perAssembly how many of an assembly's 64 objects a visit reads
  * @param strayShare the share of transactions with one more visit, to anywhere in the ship
  * @param anywhereShare the share of all visits that go anywhere in the ship
+ * @param anywhereSkew their Zipf exponent, on a linked ship
  * @param catalogueShare the share of the other visits that go to the catalogue, not home
  * @param hotRate changes of the deck plan a second
+ * @param reviewRate changes a second to assemblies under review
  * @param reportObjects how much each long read-only report reads
  */
 public record Traffic(
@@ -22,16 +27,29 @@ public record Traffic(
     double planShare,
     double strayShare,
     double anywhereShare,
+    double anywhereSkew,
     double catalogueShare,
     double catalogueSkew,
     double homeSkew,
     double computeMillis,
     double hotRate,
+    double reviewRate,
     int watchers,
     int reports,
     int reportObjects,
     Upheaval upheaval) {
   public int working() {
     return workload.working(workstations);
+  }
+
+  /** Draws the slots that a visit reads. */
+  long drawMask(RandomGenerator random) {
+    long mask = perAssembly == Ship.SLOTS / 2 ? random.nextLong() : 0;
+    if (mask == 0) {
+      while (Long.bitCount(mask) < perAssembly) {
+        mask |= 1L << random.nextInt(Ship.SLOTS);
+      }
+    }
+    return mask;
   }
 }

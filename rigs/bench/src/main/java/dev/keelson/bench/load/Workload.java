@@ -1,5 +1,7 @@
 package dev.keelson.bench.load;
 
+import dev.keelson.bench.ship.Layout;
+import dev.keelson.bench.ship.Part;
 import java.util.Locale;
 import java.util.random.RandomGenerator;
 
@@ -9,7 +11,9 @@ public enum Workload {
   PEAK_B(200, 1, 0.2),
   STORM(2500, 0.05, 1),
   SPIRAL(1000, 1, 1),
-  SILENT(1000, 1, 1);
+  SILENT(1000, 1, 1),
+  DRIFT(200, 0.05, 0.2),
+  AGED(200, 0.05, 0.2);
 
   private final int workstations;
   private final double updateShare;
@@ -39,6 +43,30 @@ public enum Workload {
     return this == SPIRAL || this == SILENT;
   }
 
+  public Layout layout() {
+    return switch (this) {
+      case DRIFT -> Layout.LINKED;
+      case AGED -> Layout.SCATTERED;
+      default -> Layout.FLAT;
+    };
+  }
+
+  /** Whether its tool follows references. */
+  public boolean isLinked() {
+    return layout() != Layout.FLAT;
+  }
+
+  /**
+   * A workstation's part of the load, against the others'. On a linked ship one in each ten is
+   * busy, and they offer a third. Its place among the ten varies, so that processes get alike.
+   */
+  int weight(int workstation) {
+    if (!isLinked()) {
+      return 1;
+    }
+    return workstation % 10 == Math.floorMod(Part.weight(workstation / 10) >> 32, 10) ? 9 : 2;
+  }
+
   /** How many of the workstations run transactions. They are those with the lowest numbers. */
   public int working(int workstations) {
     return this == STORM ? Math.ceilDiv(workstations, 2) : workstations;
@@ -47,7 +75,7 @@ public enum Workload {
   /** How many objects an updating transaction writes. */
   int drawWrites(RandomGenerator random) {
     return switch (this) {
-      case PEAK_A, STORM -> random.nextInt(5, 51);
+      case PEAK_A, STORM, DRIFT, AGED -> random.nextInt(5, 51);
       case PEAK_B -> random.nextDouble() < 0.95 ? random.nextInt(3, 8) : random.nextInt(5, 51);
       case SPIRAL, SILENT -> 50;
     };

@@ -2,6 +2,7 @@ package dev.keelson.bench.load;
 
 import dev.keelson.bench.store.Client;
 import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,21 @@ import org.jspecify.annotations.Nullable;
 final class Workstation {
   /** Draws a workstation's next transaction. */
   interface Role {
-    void draw(Script script, RandomGenerator random);
+    Job draw(Job.Blank blank);
+
+    static Role scripted(BiConsumer<Script, RandomGenerator> drawer) {
+      return blank -> {
+        drawer.accept(blank.scripted().script, blank.scripted().random());
+        return blank.scripted();
+      };
+    }
+
+    static Role walking(BiConsumer<Walk, RandomGenerator> drawer) {
+      return blank -> {
+        drawer.accept(blank.walking().walk, blank.walking().random());
+        return blank.walking();
+      };
+    }
   }
 
   final int number;

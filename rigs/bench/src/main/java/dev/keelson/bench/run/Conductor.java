@@ -3,6 +3,7 @@ package dev.keelson.bench.run;
 import dev.keelson.bench.load.Caches;
 import dev.keelson.bench.load.Evidence;
 import dev.keelson.bench.load.Step;
+import dev.keelson.bench.load.Workload;
 import dev.keelson.bench.store.Servers;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,6 +16,7 @@ public final class Conductor {
   /** A node to kill a third of the way into each full run, and how long it stays down. */
   public record Crash(String which, Duration down) {}
 
+  private final Workload workload;
   private final Fleet fleet;
   private final Servers servers;
   private final ServerMeter meter;
@@ -23,11 +25,13 @@ public final class Conductor {
   private Evidence evidence = Evidence.NONE;
 
   public Conductor(
+      Workload workload,
       Fleet fleet,
       Servers servers,
       ServerMeter meter,
       @Nullable Crash crash,
       Consumer<String> progress) {
+    this.workload = workload;
     this.fleet = fleet;
     this.servers = servers;
     this.meter = meter;
@@ -55,7 +59,7 @@ public final class Conductor {
     CompletableFuture<Void> fault =
         CompletableFuture.runAsync(() -> injectFault(step), Thread::startVirtualThread);
     ServerUse use = meter.measure(step);
-    var measurement = new Measurement(step, fleet.finish(), use);
+    var measurement = new Measurement(workload, step, fleet.finish(), use);
     fault.join();
     evidence = measurement.result().evidence();
     return measurement;

@@ -4,12 +4,13 @@ import dev.keelson.bench.load.Count;
 import dev.keelson.bench.load.Kind;
 import dev.keelson.bench.load.Result;
 import dev.keelson.bench.load.Step;
+import dev.keelson.bench.load.Workload;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 
 /** One step, and what the workstations and the servers made of it. */
-public record Measurement(Step step, Result result, ServerUse servers) {
+public record Measurement(Workload workload, Step step, Result result, ServerUse servers) {
   public double committedPerSecond() {
     return (double) result.count(Count.COMMITTED) / step.seconds();
   }
@@ -21,9 +22,12 @@ public record Measurement(Step step, Result result, ServerUse servers) {
 
   /** A closed loop has no schedule to be late for, so it cannot show that the limits hold. */
   public boolean withinLimits() {
-    return !step.saturates()
-        && result.count(Count.COMMITTED) > 0
-        && result.missedLimits().isEmpty();
+    return !step.saturates() && result.count(Count.COMMITTED) > 0 && missedLimits().isEmpty();
+  }
+
+  /** The limits that were missed, in words. */
+  public List<String> missedLimits() {
+    return result.missedLimits(workload);
   }
 
   private String p99(Kind kind) {
@@ -33,7 +37,7 @@ public record Measurement(Step step, Result result, ServerUse servers) {
 
   /** One line for somebody who watches the run. */
   public String summary() {
-    List<String> missed = result.missedLimits();
+    List<String> missed = missedLimits();
     return String.format(
         Locale.ROOT,
         "%s: %,.0f tx/s on %.2f server cores; p99 %s%s",

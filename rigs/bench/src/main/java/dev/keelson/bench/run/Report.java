@@ -147,6 +147,12 @@ public final class Report {
         out,
         "workstations",
         "{hit_percent}% cache hits; {requests_per_tx} requests and {client_cpu_us_per_tx} us of CPU per tx");
+    if (run.workload().isLinked()) {
+      row(
+          out,
+          "shipping",
+          "{fetch_waits_per_tx} fetch waits and {shipped_bytes_per_tx} bytes per tx; {shipped_per_byte_read} per byte read, {shipped_per_uncached_byte} per uncached byte");
+    }
     if (result.count(FROZEN_WORKSTATIONS) > 0) {
       row(
           out,
@@ -177,6 +183,7 @@ public final class Report {
     fields.put("processes", processes);
     fields.put("objects", ship.objects());
     fields.put("seconds", run.step().seconds());
+    fields.put("typed", ship.typed());
     fields.put("seed", ship.seed());
     fields.put("saturated", run.step().saturates());
     add("offered_per_s", run.step().rate());
@@ -190,12 +197,13 @@ public final class Report {
     add("tx_per_server_core_s", ratio(run.committedPerSecond(), run.serverCores()));
     add("server_cores_used", run.serverCores());
     add("hot_writes_per_s", perSecond(result.count(HOT_WRITES)));
+    add("reviews_per_s", perSecond(result.count(Count.REVIEWS)));
     add("notifications_per_s", perSecond(result.count(NOTIFICATIONS)));
     for (Count count :
         List.of(STARVED, REFUSED, IN_DOUBT, UNSERVED, FROZEN_WORKSTATIONS, FROZEN_HOLDERS)) {
       fields.put(name(count), result.count(count));
     }
-    fields.put("missed_limits", result.missedLimits());
+    fields.put("missed_limits", run.missedLimits());
     fields.put("failure_examples", result.failures());
     fields.put("audited_writes", evidence.writes());
   }
@@ -240,6 +248,13 @@ public final class Report {
     add("client_cores_used", perSecond(result.count(CLIENT_CPU_MICROS)) / 1e6);
     add("requests_per_tx", perTransaction(result.count(REQUESTS)));
     add("misses_per_tx", perTransaction(result.count(MISSES)));
+    double shipped = (double) result.count(Count.BYTES_SHIPPED);
+    add("fetch_waits_per_tx", perTransaction(result.count(Count.FETCH_WAITS)));
+    add("shipped_bytes_per_tx", perTransaction(result.count(Count.BYTES_SHIPPED)));
+    add("shipped_per_byte_read", ratio(shipped, (double) result.count(Count.BYTES_READ)));
+    if (run.workload().isLinked()) {
+      add("shipped_per_uncached_byte", ratio(shipped, (double) result.count(Count.BYTES_UNCACHED)));
+    }
     add("hit_percent", ratio(100.0 * result.count(HITS), (double) reads));
     Map<String, BigDecimal> cores = new TreeMap<>();
     run.servers()
@@ -274,11 +289,11 @@ public final class Report {
     if (run.step().saturates()) {
       return "not shown: this is a closed loop, at saturation";
     }
-    return run.withinLimits() ? "held" : "MISSED: " + String.join(", ", result.missedLimits());
+    return run.withinLimits() ? "held" : "MISSED: " + String.join(", ", run.missedLimits());
   }
 
   private boolean isSlow(int second) {
-    return !Result.slowKinds(result.timeline().get(second)).isEmpty();
+    return !Result.slowKinds(result.timeline().get(second), run.workload()).isEmpty();
   }
 
   private double millis(Kind kind, double percentile) {
@@ -298,7 +313,7 @@ public final class Report {
   }
 
   private static BigDecimal rounded(double value) {
-    int decimals = value >= 1000 || value == Math.rint(value) ? 0 : 2;
+    int decimals = value >= 1000 || value == Math.rint(value) ? 0 : value < 0.1 ? 3 : 2;
     return BigDecimal.valueOf(value).setScale(decimals, RoundingMode.HALF_UP);
   }
 

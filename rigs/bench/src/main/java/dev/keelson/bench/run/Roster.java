@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
  */
 public record Roster(int run, Ship ship, Traffic traffic, Slice slice, long freezeMillis) {
   private static final int HOT_WRITERS = 16;
+  private static final int REVIEWERS = 8;
 
   /** The numbers of the slice's workstations: its share of those that work, then of the idle. */
   public List<Integer> workstations() {
@@ -37,6 +38,7 @@ public record Roster(int run, Ship ship, Traffic traffic, Slice slice, long free
     int steady = Math.clamp(processes - freezing, 1, Math.max(1, others.size()));
     // Every slice has a writer of the deck plan, so that each checks its readers against one.
     int writers = traffic.hotRate() == 0 ? 0 : Math.ceilDiv(HOT_WRITERS, slice.count());
+    int reviewers = traffic.reviewRate() == 0 ? 0 : Math.ceilDiv(REVIEWERS, slice.count());
     int reports = (int) slice.of(0, traffic.reports()).count();
     List<Assignment> assignments = new ArrayList<>();
     for (int process = 0; process < steady; process++) {
@@ -44,16 +46,30 @@ public record Roster(int run, Ship ship, Traffic traffic, Slice slice, long free
       int ownWriters = (int) share.of(0, writers).count();
       double hotRate =
           ownWriters == 0 ? 0 : traffic.hotRate() / slice.count() * ownWriters / writers;
+      int ownReviewers = (int) share.of(0, reviewers).count();
+      double reviewRate =
+          ownReviewers == 0 ? 0 : traffic.reviewRate() / slice.count() * ownReviewers / reviewers;
       int ownReports = (int) share.of(0, reports).count();
       List<Integer> own = dealt(others, share);
       assignments.add(
           new Assignment(
-              run, ship, traffic, caches, own, hotRate, ownWriters, ownReports, 0, false));
+              run,
+              ship,
+              traffic,
+              caches,
+              own,
+              hotRate,
+              ownWriters,
+              reviewRate,
+              ownReviewers,
+              ownReports,
+              0,
+              false));
     }
     for (int process = 0; process < freezing; process++) {
       List<Integer> own = dealt(frozen, new Slice(process, freezing));
       assignments.add(
-          new Assignment(run, ship, traffic, caches, own, 0, 0, 0, freezeMillis, false));
+          new Assignment(run, ship, traffic, caches, own, 0, 0, 0, 0, 0, freezeMillis, false));
     }
     // Apart too, or their work and their garbage would hold up the others in their process.
     List<Integer> late =
@@ -61,7 +77,7 @@ public record Roster(int run, Ship ship, Traffic traffic, Slice slice, long free
     int arriving = Math.min(late.size(), processes);
     for (int process = 0; process < arriving; process++) {
       List<Integer> own = dealt(late, new Slice(process, arriving));
-      assignments.add(new Assignment(run, ship, traffic, caches, own, 0, 0, 0, 0, true));
+      assignments.add(new Assignment(run, ship, traffic, caches, own, 0, 0, 0, 0, 0, 0, true));
     }
     return assignments;
   }

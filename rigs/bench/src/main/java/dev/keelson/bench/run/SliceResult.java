@@ -24,7 +24,7 @@ public record SliceResult(
     Step step,
     Result result,
     @Nullable ServerUse servers) {
-  static final int FORMAT = 1;
+  static final int FORMAT = 2;
 
   public static SliceResult read(Path file) throws IOException {
     try {
@@ -65,7 +65,10 @@ public record SliceResult(
           "The audit needs every slice's result, and these are missing: " + missing);
     }
     return new Measurement(
-        first.step, Result.merge(slices.stream().map(SliceResult::result).toList()), servers);
+        first.roster.traffic().workload(),
+        first.step,
+        Result.merge(slices.stream().map(SliceResult::result).toList()),
+        servers);
   }
 
   private List<Object> identity() {

@@ -75,9 +75,8 @@ public final class Part {
       int witnessVersion,
       int changedBytes,
       RandomGenerator random) {
-    INT.set(value, VERSION, version(value) + 1);
-    INT.set(value, WRITES_IN_RUN, writesInRun(value, run) + 1);
-    INT.set(value, RUN, run);
+    setVersion(value, version(value) + 1);
+    countWrites(value, run, 1);
     INT.set(value, WITNESS_VERSION, witnessVersion);
     LONG.set(value, WITNESS, witness);
     int words = (value.length - BODY) / Long.BYTES;
@@ -87,8 +86,17 @@ public final class Part {
     seal(value, object);
   }
 
+  static void countWrites(byte[] value, int run, int writes) {
+    INT.set(value, WRITES_IN_RUN, writesInRun(value, run) + writes);
+    INT.set(value, RUN, run);
+  }
+
+  static void setVersion(byte[] value, int version) {
+    INT.set(value, VERSION, version);
+  }
+
   static void initialize(byte[] value, long object, RandomGenerator random) {
-    // While the versions are 0 the witness means nothing, so it is as random as the body.
+    // While its version is 0 the witness means nothing, so it is as random as the body.
     scramble(value, WITNESS, value.length, random);
     seal(value, object);
   }
@@ -99,7 +107,7 @@ public final class Part {
     }
   }
 
-  private static void seal(byte[] value, long object) {
+  static void seal(byte[] value, long object) {
     LONG.set(value, 0, 0L);
     LONG.set(value, 0, weight(object) - sum(value, value.length));
   }

@@ -10,9 +10,18 @@ import java.util.SplittableRandom;
  * @param catalogue assemblies that all workstations read and none writes
  * @param zones assemblies from which the workstations' homes are cut
  * @param coldPages pages that workstations cache and never read, to load the servers' bookkeeping
+ * @param typed whether a linked ship's heads and parts are records
  */
 public record Ship(
-    long seed, int plans, int planBytes, int objectBytes, int catalogue, int zones, int coldPages) {
+    long seed,
+    int plans,
+    int planBytes,
+    int objectBytes,
+    int catalogue,
+    int zones,
+    int coldPages,
+    Layout layout,
+    boolean typed) {
   public static final int SLOTS = 64;
   public static final int CATALOGUE = 1000;
   public static final int HOME = 200;
@@ -37,7 +46,19 @@ public record Ship(
         Part.roundedSize(objectBytes),
         catalogue,
         assemblies - catalogue,
-        coldPages);
+        coldPages,
+        Layout.FLAT,
+        false);
+  }
+
+  public Ship storedAs(Layout layout, boolean typed) {
+    return new Ship(
+        seed, plans, planBytes, objectBytes, catalogue, zones, coldPages, layout, typed);
+  }
+
+  /** Whether this is an assembly with a head, as {@link Graph} describes. */
+  public boolean isLinked(int assembly) {
+    return layout != Layout.FLAT && assembly >= plans && assembly < firstColdPage();
   }
 
   public static long object(int assembly, int slot) {

@@ -20,9 +20,21 @@ public interface Client extends AutoCloseable {
     void write(long object, byte[] value);
   }
 
-  /** Totals since the client connected. */
+  /**
+   * Totals since the client connected.
+   *
+   * @param fetchWaits round trips for data that a transaction waited for, prefetches included
+   */
   record Stats(
-      long hits, long misses, long requests, long bytesSent, long bytesReceived, long planFetches) {
+      long hits,
+      long misses,
+      long requests,
+      long bytesSent,
+      long bytesReceived,
+      long planFetches,
+      long fetchWaits) {
+    public static final Stats NONE = new Stats(0, 0, 0, 0, 0, 0, 0);
+
     public Stats plus(Stats other) {
       return new Stats(
           hits + other.hits,
@@ -30,7 +42,8 @@ public interface Client extends AutoCloseable {
           requests + other.requests,
           bytesSent + other.bytesSent,
           bytesReceived + other.bytesReceived,
-          planFetches + other.planFetches);
+          planFetches + other.planFetches,
+          fetchWaits + other.fetchWaits);
     }
   }
 
@@ -39,6 +52,11 @@ public interface Client extends AutoCloseable {
 
   /** Runs a transaction whose body reads the footprint and writes part of it, until it commits. */
   void update(Footprint footprint, Consumer<Writer> body);
+
+  /** Runs a transaction on a linked ship, until it commits. */
+  default void navigate(boolean updates, Consumer<Navigator> body) {
+    throw new IllegalArgumentException("This store does not run drift or aged");
+  }
 
   /** Brings objects into the cache, in batches. */
   void warm(Footprint footprint);
@@ -56,6 +74,11 @@ public interface Client extends AutoCloseable {
   /** Whether even a run that is thrown away is promised a consistent picture. */
   default boolean everyRunIsConsistent() {
     return true;
+  }
+
+  /** The same for {@link #navigate}. */
+  default boolean everyWalkIsConsistent() {
+    return everyRunIsConsistent();
   }
 
   Stats stats();

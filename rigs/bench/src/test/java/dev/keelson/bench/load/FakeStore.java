@@ -1,13 +1,16 @@
 package dev.keelson.bench.load;
 
 import dev.keelson.bench.ship.Footprint;
+import dev.keelson.bench.ship.Graph;
 import dev.keelson.bench.ship.Ship;
 import dev.keelson.bench.store.Client;
 import dev.keelson.bench.store.Driver;
+import dev.keelson.bench.store.Navigator;
 import dev.keelson.bench.store.StoreException;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -36,6 +39,7 @@ final class FakeStore implements Driver {
   private final Map<Long, byte[]> loaded = new HashMap<>();
   private final Map<Long, byte[]> current = new HashMap<>();
   private final Map<Long, byte[]> replacedByLastCommit = new HashMap<>();
+  private final AtomicLong lastId = new AtomicLong(1L << 40);
   private int updates;
 
   FakeStore(Ship ship, Flaw flaw) {
@@ -47,9 +51,21 @@ final class FakeStore implements Driver {
   @Override
   public void load(int from, int to) {
     for (long object : Footprint.whole(ship, from, to).toArray()) {
-      loaded.put(object, ship.initialValue(object));
+      loaded.put(object, initialValue(object));
     }
     current.putAll(loaded);
+  }
+
+  /** An object that is loaded has its number as its id. */
+  private byte[] initialValue(long object) {
+    int assembly = Ship.assemblyOf(object);
+    if (!ship.isLinked(assembly)) {
+      return ship.initialValue(object);
+    }
+    var graph = new Graph(ship);
+    return Ship.slotOf(object) != 0
+        ? graph.initialPart(object)
+        : graph.initialHead(assembly, slot -> object + slot, at -> Ship.object(at, 0)).toBytes();
   }
 
   /** Ends the run, as a restart of the servers might. */
@@ -74,11 +90,19 @@ final class FakeStore implements Driver {
       }
 
       @Override
+      public void navigate(boolean updates, Consumer<Navigator> body) {
+        transact(
+            writer -> body.accept(new FakeNavigator(writer, lastId)),
+            auditor ? Flaw.NONE : flaw,
+            !updates);
+      }
+
+      @Override
       public void warm(Footprint footprint) {}
 
       @Override
       public Stats stats() {
-        return new Stats(0, 0, 0, 0, 0, 0);
+        return Stats.NONE;
       }
 
       @Override
@@ -98,7 +122,8 @@ final class FakeStore implements Driver {
             object ->
                 switch (readOnly ? flaw : Flaw.NONE) {
                   case STALE_READS -> loaded.get(object);
-                  case DAMAGED_BYTES -> damaged(current.get(object));
+                  case DAMAGED_BYTES ->
+                      current.containsKey(object) ? damaged(current.get(object)) : null;
                   case WRONG_OBJECT ->
                       current.get(Ship.assemblyOf(object) < ship.plans() ? object : object ^ 1);
                   default -> current.get(object);
@@ -128,7 +153,10 @@ final class FakeStore implements Driver {
           @Override
           public int read(long object, byte[] into) {
             byte[] value = picture.apply(object);
-            System.arraycopy(value, 0, into, 0, value.length);
+            if (value == null || value.length == 0) {
+              return -1;
+            }
+            System.arraycopy(value, 0, into, 0, Math.min(value.length, into.length));
             return value.length;
           }
 

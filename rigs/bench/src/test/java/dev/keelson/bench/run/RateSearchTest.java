@@ -6,6 +6,7 @@ import dev.keelson.bench.load.Count;
 import dev.keelson.bench.load.Evidence;
 import dev.keelson.bench.load.Kind;
 import dev.keelson.bench.load.Result;
+import dev.keelson.bench.load.Workload;
 import java.util.List;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
@@ -53,6 +54,7 @@ class RateSearchTest {
           latency.recordValue(load.rate() <= (trial ? trialKnee : runKnee) ? 1000 : 20_000);
           long committed = (long) (load.rate() == 0 ? CEILING : load.rate());
           return new Measurement(
+              Workload.PEAK_A,
               load.at(0, 0, 1, trial),
               new Result(
                   Map.of(Count.COMMITTED, committed),

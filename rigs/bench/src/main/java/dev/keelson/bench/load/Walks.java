@@ -1,0 +1,159 @@
+package dev.keelson.bench.load;
+
+import dev.keelson.bench.ship.Graph;
+import dev.keelson.bench.ship.Ship;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** Draws the transactions of {@code drift} and {@code aged}, as of a time since the load began. */
+final class Walks {
+  static final int UNDER_REVIEW = 300;
+
+  private static final double REVIEW_SHARE = 0.1;
+  private static final double REPLACED_A_SECOND = 10;
+  private static final int REVIEW_WRITES = 5;
+  private static final double HOME_SLIDE_A_SECOND = 0.01;
+  private static final double ADD_OR_DELETE_SHARE = 0.2;
+
+  private final Ship ship;
+  private final Graph graph;
+  private final Traffic traffic;
+  private final Zipf catalogue;
+  private final Zipf home;
+  private final Zipf review;
+  private final Zipf anywhere;
+
+  /** The catalogue and the zones, from the most visited ship-wide to the least. */
+  private final int[] byPopularity;
+
+  /** The zones, in the order in which they come under review. */
+  private final int[] reviewQueue;
+
+  /** For each rank under review, its turn in the cycle of replacement. */
+  private final int[] reviewTurns;
+
+  Walks(Ship ship, Traffic traffic) {
+    this.ship = ship;
+    this.traffic = traffic;
+    graph = new Graph(ship);
+    catalogue = new Zipf(ship.catalogue(), traffic.catalogueSkew());
+    home = new Zipf(ship.homeSize(), traffic.homeSkew());
+    review = new Zipf(UNDER_REVIEW, traffic.catalogueSkew());
+    byPopularity = Graph.shuffled(ship.catalogue() + ship.zones(), ~ship.seed());
+    anywhere = new Zipf(byPopularity.length, traffic.anywhereSkew());
+    reviewQueue = Graph.shuffled(ship.zones(), ~ship.seed() - 1);
+    reviewTurns = Graph.shuffled(UNDER_REVIEW, ~ship.seed() - 2);
+  }
+
+  /** An engineer's transaction. Its visits at home go from neighbour to neighbour. */
+  void engineer(Walk walk, int workstation, double seconds, RandomGenerator random) {
+    boolean updates = random.nextDouble() < traffic.updateShare();
+    walk.begin(updates ? Kind.UPDATE : Kind.READ);
+    walk.computeNanos = (long) (traffic.computeMillis() * 1e6);
+    if (random.nextDouble() < traffic.planShare()) {
+      int first = random.nextInt(ship.plans());
+      for (int plan = 0; plan < Math.min(2, ship.plans()); plan++) {
+        walk.visit((first + plan) % ship.plans(), 0, Walk.NO_LINK);
+      }
+    }
+    int homeStart = homeStart(workstation, seconds);
+    for (int left = random.nextInt(traffic.minReads(), traffic.maxReads() + 1); left > 0; ) {
+      long mask = traffic.drawMask(random);
+      // Bit 0 counts for the head, which is always read.
+      if (Long.bitCount(mask | 1) > left) {
+        mask = Long.expand((1L << left) - 1, mask | 1) & mask;
+      }
+      left -= Long.bitCount(mask | 1);
+      visit(walk, mask, homeStart, seconds, random);
+    }
+    if (random.nextDouble() < traffic.strayShare()) {
+      int stray = random.nextInt(ship.firstOfCatalogue(), ship.firstColdPage());
+      walk.visit(stray, traffic.drawMask(random), Walk.NO_LINK);
+    }
+    if (updates) {
+      if (walk.writable.isEmpty()) {
+        visitHome(walk, traffic.drawMask(random), homeStart, random);
+      }
+      // When all write, they write as in peak-b.
+      Workload like = traffic.updateShare() == 1 ? Workload.PEAK_B : Workload.PEAK_A;
+      write(walk, like.drawWrites(random), random);
+    }
+  }
+
+  /** A change of an assembly under review. */
+  void reviewer(Walk walk, double seconds, RandomGenerator random) {
+    walk.begin(Kind.REVIEW);
+    int assembly = underReview(random.nextInt(UNDER_REVIEW), seconds);
+    walk.writable.add(walk.visit(assembly, random.nextLong(), Walk.NO_LINK));
+    write(walk, REVIEW_WRITES, random);
+  }
+
+  /** What a workstation is likely to visit when the load begins, roughly the likeliest first. */
+  IntStream favourites(int workstation) {
+    int homeStart = homeStart(workstation, 0);
+    IntStream own = IntStream.range(0, ship.homeSize()).map(i -> zone(homeStart + i));
+    IntStream reviewed = IntStream.range(0, UNDER_REVIEW).map(rank -> underReview(rank, 0));
+    IntStream others =
+        traffic.anywhereShare() > 0
+            ? IntStream.of(byPopularity).map(i -> ship.firstOfCatalogue() + i)
+            : IntStream.range(ship.firstOfCatalogue(), ship.firstOfZones());
+    return IntStream.concat(IntStream.concat(own, reviewed), others).distinct();
+  }
+
+  int underReview(int rank, double seconds) {
+    long oldest = (long) (seconds * REPLACED_A_SECOND);
+    long place = oldest + Math.floorMod(reviewTurns[rank] - oldest, UNDER_REVIEW);
+    return ship.firstOfZones() + reviewQueue[(int) (place % reviewQueue.length)];
+  }
+
+  /** Where a home starts among the zones. One that slides off the stern comes in at the bow. */
+  private int homeStart(int workstation, double seconds) {
+    long slid = (long) (seconds * HOME_SLIDE_A_SECOND * ship.homeSize());
+    int first = ship.home(workstation, traffic.workstations()) - ship.firstOfZones();
+    return (int) ((first + slid) % ship.zones());
+  }
+
+  private int zone(int index) {
+    return ship.firstOfZones() + index % ship.zones();
+  }
+
+  private boolean isHome(int assembly, int homeStart) {
+    int index = assembly - ship.firstOfZones();
+    return index >= 0 && Math.floorMod(index - homeStart, ship.zones()) < ship.homeSize();
+  }
+
+  private void visit(Walk walk, long mask, int homeStart, double seconds, RandomGenerator random) {
+    double where = random.nextDouble();
+    if (where < traffic.anywhereShare()) {
+      walk.visit(ship.firstOfCatalogue() + byPopularity[anywhere.draw(random)], mask, Walk.NO_LINK);
+    } else if (where < traffic.anywhereShare() + REVIEW_SHARE) {
+      walk.visit(underReview(review.draw(random), seconds), mask, Walk.NO_LINK);
+    } else if (random.nextDouble() < traffic.catalogueShare()) {
+      walk.visit(ship.firstOfCatalogue() + catalogue.draw(random), mask, Walk.NO_LINK);
+    } else {
+      visitHome(walk, mask, homeStart, random);
+    }
+  }
+
+  /** Goes depth first to a neighbour at home that has not been visited, or else starts afresh. */
+  private void visitHome(Walk walk, long mask, int homeStart, RandomGenerator random) {
+    for (int from : walk.writable.reversed()) {
+      int first = random.nextInt(Graph.NEIGHBOURS);
+      for (int turn = 0; turn < Graph.NEIGHBOURS; turn++) {
+        int direction = (first + turn) % Graph.NEIGHBOURS;
+        int next = graph.neighbour(walk.visits.get(from).assembly(), direction);
+        if (isHome(next, homeStart) && walk.visitOf(next) < 0) {
+          walk.writable.add(walk.visit(next, mask, Walk.link(from, direction)));
+          return;
+        }
+      }
+    }
+    walk.writable.add(walk.visit(zone(homeStart + home.draw(random)), mask, Walk.NO_LINK));
+  }
+
+  private static void write(Walk walk, int parts, RandomGenerator random) {
+    walk.writes = parts;
+    walk.addsOrDeletes = random.nextDouble() < ADD_OR_DELETE_SHARE;
+    walk.seed = random.nextLong();
+  }
+}

@@ -1,0 +1,117 @@
+package dev.keelson.bench.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.bench.load.FakeStore.Flaw;
+import dev.keelson.bench.ship.Head;
+import dev.keelson.bench.ship.Layout;
+import dev.keelson.bench.ship.Ship;
+import dev.keelson.bench.store.Client;
+import dev.keelson.bench.store.Navigator;
+import dev.keelson.bench.store.StoreException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** On a linked ship too, each check fails on a store that has its flaw, and on no other. */
+class WalkChecksTest {
+  private static final int RUN = 7;
+  private static final Ship SHIP = Ship.of(1, 2000, 64, 2, 512, 0).storedAs(Layout.LINKED, false);
+  private static final Traffic UPDATES = Fixtures.traffic(Workload.DRIFT, 2, 1);
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "STALE_FIRST_RUN", "DOUBTS"})
+  void aRightStorePassesRunAfterRun(Flaw flaw) throws IOException {
+    var store = new FakeStore(SHIP, flaw);
+    for (int run = RUN; run < RUN + 2; run++) {
+      Evidence evidence = runAndAudit(store, run);
+      assertThat(evidence.examples()).isEmpty();
+      assertThat(evidence.writes()).isGreaterThan(1000);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "STALE_READS, Stale read",
+    "TORN_FIRST_RUN, Part of a commit",
+    "DAMAGED_BYTES, Wrong bytes",
+    "WRONG_OBJECT, Wrong bytes",
+    "LOSES_A_COMMIT, Lost update",
+    "APPLIES_REFUSED, Unacknowledged write"
+  })
+  void aFlawIsNamed(Flaw flaw, String violation) throws IOException {
+    Evidence evidence = runAndAudit(new FakeStore(SHIP, flaw), RUN);
+    assertThat(evidence.examples()).anyMatch(example -> example.startsWith(violation));
+  }
+
+  @Test
+  void aListedPartThatIsGoneIsFound() throws IOException {
+    expectFound((navigator, head) -> navigator.deletePart(head.parts[5]));
+  }
+
+  @Test
+  void aLinkToTheWrongAssemblyIsFound() throws IOException {
+    expectFound((_, head) -> head.neighbours[0] = head.neighbours[1]);
+  }
+
+  /** Both a transaction and the audit must find the damage that is done to every assembly. */
+  private void expectFound(BiConsumer<Navigator, Head> damage) throws IOException {
+    var store = new FakeStore(SHIP, Flaw.NONE);
+    var head = new Head();
+    store
+        .connect("vandal", 0)
+        .navigate(
+            true,
+            navigator -> {
+              for (int assembly = SHIP.plans(); assembly < SHIP.assemblies(); assembly++) {
+                navigator.readHead(navigator.find(assembly), head);
+                damage.accept(navigator, head);
+                navigator.writeHead(navigator.find(assembly), head);
+              }
+            });
+    assertThat(Audit.check(store, SHIP, UPDATES, RUN, Evidence.NONE).examples())
+        .first()
+        .asString()
+        .startsWith("Wrong bytes: the audit");
+    assertThat(runAndAudit(store, RUN).examples())
+        .first()
+        .asString()
+        .startsWith("Wrong bytes")
+        .doesNotContain("audit");
+  }
+
+  private Evidence runAndAudit(FakeStore store, int run) throws IOException {
+    var ledger = new Ledger(Files.createTempFile(folder, "ledger", ""), SHIP);
+    var findings = new Findings();
+    var random = new SplittableRandom(run);
+    var transaction = new CheckedWalk(SHIP, run, ledger, findings, (_, _) -> {}, random);
+    var updates = new Walks(SHIP, UPDATES);
+    var reads = new Walks(SHIP, Fixtures.traffic(Workload.DRIFT, 2, 0));
+    Client client = store.connect("workstation", 0);
+    for (int round = 0; round < 400; round++) {
+      if (round % 4 == 0) {
+        updates.reviewer(transaction.walk, round, random);
+      } else {
+        updates.engineer(transaction.walk, 0, round, random);
+      }
+      try {
+        transaction.execute(client);
+      } catch (StoreException e) {
+        assertThat(e).hasMessageFindingMatch("reply was lost|Too busy");
+      }
+      reads.engineer(transaction.walk, 1, round, random);
+      transaction.execute(client);
+    }
+    store.settle();
+    return Audit.check(store, SHIP, UPDATES, run, findings.evidence());
+  }
+}
