@@ -1,7 +1,6 @@
 package dev.keelson.server.sequencer;
 
 import dev.keelson.protocol.Ids;
-import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
@@ -41,6 +40,7 @@ final class Placer {
   private final Ledger ledger;
   private final Map<Integer, Heard> heard = new HashMap<>();
   private final Period period = new Period(250_000);
+  private final PageNumbers pageNumbers;
   private int nextShard;
 
   Placer(Context context, Raft raft, SpeculativeState tip) {
@@ -48,6 +48,7 @@ final class Placer {
     this.raft = raft;
     this.tip = tip;
     this.ledger = tip.ledger();
+    this.pageNumbers = new PageNumbers(context::randomId);
   }
 
   void onReport(int from, Report report) {
@@ -64,7 +65,7 @@ final class Placer {
     if (!hasPagesLeft(shard)) {
       return new Refused(Reason.UNAVAILABLE, "No shard has pages left until another is opened");
     }
-    long first = ledger.shard(shard).nextPage();
+    long first = pageNumbers.allocate(shard, ledger.shard(shard).nextPage());
     tip.log(new Command.Allocate(shard, first + request.pages()));
     return new Reply.Allocated(Ids.pageOf(shard, first), request.pages());
   }
@@ -113,7 +114,7 @@ final class Placer {
     tip.log(
         new Command.Allocate(
             request.shard(),
-            Math.max(request.nextPage(), ledger.shard(request.shard()).nextPage())));
+            pageNumbers.provision(ledger.shard(request.shard()).nextPage(), request.nextPage())));
     return Reply.DONE;
   }
 
@@ -275,7 +276,7 @@ final class Placer {
   }
 
   private boolean hasPagesLeft(int shard) {
-    return Ids.isValidPageNumber(ledger.shard(shard).nextPage() + Limits.ALLOCATION_PAGES);
+    return PageNumbers.hasPagesLeft(ledger.shard(shard).nextPage());
   }
 
   private Stream<ReplicaReport> reports(int shard) {
