@@ -25,7 +25,11 @@ public interface Database extends AutoCloseable {
     return connect(ClientOptions.of(addresses));
   }
 
-  /** Connects, or throws {@link UnavailableException} if no node answers within the timeout. */
+  /**
+   * Connects, or throws {@link UnavailableException} if no node answers within the timeout. A
+   * client whose cache file holds objects starts {@link #offline} instead, and goes online by
+   * itself.
+   */
   static Database connect(ClientOptions options) {
     return Client.connect(options);
   }
@@ -50,6 +54,9 @@ public interface Database extends AutoCloseable {
    * what is not cached throws {@link UnavailableException}.
    */
   View offline();
+
+  /** Whether the client has a session with a node just now. Without one it keeps trying. */
+  boolean isOnline();
 
   /**
    * Checks objects out, all or none, so that no other client can change them.

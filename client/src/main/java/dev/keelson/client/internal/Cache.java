@@ -4,7 +4,6 @@ import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
-import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.PageImage;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Version;
@@ -13,11 +12,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +55,8 @@ final class Cache {
   /** A query, and the copy that its {@code since} names if it asks for a delta. */
   record Ask(PageQuery query, @Nullable Copy base) {}
 
+  final OfflinePins offlinePins = new OfflinePins();
+
   private final long budgetBytes;
   private final PageTable pages = new PageTable();
   private final Eviction eviction = new Eviction();
@@ -63,7 +67,7 @@ final class Cache {
   private final Set<Long> toForget = new LinkedHashSet<>();
 
   /** Pages that a gap left unverified, the most recently used first. */
-  private final ArrayDeque<Long> toVerify = new ArrayDeque<>();
+  private final LinkedHashSet<Long> toVerify = new LinkedHashSet<>();
 
   /** Tracked pages with changes that came without their values, the latest last. */
   private final LinkedHashSet<Long> toRefresh = new LinkedHashSet<>();
@@ -73,8 +77,12 @@ final class Cache {
 
   private final AtomicReference<@Nullable PageMasks> spareReadSet = new AtomicReference<>();
   private final AtomicReference<@Nullable SeenVersions> spareSeen = new AtomicReference<>();
-  private ObjectSet watched = ObjectSet.EMPTY;
-  private boolean watchedChanged;
+
+  /** The watched slots of each page that has any. */
+  private final Map<Long, Long> watched = new HashMap<>();
+
+  private @Nullable PageMasks watchedChanges;
+  private boolean followsAllPages;
   private long lastHotRead;
   private long lastHotReadAt;
   private long identity;
@@ -157,7 +165,7 @@ final class Cache {
 
   void close(Reader reader) {
     readers.remove(reader);
-    if (readers.isEmpty()) {
+    if (!keepsOldCopies()) {
       oldCopies.trim(0, 0);
     }
   }
@@ -201,7 +209,8 @@ final class Cache {
 
   void dropUnneededCopies() {
     if (oldCopies.bytes() > 0) {
-      oldCopies.trim(Long.MAX_VALUE, readers.stream().mapToLong(Reader::snapshot).min().orElse(0));
+      LongStream snapshots = readers.stream().mapToLong(Reader::snapshot);
+      oldCopies.trim(Long.MAX_VALUE, snapshots.reduce(offlinePins.lowest(), Math::min));
     }
   }
 
@@ -234,6 +243,11 @@ final class Cache {
     this.through = number;
   }
 
+  /** Lets no page go cold, so that the whole cache can be read offline at one commit number. */
+  void followAllPages() {
+    followsAllPages = true;
+  }
+
   /** Freezes every page, because the session that tracked them has ended. */
   void onGap() {
     for (Page page : byRecency().reversed()) {
@@ -242,9 +256,7 @@ final class Cache {
         toVerify.addFirst(page.id);
       }
     }
-    while (toVerify.size() > pages.size()) {
-      toVerify.removeLast();
-    }
+    toVerify.removeIf(id -> pages.get(id) == null);
     toForget.clear();
   }
 
@@ -252,7 +264,8 @@ final class Cache {
   Cache replace() {
     isVoid = true;
     Cache next = new Cache(budgetBytes);
-    next.watched = watched;
+    next.watched.putAll(watched);
+    next.followsAllPages = followsAllPages;
     return next;
   }
 
@@ -266,6 +279,10 @@ final class Cache {
 
   boolean hasForgettable() {
     return !toForget.isEmpty();
+  }
+
+  void queueUnverified(Page page) {
+    toVerify.add(page.id);
   }
 
   /** Takes some of the pages that are most worth verifying after a gap. */
@@ -294,22 +311,23 @@ final class Cache {
 
   // Watches. A watched page stays tracked: it never goes cold, and eviction takes only its values.
 
-  void setWatched(ObjectSet objects) {
-    ObjectSet before = watched;
-    watched = objects;
-    for (int i = 0; i < before.pageCount(); i++) {
-      Page page = pages.get(before.page(i));
-      if (page != null) {
-        eviction.charge(page);
-      }
+  long watchedSlots(long page) {
+    return watched.isEmpty() ? 0 : watched.getOrDefault(page, 0L);
+  }
+
+  void setWatched(long pageId, long slots) {
+    if (slots != 0) {
+      watched.put(pageId, slots);
+    } else if (watched.remove(pageId) != null && pages.get(pageId) instanceof Page page) {
+      eviction.charge(page);
     }
   }
 
-  /** Whether a watched object has changed since the last time that this was asked. */
-  boolean takeWatchedChanged() {
-    boolean changed = watchedChanged;
-    watchedChanged = false;
-    return changed;
+  /** The watched objects that have changed since the last time that this was asked, if any. */
+  @Nullable PageMasks takeWatchedChanges() {
+    PageMasks changes = watchedChanges;
+    watchedChanges = null;
+    return changes;
   }
 
   // Answers. Their changes come first, then their reply, then trim().
@@ -338,8 +356,9 @@ final class Cache {
     for (Page page : changed) {
       settle(page);
       if (++page.changesSinceUse >= COLD_CHANGES
+          && !followsAllPages
           && isLongUnread(page)
-          && watched.maskOf(page.id) == 0) {
+          && watchedSlots(page.id) == 0) {
         untrack(page);
       }
     }
@@ -440,7 +459,7 @@ final class Cache {
       Page page = eviction.evict();
       if (page == null) {
         return;
-      } else if (watched.maskOf(page.id) != 0) {
+      } else if (watchedSlots(page.id) != 0) {
         page.strip();
       } else {
         untrack(page);
@@ -477,10 +496,13 @@ final class Cache {
     int slot = Ids.slot(id);
     if (next.number() > page.number(slot)) {
       boolean mayBeBase = next.isWithheld() && page.length(slot) >= Copy.SMALLEST_BASE_BYTES;
-      Copy old = page.head(slot, mayBeBase || !readers.isEmpty());
+      Copy old = page.head(slot, mayBeBase || keepsOldCopies());
       keepOld(id, old, oldUntil);
       page.setHead(slot, next.after(old, clock));
-      watchedChanged |= watched.contains(id);
+      if ((watchedSlots(page.id) & Ids.bit(id)) != 0) {
+        watchedChanges = watchedChanges == null ? new PageMasks() : watchedChanges;
+        watchedChanges.add(id);
+      }
     }
   }
 
@@ -500,7 +522,15 @@ final class Cache {
         : Version.value(write.id(), number, write.value());
   }
 
+  private boolean keepsOldCopies() {
+    return !readers.isEmpty() || !offlinePins.isEmpty();
+  }
+
   private void keepOld(long id, Copy copy, long until) {
+    if (offlinePins.anyIn(copy.number(), until)) {
+      oldCopies.add(id, copy, until);
+      return;
+    }
     for (Reader reader : readers) {
       long snapshot = reader.snapshot();
       if (copy.number() <= snapshot && snapshot <= until) {

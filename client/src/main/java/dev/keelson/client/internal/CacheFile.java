@@ -1,7 +1,6 @@
 package dev.keelson.client.internal;
 
 import dev.keelson.client.KeelsonException;
-import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Version;
@@ -10,29 +9,27 @@ import java.lang.System.Logger.Level;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Keeps the cache between runs. Changed pages are appended every few seconds, and the file is
- * written afresh when it is mostly garbage or its history is void. Each page carries its own
- * verified number, so any subset of the records is a valid cache and damage only costs a refetch
- * (I6). The last record names the history, which the next session checks (I10).
+ * compacted when it is mostly garbage, and emptied when its history is void. Each page carries its
+ * own verified number, so any subset of the records is a valid cache and damage only costs a
+ * refetch (I6). The last record names the history, which the next session checks (I10).
  */
 final class CacheFile {
-  static final Codec<SavedPages> CODEC = Codec.of(SavedPages.class);
-
   private static final System.Logger LOG = System.getLogger(CacheFile.class.getName());
   private static final long PERIOD_NANOS = 2_000_000_000;
   private static final int ROUNDS_AN_INDEX = 15;
-  private static final long SLACK_BYTES = 16 << 20;
+
+  /** Up to this many pages, an index is cheap enough to follow every change. */
+  private static final int SMALL_INDEX_PAGES = 4096;
+
   private static final long RECORD_BYTES = 2L * Limits.OBJECT_BYTES;
 
   /** Closing a second channel on a lock file would release this process's lock on it. */
@@ -41,7 +38,7 @@ final class CacheFile {
   private final Path path;
   private final Session session;
   private final FileChannel lock;
-  private RecordFile file;
+  private final PageLog log;
 
   /** The cache whose history the file holds. */
   private Cache saving;
@@ -53,8 +50,8 @@ final class CacheFile {
     this.path = path;
     this.session = session;
     this.lock = lock;
-    this.file = new RecordFile(path);
     this.saving = session.cache();
+    this.log = new PageLog(path, saving.budgetBytes());
   }
 
   /** Fills the cache of a session that has not started, and goes on saving it. */
@@ -88,9 +85,9 @@ final class CacheFile {
       return;
     }
     closed = true;
-    try (lock) {
+    try (lock;
+        log) {
       save(true);
-      file.close();
     } catch (IOException e) {
       LOG.log(Level.WARNING, "Cannot close the cache file " + path, e);
     } finally {
@@ -125,41 +122,20 @@ final class CacheFile {
     return path.resolveSibling(path.getFileName() + suffix);
   }
 
-  /** Where a page's last record lies, and what is known of it. */
-  private record Located(long position, long newest, long verified) {}
-
   private void load() throws IOException {
-    LinkedHashMap<Long, Located> byRecency = new LinkedHashMap<>();
-    file.replay((record, position) -> replay(CODEC.decode(record), position, byRecency));
-    for (Located located : byRecency.values()) {
-      byte[] record = file.read(located.position);
-      if (record != null && CODEC.decode(record) instanceof SavedPages.One one) {
-        if (saving.bytes() + record.length > saving.budgetBytes()) {
+    saving.followAllPages();
+    PageLog.Stamp stamp = log.stamp();
+    saving.moveTo(stamp.identity(), stamp.epoch(), stamp.through());
+    for (long id : log.pageIds()) {
+      if (log.read(id) instanceof SavedPages.One one) {
+        long bytes = one.versions().stream().mapToLong(version -> version.bytes().length).sum();
+        if (saving.bytes() + bytes > saving.budgetBytes()) {
           break;
         }
-        saving.restore(one.page(), located.verified, one.versions());
+        saving.restore(id, one.verified(), one.versions());
       }
     }
     saving.trim();
-  }
-
-  private void replay(SavedPages record, long position, SequencedMap<Long, Located> byRecency) {
-    saving.moveTo(record.identity(), record.epoch(), record.through());
-    switch (record) {
-      case SavedPages.One one -> {
-        long newest = one.versions().stream().mapToLong(Version::number).max().orElse(0);
-        byRecency.putFirst(one.page(), new Located(position, newest, one.verified()));
-      }
-      case SavedPages.Index index -> {
-        for (int i = index.pages().length - 1; i >= 0; i--) {
-          Located old = byRecency.get(index.pages()[i]);
-          if (old != null && old.newest == index.newest()[i]) {
-            long verified = Math.max(old.verified, index.verified()[i]);
-            byRecency.putFirst(index.pages()[i], new Located(old.position, old.newest, verified));
-          }
-        }
-      }
-    }
   }
 
   private void scheduleRound() {
@@ -178,57 +154,49 @@ final class CacheFile {
   private void save(boolean withIndex) {
     Cache cache;
     List<Page> pages;
-    boolean afresh;
     try (var _ = session.lock()) {
       cache = session.cache();
-      afresh = cache != saving || file.size() > 2 * cache.bytes() + SLACK_BYTES;
       pages = cache.pages();
-      pages.removeIf(page -> page.saved && !afresh);
+      boolean small = pages.size() <= SMALL_INDEX_PAGES;
+      pages.removeIf(page -> page.saved);
+      withIndex |= small && !pages.isEmpty();
     }
     try {
-      if (afresh) {
-        rewrite(cache, pages);
-      } else {
-        append(file, cache, pages);
+      if (cache != saving) {
+        log.clear();
+        saving = cache;
       }
-      if ((withIndex || afresh) && cache.through() > 0) {
-        file.append(CODEC.encode(index(cache)));
+      for (Page page : pages) {
+        append(cache, page);
+      }
+      if (cache.through() > 0 && (withIndex || log.isMostlyGarbage())) {
+        log.appendIndex(index(cache));
+        if (log.isMostlyGarbage()) {
+          log.compact();
+        }
       }
     } catch (IOException e) {
       LOG.log(Level.WARNING, "Cannot save the cache file " + path, e);
     }
   }
 
-  private void rewrite(Cache cache, List<Page> pages) throws IOException {
-    Path draft = sibling(path, ".new");
-    Files.deleteIfExists(draft);
-    RecordFile fresh = new RecordFile(draft);
+  private void append(Cache cache, Page page) throws IOException {
+    SavedPages.One record;
+    try (var _ = session.lock()) {
+      page.saved = true;
+      record = capture(cache, page);
+    }
     try {
-      append(fresh, cache, pages);
-      Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+      log.append(record);
     } catch (IOException e) {
-      fresh.close();
-      Files.deleteIfExists(draft);
+      try (var _ = session.lock()) {
+        page.saved = false;
+      }
       throw e;
     }
-    RecordFile old = file;
-    file = fresh;
-    saving = cache;
-    old.close();
   }
 
-  private void append(RecordFile to, Cache cache, List<Page> pages) throws IOException {
-    for (Page page : pages) {
-      SavedPages record;
-      try (var _ = session.lock()) {
-        page.saved = true;
-        record = capture(cache, page);
-      }
-      to.append(CODEC.encode(record));
-    }
-  }
-
-  private static SavedPages capture(Cache cache, Page page) {
+  private static SavedPages.One capture(Cache cache, Page page) {
     List<Version> versions = new ArrayList<>();
     long bytes = 0;
     for (int slot = 0; slot < Ids.SLOTS; slot++) {
@@ -246,7 +214,7 @@ final class CacheFile {
         cache.identity(), cache.epoch(), cache.through(), page.id, verified, versions);
   }
 
-  private SavedPages index(Cache cache) {
+  private SavedPages.Index index(Cache cache) {
     try (var _ = session.lock()) {
       List<Page> pages = cache.byRecency();
       return new SavedPages.Index(

@@ -8,13 +8,16 @@ import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.Outcome;
+import dev.keelson.client.OverloadedException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.Transaction;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.Watch;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
+import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -25,7 +28,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The client library, put together. */
 public final class Client implements Database {
+  private static final System.Logger LOG = System.getLogger(Client.class.getName());
   private static final long CLOSE_PATIENCE_NANOS = 1_000_000_000;
+
+  /** How long a client with a cache file waits at its start: for a node, then for its pages. */
+  private static final long START_PATIENCE_NANOS = 3_000_000_000L;
+
   private static final Duration LONGEST_TIMEOUT = Duration.ofDays(36_500);
 
   final Session session;
@@ -37,6 +45,7 @@ public final class Client implements Database {
 
   private final Locks locks;
   private final Watches watches;
+  private final Revalidator revalidator;
   private final @Nullable CacheFile cacheFile;
   private @Nullable Space space;
 
@@ -49,11 +58,13 @@ public final class Client implements Database {
     Registrar registrar = new Registrar(session);
     locks = new Locks(session, registrar, timeoutNanos);
     watches = new Watches(session, fetcher, timeoutNanos);
+    revalidator = new Revalidator(session, fetcher);
     committer = new Committer(session, registrar, locks, timeoutNanos);
     bodies = new Bodies(platform);
     runner = new Runner(this, session);
     session.addTenant(locks);
     session.addTenant(watches);
+    session.addTenant(revalidator);
     Path path = options.cacheFile();
     cacheFile = path == null ? null : CacheFile.open(path, session);
   }
@@ -67,11 +78,26 @@ public final class Client implements Database {
   public static Database connect(ClientOptions options, Platform platform) {
     Client client = new Client(options, platform);
     try {
-      client.inOneHistory(cache -> client.fetcher.sync(cache, client.fetcher.newDeadline()));
+      client.start();
       return client;
     } catch (RuntimeException e) {
       client.close();
       throw e;
+    }
+  }
+
+  /** With pages from a cache file a client can start offline. Its session keeps trying. */
+  private void start() {
+    if (session.stats().cachedBytes() == 0) {
+      inOneHistory(cache -> fetcher.sync(cache, fetcher.newDeadline()));
+      return;
+    }
+    long patienceNanos = Math.min(timeoutNanos, START_PATIENCE_NANOS);
+    try {
+      inOneHistory(cache -> fetcher.sync(cache, new Deadline(session.platform, patienceNanos)));
+      revalidator.await(patienceNanos);
+    } catch (UnavailableException | OverloadedException e) {
+      LOG.log(Level.DEBUG, "Starting offline, from the cache file", e);
     }
   }
 
@@ -122,6 +148,11 @@ public final class Client implements Database {
   @Override
   public View offline() {
     return new OfflineView(session, session.cache());
+  }
+
+  @Override
+  public boolean isOnline() {
+    return session.isOpen();
   }
 
   @Override

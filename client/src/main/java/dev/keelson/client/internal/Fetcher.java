@@ -151,6 +151,18 @@ final class Fetcher {
     fetchPages(cache, snapshot, asks);
   }
 
+  /** Brings pages up to where the cache stands, without waiting. Like {@link Session#post}. */
+  void verifyLater(Cache cache, List<Page> pages, Consumer<Reply> then) {
+    long snapshot = cache.through();
+    List<Ask> asks = pages.stream().map(page -> wholePage(page.id, page, snapshot)).toList();
+    session.post(
+        request(snapshot, asks),
+        reply -> {
+          install(cache, snapshot, asks, reply);
+          then.accept(reply);
+        });
+  }
+
   /** Tells of at least those of these objects that changed after one number and up to another. */
   void changes(
       Cache cache,
@@ -296,9 +308,6 @@ final class Fetcher {
       }
       long snapshot = cache.through();
       List<Ask> asks = new ArrayList<>();
-      for (Page page : cache.takeUnverified(PAGES_TAKEN_ALONG)) {
-        asks.add(wholePage(page.id, page, snapshot));
-      }
       for (Page page : cache.takeStale(PAGES_TAKEN_ALONG)) {
         long stale = lacking(cache, page, snapshot, Ids.ALL_SLOTS, false);
         if (stale != 0) {

@@ -5,7 +5,8 @@ import dev.keelson.protocol.Ids;
 
 /**
  * Reads the cache alone. Its pages may be verified up to different numbers, so the view keeps the
- * range of numbers at which all that it has read was current, and refuses what would empty it.
+ * range of numbers at which all that it has read was current, and refuses what would empty it. It
+ * pins the end of that range, so that what other threads replace stays readable.
  */
 final class OfflineView extends BaseView {
   private long earliest;
@@ -13,7 +14,10 @@ final class OfflineView extends BaseView {
 
   OfflineView(Session session, Cache cache) {
     super(session, cache);
-    this.latest = cache.through();
+    try (var _ = session.lock()) {
+      this.latest = cache.through();
+      cache.offlinePins.renew(latest);
+    }
   }
 
   @Override
@@ -28,6 +32,7 @@ final class OfflineView extends BaseView {
       }
       earliest = Math.max(earliest, copy.number());
       latest = number;
+      cache.offlinePins.renew(latest);
       at.pointAt(copy);
     }
   }

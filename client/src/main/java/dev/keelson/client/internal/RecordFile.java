@@ -25,7 +25,7 @@ final class RecordFile implements AutoCloseable {
   private static final int HEAD_BYTES = 12;
 
   private final RandomAccessFile file;
-  private long size = START;
+  private long size;
 
   /** Opens or makes a file. One in another format is emptied. */
   RecordFile(Path path) throws IOException {
@@ -38,6 +38,7 @@ final class RecordFile implements AutoCloseable {
       file.setLength(0);
       file.write(start);
     }
+    size = file.length();
   }
 
   /** Whether a file holds something that is not, and never was, a file of records. */
@@ -74,6 +75,7 @@ final class RecordFile implements AutoCloseable {
 
   /** Visits each intact record with its position, and cuts off what cannot be followed. */
   void replay(ObjLongConsumer<byte[]> visitor) throws IOException {
+    size = START;
     for (int length = lengthAt(size); length >= 0; length = lengthAt(size)) {
       byte[] record = read(size);
       if (record != null) {
@@ -103,6 +105,12 @@ final class RecordFile implements AutoCloseable {
     file.seek(size);
     file.write(whole.array());
     size += whole.capacity();
+  }
+
+  /** Removes every record. */
+  void clear() throws IOException {
+    file.setLength(START);
+    size = START;
   }
 
   @Override

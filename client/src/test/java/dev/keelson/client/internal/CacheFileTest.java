@@ -3,6 +3,7 @@ package dev.keelson.client.internal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.protocol.Ids;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,7 +22,7 @@ class CacheFileTest extends ScriptedTest {
 
   @Test
   void theFormatIsPinned() {
-    assertThat(CacheFile.CODEC.layout())
+    assertThat(PageLog.CODEC.layout())
         .as("a change needs a new RecordFile.FORMAT")
         .isEqualTo(
             "{1=(long long long long long (long long [VALUE, DELETED, WITHHELD, DELTA] bytes)*),"
@@ -93,13 +95,64 @@ class CacheFileTest extends ScriptedTest {
     assertThat(folder.resolve("notes")).hasContent("a year of notes");
   }
 
+  @Test
+  void aRunWithASmallerCacheLeavesTheFileWhole() {
+    long[] ids = fill(1000);
+    fetchedBytes(64 << 20, ids);
+    set(1, ids[0]);
+    fetchedBytes(1 << 20, ids[0]);
+    assertThat(fetchedBytes(64 << 20, ids)).isZero();
+  }
+
+  @Test
+  void compactionKeepsPagesThatAreNotInMemoryAndBoundsTheFile() {
+    long[] ids = fill(100);
+    rewriteLargeObject(-1);
+    fetchedBytes(64 << 20, ids);
+    for (int run = 0; run < 8; run++) {
+      rewriteLargeObject(run);
+      assertThat(folder.resolve("cache").toFile().length()).isLessThan(40 << 20);
+    }
+    assertThat(fetchedBytes(64 << 20, ids)).isZero();
+  }
+
+  @Test
+  void aFileThatCannotBeReplacedIsStillAppendedTo() throws IOException {
+    Files.createDirectories(folder.resolve("cache.new").resolve("in the way"));
+    for (int run = 0; run < 8; run++) {
+      rewriteLargeObject(run);
+      assertThat(fetchedBytes(8 << 20, X)).isZero();
+    }
+    cluster.model = new ModelDatabase(8);
+    set(5, X);
+    assertThat(fetchedBytes("cache", X)).isPositive();
+    assertThat(fetchedBytes("cache", X)).isZero();
+  }
+
+  /** Leaves 6 MiB of garbage in the file. */
+  private void rewriteLargeObject(int seed) {
+    byte[] value = new byte[6 << 20];
+    new SplittableRandom(seed).nextBytes(value);
+    cluster.commit(Map.of(X, value));
+    fetchedBytes(7 << 20, X);
+  }
+
   private Database connect(String file) {
     return cluster.connect(ScriptedCluster.options().withCacheFile(folder.resolve(file)));
   }
 
   /** Starts a client, checks that it reads the truth, and tells how much it fetched for that. */
   private long fetchedBytes(String file, long... ids) {
-    try (Database db = connect(file)) {
+    return fetchedBytes(connect(file), ids);
+  }
+
+  private long fetchedBytes(int cacheBytes, long... ids) {
+    ClientOptions options = ScriptedCluster.options().withCacheBytes(cacheBytes);
+    return fetchedBytes(cluster.connect(options.withCacheFile(folder.resolve("cache"))), ids);
+  }
+
+  private long fetchedBytes(Database db, long... ids) {
+    try (db) {
       List<byte[]> values = db.read(view -> view.getMany(ids));
       for (int i = 0; i < ids.length; i++) {
         assertThat(values.get(i)).isEqualTo(cluster.current(ids[i]).bytes());

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.client.internal.Cache.Ask;
 import dev.keelson.client.internal.ModelDatabase.ModelSession;
 import dev.keelson.protocol.Ids;
-import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.PageImage;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Version;
@@ -96,7 +95,7 @@ class CacheModelTest {
     Trial(int seed) {
       random = new SplittableRandom(seed);
       cache = new Cache(new long[] {0, 40_000, 150_000, 10_000_000}[seed % 4]);
-      cache.setWatched(ObjectSet.of(Ids.of(2, 0)));
+      cache.setWatched(2, 1);
     }
 
     void step() {
