@@ -5,20 +5,16 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Converts between the values of one Java type and their place in a {@link Document}.
- *
- * <p>Writing is given what was stored in that place before, so that the fields which this program
- * does not know can be carried over.
- */
-interface Binding {
+/** Converts between the values of one Java type and their place in a {@link Document}. */
+sealed interface Binding
+    permits Scalar, OptionalBinding, CollectionBinding, MapBinding, RecordBinding, SealedBinding {
   JsonNode NOTHING = MissingNode.getInstance();
 
   /** An immutable value, from a node that is neither null nor missing. */
   Object read(JsonNode node);
 
-  /** The node that takes the place of {@code stored}, which may be {@link #NOTHING}. */
-  JsonNode write(Object value, JsonNode stored);
+  /** The node for a value that lies inside {@code depth} records. */
+  JsonNode write(Object value, int depth);
 
   /** The value of a field that the object's writer did not have. */
   default @Nullable Object whenMissing() {
@@ -35,9 +31,16 @@ interface Binding {
     return false;
   }
 
-  /** What marks two stored values as versions of one list element, or {@link #NOTHING}. */
-  default JsonNode identity(JsonNode node) {
-    return NOTHING;
+  /**
+   * A stored node as this program sees it: without unknown fields, and rounded to the declared
+   * types. It is {@link #NOTHING} if the program cannot read the node.
+   */
+  default JsonNode view(JsonNode stored) {
+    try {
+      return writeNullable(readNullable(stored), 0);
+    } catch (WrongTypeException e) {
+      return NOTHING;
+    }
   }
 
   default @Nullable Object readNullable(JsonNode node) {
@@ -47,7 +50,7 @@ interface Binding {
     return node.isNull() ? whenNull() : read(node);
   }
 
-  default JsonNode writeNullable(@Nullable Object value, JsonNode stored) {
-    return value == null ? NullNode.getInstance() : write(value, stored);
+  default JsonNode writeNullable(@Nullable Object value, int depth) {
+    return value == null ? NullNode.getInstance() : write(value, depth);
   }
 }

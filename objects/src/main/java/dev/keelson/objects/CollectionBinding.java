@@ -4,22 +4,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Binds a list or a set to an array.
- *
- * <p>Elements have no identity, so to carry their unknown fields over, each new one is paired with
- * a stored one: an equal one, or else one with the same first field, or else the one in its place.
- */
+/** Binds a list or a set to an array. */
 record CollectionBinding(Binding element, boolean isSet) implements Binding {
   @Override
   public Object read(JsonNode node) {
@@ -37,36 +29,13 @@ record CollectionBinding(Binding element, boolean isSet) implements Binding {
   }
 
   @Override
-  public JsonNode write(Object value, JsonNode stored) {
-    @Nullable Object[] values = ((Collection<?>) value).toArray();
-    ArrayNode array = JsonNodeFactory.instance.arrayNode(values.length);
+  public JsonNode write(Object value, int depth) {
+    Collection<?> values = (Collection<?>) value;
+    ArrayNode array = JsonNodeFactory.instance.arrayNode(values.size());
     for (Object item : values) {
-      array.add(element.writeNullable(item, NOTHING));
-    }
-    if (element.holdsRecords() && stored instanceof ArrayNode before && !before.equals(array)) {
-      carryOver(before, values, array);
+      array.add(element.writeNullable(item, depth));
     }
     return array;
-  }
-
-  private void carryOver(ArrayNode before, @Nullable Object[] values, ArrayNode after) {
-    var pairing = new Pairing(before.size(), values.length);
-    List<@Nullable Object> old = new ArrayList<>(before.size());
-    before.forEach(item -> old.add(element.readNullable(item)));
-    pairing.pair(i -> Optional.ofNullable(old.get(i)), i -> Optional.ofNullable(values[i]));
-    if (isSet) {
-      // Elements that differ only in unknown fields were read as one. If that stays, they all do.
-      Set<@Nullable Object> kept = new HashSet<@Nullable Object>(Arrays.asList(values));
-      pairing.claim(i -> kept.contains(old.get(i)), i -> after.add(before.get(i)));
-    }
-    pairing.pair(i -> identity(before, i), i -> identity(after, i));
-    pairing.pair(Optional::of, Optional::of);
-    pairing.forEach(
-        (from, to) -> after.set(to, element.writeNullable(values[to], before.get(from))));
-  }
-
-  private Optional<JsonNode> identity(ArrayNode array, int index) {
-    return Optional.of(element.identity(array.get(index))).filter(node -> !node.isMissingNode());
   }
 
   @Override

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamWriteConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.BigIntegerNode;
@@ -21,6 +23,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.dataformat.cbor.CBORFactory;
 import com.fasterxml.jackson.dataformat.cbor.CBORGenerator;
 import com.fasterxml.jackson.dataformat.cbor.CBORParser;
+import dev.keelson.client.LimitExceededException;
 import dev.keelson.protocol.Limits;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -39,6 +42,9 @@ import java.util.function.LongUnaryOperator;
  * @param fields JSON values, byte strings and {@linkplain #reference references}
  */
 public record Document(String type, ObjectNode fields) {
+  /** How deep records and collections may nest, counting the array around the document. */
+  public static final int MAX_DEPTH = 1000;
+
   private static final int FORMAT_VERSION = 1;
   private static final int DOCUMENT_TAG = 0x4B45;
   private static final int REFERENCE_TAG = 39;
@@ -50,10 +56,13 @@ public record Document(String type, ObjectNode fields) {
       CBORFactory.builder()
           .enable(CBORGenerator.Feature.ENCODE_USING_STANDARD_NEGATIVE_BIGINT_ENCODING)
           .enable(CBORParser.Feature.DECODE_USING_STANDARD_NEGATIVE_BIGINT_ENCODING)
-          // Field names include the keys of users' maps, which must not pile up in a shared table.
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          // Field names include the keys of users' maps, which would overflow a shared table.
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .streamWriteConstraints(
+              StreamWriteConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
           .streamReadConstraints(
               StreamReadConstraints.builder()
+                  .maxNestingDepth(MAX_DEPTH + 1) // The parser counts a decimal as an array.
                   .maxNameLength(Limits.OBJECT_BYTES)
                   .maxNumberLength(Limits.OBJECT_BYTES)
                   .build())
@@ -123,10 +132,33 @@ public record Document(String type, ObjectNode fields) {
       out.writeString(type);
       write(out, fields, ids);
       out.writeEndArray();
+    } catch (StreamConstraintsException e) {
+      throw tooDeep(type);
     } catch (IOException e) {
       throw new IllegalArgumentException("Cannot store this " + type + ": " + e.getMessage(), e);
     }
     return bytes.toByteArray();
+  }
+
+  /** The bytes to store, if they would also fit with any other ids, such as an import gives. */
+  byte[] encodePortably() {
+    byte[] bytes = encode();
+    // A reference takes 3 to 11 bytes, so only a large object can outgrow the limit.
+    if (bytes.length > Limits.OBJECT_BYTES / 4 && bytes.length <= Limits.OBJECT_BYTES) {
+      int widest = encode(id -> Long.MAX_VALUE).length;
+      if (widest > Limits.OBJECT_BYTES) {
+        throw new LimitExceededException(
+            "This %s has %d bytes, counting 11 for each reference, and the limit is %d"
+                .formatted(type, widest, Limits.OBJECT_BYTES));
+      }
+    }
+    return bytes;
+  }
+
+  static LimitExceededException tooDeep(String type) {
+    return new LimitExceededException(
+        "This %.80s nests records and collections more than %d deep"
+            .formatted(type, MAX_DEPTH - 1));
   }
 
   private static JsonToken next(CBORParser in) throws IOException {

@@ -73,7 +73,7 @@ public final class Keelson implements AutoCloseable {
 
   /** Begins a transaction that the caller commits or closes. It is not retried. */
   public OpenObjectTransaction begin() {
-    return new OpenObjectTransaction(database.begin());
+    return new OpenObjectTransaction(database);
   }
 
   /** Pins a picture of the whole database, with every commit acknowledged so far, until closed. */

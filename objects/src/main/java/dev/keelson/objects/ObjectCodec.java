@@ -1,6 +1,9 @@
 package dev.keelson.objects;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.Decoder;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns whole objects of one type into bytes and back. One per type, since it keys the cache. */
@@ -39,18 +42,30 @@ final class ObjectCodec<T> implements Decoder<T> {
 
   byte[] encode(T value) {
     RecordBinding record = family().of(value);
-    return new Document(record.name(), record.write(value, Binding.NOTHING)).encode();
+    return new Document(record.name(), record.write(value, 0)).encodePortably();
   }
 
-  /** Encodes the next version of an object, keeping the stored fields that the type lacks. */
-  byte[] encodeOver(T value, byte[] stored) {
+  /**
+   * Encodes the next version of an object, keeping all that the program did not change.
+   *
+   * @param removed is told of each nested record that goes, and takes unknown fields with it
+   * @throws WrongTypeException if the object is of another type, or the merge would be a guess
+   */
+  byte[] encodeOver(T value, byte[] stored, Consumer<PartlyKnown> removed) {
     RecordBinding record = family().of(value);
     Document before = Document.decode(stored);
     if (!before.type().equals(record.name())) {
       throw new WrongTypeException(
           "its type is " + before.type() + ", and cannot become " + record.name());
     }
-    return new Document(record.name(), record.write(value, before.fields())).encode();
+    ObjectNode fields = Merge.object(record, before.fields(), record.write(value, 0), removed);
+    return new Document(record.name(), fields).encodePortably();
+  }
+
+  /** The records in a stored object that have fields which this program lacks. */
+  List<PartlyKnown> partlyKnownIn(byte[] stored) {
+    Document document = Document.decode(stored);
+    return Inventory.of(family().named(document.type()), document.fields(), "").partlyKnown();
   }
 
   private SealedBinding family() {

@@ -2,13 +2,17 @@ package dev.keelson.objects;
 
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Transaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 
 /** A view that can also write. It sees its own writes; others see all of them or none. */
 public sealed class ObjectTransaction extends ObjectView permits OpenObjectTransaction {
-  private final Transaction transaction;
+  final Transaction transaction;
+  private final MoveGuard moves = new MoveGuard();
   private int unfinishedChanges;
 
   ObjectTransaction(Transaction transaction) {
@@ -31,10 +35,12 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
     return create(value, transaction::createApart);
   }
 
-  private static <T> Ref<T> create(T value, ToLongFunction<byte[]> store) {
+  private <T> Ref<T> create(T value, ToLongFunction<byte[]> store) {
     @SuppressWarnings("unchecked") // An object keeps its class, which is T or one of T's records.
     ObjectCodec<T> codec = ObjectCodec.of((Class<T>) value.getClass());
-    return new Ref<>(codec, store.applyAsLong(codec.encode(value)));
+    long id = store.applyAsLong(codec.encode(value));
+    moves.wrote(id);
+    return new Ref<>(codec, id);
   }
 
   /** Makes an empty sorted map. Keep it in a field or a root. */
@@ -46,19 +52,28 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
   }
 
   /**
-   * Replaces an object's value, keeping any stored fields that this program's record lacks. This
-   * counts as reading it.
+   * Replaces an object's value, keeping the stored fields that this program's record lacks, and the
+   * exact stored value of those that it does not change. This counts as reading it.
    *
    * @throws NoSuchObjectException if it was deleted
-   * @throws WrongTypeException if it is another kind of record
+   * @throws WrongTypeException if it is another kind of record, or if it is not certain which
+   *     nested record an unknown field belongs to now; see {@link Key}
    */
   public final <T> void put(Ref<T> ref, T value) {
+    applyOverwrite(ref);
     byte[] stored = transaction.get(ref.id());
     if (stored == null) {
       throw missing(ref);
     }
+    List<PartlyKnown> removed = new ArrayList<>();
+    transaction.put(ref.id(), encodeOver(ref, value, stored, removed::add));
+    moves.wrote(ref.id());
+    moves.removed(ref, removed);
+  }
+
+  static <T> byte[] encodeOver(Ref<T> ref, T value, byte[] stored, Consumer<PartlyKnown> removed) {
     try {
-      transaction.put(ref.id(), ref.codec().encodeOver(value, stored));
+      return ref.codec().encodeOver(value, stored, removed);
     } catch (WrongTypeException e) {
       throw e.at("Cannot replace " + ref);
     }
@@ -72,16 +87,19 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
   }
 
   /**
-   * Replaces an object blindly: the last writer wins, and only a deletion conflicts. Since the old
-   * value is not read, its type is not checked, and fields that this program lacks are dropped.
+   * Like {@link #put}, but the last writer wins: a transaction from {@link Keelson#begin} applies
+   * the value to whichever version is the newest when it commits.
    */
-  public final <T> void overwrite(Ref<T> ref, T value) {
-    transaction.overwrite(ref.id(), ref.codec().encode(value));
+  public <T> void overwrite(Ref<T> ref, T value) {
+    put(ref, value);
   }
 
   /** Deletes an object. References to it stay, and {@link #find} gives empty for them. */
   public final void delete(Ref<?> ref) {
+    moves.deleting(ref, transaction);
+    applyOverwrite(ref);
     transaction.delete(ref.id());
+    moves.wrote(ref.id());
   }
 
   /** Gives a name to an object or an index, in place of whatever had that name. */
@@ -106,8 +124,21 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
   }
 
   @Override
-  public final Transaction raw() {
+  public Transaction raw() {
     return transaction;
+  }
+
+  @Override
+  void beforeReading(Ref<?> ref) {
+    moves.read(ref.id());
+    applyOverwrite(ref);
+  }
+
+  /** Carries out an overwrite of this object that was put off, if there is one. */
+  void applyOverwrite(Ref<?> ref) {}
+
+  final boolean hasWritten(Ref<?> ref) {
+    return moves.hasWritten(ref.id());
   }
 
   /** Runs writes that must not be committed in part, even if the application catches a failure. */
@@ -120,7 +151,8 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
   final void checkWhole() {
     if (unfinishedChanges > 0) {
       throw new KeelsonException(
-          "A change to an index failed half-way, so this transaction cannot commit. Start again.");
+          "A change to an index or an overwrite failed half-way, so this transaction cannot commit. Start again.");
     }
+    moves.check(transaction);
   }
 }

@@ -88,7 +88,10 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
     return view;
   }
 
+  void beforeReading(Ref<?> ref) {}
+
   private <T> @Nullable T decoded(Ref<T> ref) {
+    beforeReading(ref);
     try {
       return view.get(ref.id(), ref.codec());
     } catch (WrongTypeException e) {

@@ -11,8 +11,14 @@ record OptionalBinding(Binding content) implements Binding {
   }
 
   @Override
-  public JsonNode write(Object value, JsonNode stored) {
-    return content.writeNullable(((Optional<?>) value).orElse(null), stored);
+  public JsonNode write(Object value, int depth) {
+    Optional<?> optional = (Optional<?>) value;
+    JsonNode node = content.writeNullable(optional.orElse(null), depth);
+    if (optional.isPresent() && node.isNull()) {
+      throw new IllegalArgumentException(
+          "An Optional that holds an empty Optional cannot be stored: it would read as empty");
+    }
+    return node;
   }
 
   @Override

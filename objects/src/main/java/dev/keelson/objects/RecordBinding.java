@@ -9,12 +9,13 @@ import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a record to a map from field names to values. */
 final class RecordBinding implements Binding {
-  private record Field(String name, Method accessor, Binding binding) {}
+  record Field(String name, Method accessor, Binding binding, boolean isKey) {}
 
   private final Class<?> type;
   private final String name;
@@ -47,7 +48,7 @@ final class RecordBinding implements Binding {
     }
     Method accessor = component.getAccessor();
     accessor.setAccessible(true);
-    fields.add(new Field(field, accessor, binding));
+    fields.add(new Field(field, accessor, binding, component.isAnnotationPresent(Key.class)));
   }
 
   Class<?> type() {
@@ -58,14 +59,47 @@ final class RecordBinding implements Binding {
     return name;
   }
 
-  @Override
-  public Object read(JsonNode node) {
+  List<Field> fields() {
+    return fields;
+  }
+
+  boolean hasKey() {
+    return fields.stream().anyMatch(Field::isKey);
+  }
+
+  /** The names of the stored fields that this record lacks. */
+  List<String> unknownFields(JsonNode node) {
+    return node.propertyStream()
+        .map(Map.Entry::getKey)
+        .filter(stored -> !stored.equals(SealedBinding.TYPE_FIELD))
+        .filter(stored -> fields.stream().noneMatch(field -> field.name.equals(stored)))
+        .toList();
+  }
+
+  /** Refuses a node that is no version of this record, whatever its name. */
+  void checkIsVersion(JsonNode node) {
     if (!node.isObject()) {
       throw WrongTypeException.expected(name, node);
     }
-    if (isOtherRecord(node)) {
+    if (!node.path(SealedBinding.TYPE_FIELD).asText(name).equals(name)) {
       throw WrongTypeException.expected(name, node.path(SealedBinding.TYPE_FIELD));
     }
+    for (Field field : fields) {
+      if (node.has(field.name)) {
+        return;
+      }
+    }
+    List<String> unknown = unknownFields(node);
+    if (!fields.isEmpty() && !unknown.isEmpty()) {
+      throw new WrongTypeException(
+          "it has the fields %.200s, and none in common with %s"
+              .formatted(unknown, type.getName()));
+    }
+  }
+
+  @Override
+  public Object read(JsonNode node) {
+    checkIsVersion(node);
     @Nullable Object[] values = new Object[fields.size()];
     for (int i = 0; i < values.length; i++) {
       Field field = fields.get(i);
@@ -85,13 +119,13 @@ final class RecordBinding implements Binding {
   }
 
   @Override
-  public ObjectNode write(Object value, JsonNode stored) {
-    ObjectNode node = JsonNodeFactory.instance.objectNode();
-    if (stored instanceof ObjectNode before && !isOtherRecord(before)) {
-      node.setAll(before);
+  public ObjectNode write(Object value, int depth) {
+    if (depth > Document.MAX_DEPTH) {
+      throw Document.tooDeep(name);
     }
+    ObjectNode node = JsonNodeFactory.instance.objectNode();
     for (Field field : fields) {
-      node.set(field.name, field.binding.writeNullable(get(field, value), node.path(field.name)));
+      node.set(field.name, field.binding.writeNullable(get(field, value), depth + 1));
     }
     return node;
   }
@@ -99,15 +133,6 @@ final class RecordBinding implements Binding {
   @Override
   public boolean holdsRecords() {
     return true;
-  }
-
-  @Override
-  public JsonNode identity(JsonNode node) {
-    return fields.isEmpty() ? NOTHING : node.path(fields.getFirst().name);
-  }
-
-  private boolean isOtherRecord(JsonNode node) {
-    return !node.path(SealedBinding.TYPE_FIELD).asText(name).equals(name);
   }
 
   private @Nullable Object get(Field field, Object value) {

@@ -115,7 +115,7 @@ record Scalar(
   }
 
   @Override
-  public JsonNode write(Object value, JsonNode stored) {
+  public JsonNode write(Object value, int depth) {
     return writer.apply(value);
   }
 

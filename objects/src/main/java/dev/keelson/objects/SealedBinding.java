@@ -1,7 +1,6 @@
 package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -46,31 +45,27 @@ final class SealedBinding implements Binding {
     return record;
   }
 
-  @Override
-  public Object read(JsonNode node) {
+  /** The record that a nested node names. */
+  RecordBinding namedIn(JsonNode node) {
     if (!node.path(TYPE_FIELD).isTextual()) {
       throw WrongTypeException.expected("a record with an \"" + TYPE_FIELD + "\"", node);
     }
-    return named(node.path(TYPE_FIELD).textValue()).read(node);
+    return named(node.path(TYPE_FIELD).textValue());
   }
 
   @Override
-  public JsonNode write(Object value, JsonNode stored) {
+  public Object read(JsonNode node) {
+    return namedIn(node).read(node);
+  }
+
+  @Override
+  public JsonNode write(Object value, int depth) {
     RecordBinding record = of(value);
-    return record.write(value, stored).put(TYPE_FIELD, record.name());
+    return record.write(value, depth).put(TYPE_FIELD, record.name());
   }
 
   @Override
   public boolean holdsRecords() {
     return true;
-  }
-
-  @Override
-  public JsonNode identity(JsonNode node) {
-    String name = node.path(TYPE_FIELD).asText();
-    RecordBinding record = byName.get(name);
-    return record == null
-        ? NOTHING
-        : JsonNodeFactory.instance.arrayNode().add(name).add(record.identity(node));
   }
 }

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 /** An old and a new tool share objects. */
 class EvolutionTest {
   @StoredAs("Clamp")
-  record OldClamp(String tag, int at) {}
+  record OldClamp(@Key String tag, int at) {}
 
   record Clamp(String tag, long at, String maker) {}
 
@@ -55,7 +55,7 @@ class EvolutionTest {
   private static Pipe afterOldTool(UnaryOperator<OldPipe> edit) {
     byte[] stored = encode(PIPE);
     OldPipe edited = edit.apply(decode(OldPipe.class, stored));
-    return decode(Pipe.class, ObjectCodec.of(OldPipe.class).encodeOver(edited, stored));
+    return decode(Pipe.class, ObjectCodec.of(OldPipe.class).encodeOver(edited, stored, removed -> {}));
   }
 
   private static List<Clamp> listAfterOldToolWrites(OldClamp... list) {
@@ -94,7 +94,7 @@ class EvolutionTest {
                     "P2",
                     new OldClamp("a", 5),
                     p.list(),
-                    Set.of(moved),
+                    Set.of(new OldClamp("a", 1), moved),
                     Map.of("y", Optional.of(moved))));
     var kept = new Clamp("b", 9, "Bo");
     assertThat(pipe)
@@ -103,7 +103,7 @@ class EvolutionTest {
                 "P2",
                 new Clamp("a", 5, "Ada"),
                 PIPE.list(),
-                Set.of(kept),
+                Set.of(A, OTHER_A, kept),
                 Map.of("y", Optional.of(kept)),
                 0.2,
                 PIPE.coating(),
@@ -123,18 +123,18 @@ class EvolutionTest {
 
   @Test
   void aRemovedElementTakesItsUnknownFieldsAlong() {
-    assertThat(
-            listAfterOldToolWrites(
-                new OldClamp("b", 2), new OldClamp("c", 3), new OldClamp("d", 4)))
-        .containsExactly(B, C, new Clamp("d", 4, null));
+    assertThat(listAfterOldToolWrites(new OldClamp("b", 2), new OldClamp("c", 4)))
+        .containsExactly(B, new Clamp("c", 4, "Cy"));
   }
 
   @Test
-  void anElementRenamedInPlaceKeepsThem() {
-    assertThat(
-            listAfterOldToolWrites(
-                new OldClamp("a", 1), new OldClamp("z", 2), new OldClamp("c", 3)))
-        .containsExactly(A, new Clamp("z", 2, "Bo"), C);
+  void anElementThatMayBeRenamedOrReplacedIsRefused() {
+    assertThatThrownBy(
+            () ->
+                listAfterOldToolWrites(
+                    new OldClamp("a", 1), new OldClamp("z", 2), new OldClamp("c", 3)))
+        .isInstanceOf(WrongTypeException.class)
+        .hasMessageContaining("list.maker");
   }
 
   @Test

@@ -1,0 +1,32 @@
+package dev.keelson.objects;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * A stored record with fields that this program lacks.
+ *
+ * @param path the fields that lead to it from its object
+ */
+record PartlyKnown(RecordBinding binding, JsonNode stored, String path, List<String> unknown) {
+  static String pathOf(String parent, String field) {
+    return parent.isEmpty() ? field : parent + "." + field;
+  }
+
+  /** The error for a write that would have to guess where the unknown fields belong. */
+  WrongTypeException refusal(String reason) {
+    String fields = unknown.stream().map(f -> pathOf(path, f)).collect(Collectors.joining(", "));
+    return new WrongTypeException(
+        "this program does not know the stored field %.300s of %s, and %s"
+            .formatted(fields, binding.name(), reason));
+  }
+
+  WrongTypeException uncertainMatch() {
+    return refusal(
+        ("cannot tell which %1$s it belongs to now. Add the field to your record. Or, to edit a"
+                + " %1$s, mark what identifies it with @Key; to replace one, remove it in one put"
+                + " and add the new one in another")
+            .formatted(binding.name()));
+  }
+}

@@ -1,0 +1,108 @@
+package dev.keelson.objects;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Compares the nodes that a program sees and writes. Comparing its records instead would trust
+ * their {@code equals}, which may leave fields out.
+ */
+final class Views {
+  private Views() {}
+
+  /** Whether two nodes are stored as the same bytes: order and a decimal's scale count. */
+  static boolean identical(JsonNode a, JsonNode b) {
+    if (a.getNodeType() != b.getNodeType() || a.size() != b.size()) {
+      return false;
+    }
+    if (!a.isContainerNode()) {
+      return scalar(a).equals(scalar(b));
+    }
+    Iterator<String> names = a.fieldNames();
+    Iterator<String> otherNames = b.fieldNames();
+    Iterator<JsonNode> others = b.elements();
+    for (JsonNode item : a) {
+      if ((a.isObject() && !names.next().equals(otherNames.next()))
+          || !identical(item, others.next())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether two scalars are equal, whatever types hold their numbers. */
+  static boolean sameValue(JsonNode a, JsonNode b) {
+    return (isFinite(a) && isFinite(b))
+        ? a.decimalValue().compareTo(b.decimalValue()) == 0
+        : identical(a, b);
+  }
+
+  private static boolean isFinite(JsonNode node) {
+    return node.isNumber() && (!node.isDouble() || Double.isFinite(node.doubleValue()));
+  }
+
+  /** Equal for two views of equal values, in whatever order their sets and maps are. */
+  static Object content(Binding binding, JsonNode view) {
+    return fingerprint(binding, view, false);
+  }
+
+  /**
+   * Equal for two views that may be versions of one thing. It is a record's key or, without one,
+   * all but its collections of records.
+   */
+  static Object identity(Binding binding, JsonNode view) {
+    return fingerprint(binding, view, true);
+  }
+
+  private static Object fingerprint(Binding binding, JsonNode view, boolean identity) {
+    if (!view.isContainerNode()) {
+      return scalar(view);
+    }
+    return switch (binding) {
+      case Scalar scalar -> view;
+      case OptionalBinding optional -> fingerprint(optional.content(), view, identity);
+      case SealedBinding family -> fingerprint(family.namedIn(view), view, identity);
+      case CollectionBinding collection -> {
+        Collection<Object> items = collection.isSet() ? new HashSet<>() : new ArrayList<>();
+        if (!identity || !collection.holdsRecords()) {
+          for (JsonNode item : view) {
+            items.add(content(collection.element(), item));
+          }
+        }
+        yield items;
+      }
+      case MapBinding map -> {
+        Map<Object, Object> entries = new HashMap<>();
+        if (!identity || !map.holdsRecords()) {
+          for (Map.Entry<Object, MapBinding.Entry> entry : map.entries(view).entrySet()) {
+            entries.put(entry.getKey(), content(map.value(), entry.getValue().value()));
+          }
+        }
+        yield entries;
+      }
+      case RecordBinding record -> {
+        boolean keyOnly = identity && record.hasKey();
+        List<Object> parts = new ArrayList<>(List.of(record.name()));
+        for (RecordBinding.Field field : record.fields()) {
+          if (field.isKey() || !keyOnly) {
+            parts.add(fingerprint(field.binding(), view.path(field.name()), identity && !keyOnly));
+          }
+        }
+        yield parts;
+      }
+    };
+  }
+
+  private static Object scalar(JsonNode node) {
+    if (node.isIntegralNumber()) {
+      return node.canConvertToLong() ? (Object) node.longValue() : node.bigIntegerValue();
+    }
+    return node.isBigDecimal() ? node.decimalValue() : node;
+  }
+}
