@@ -13,6 +13,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.zip.GZIPOutputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,7 +24,7 @@ final class ExportCommand extends Subcommand {
   @Parameters(
       paramLabel = "FILE",
       defaultValue = "-",
-      description = "The file to make. Default: standard output.")
+      description = "The file to make, gzipped if its name ends in .gz. Default: standard output.")
   private Path file;
 
   @Option(names = "--force", description = "Replace the file if it exists.")
@@ -68,8 +69,12 @@ final class ExportCommand extends Subcommand {
     Path partial = Files.createTempFile(folder.toRealPath(), file.getFileName() + ".", ".partial");
     try {
       Exporter.Result result;
-      try (var output = new FileOutputStream(partial.toFile())) {
-        result = export(output, reporter);
+      try (var output = new FileOutputStream(partial.toFile());
+          OutputStream text = TransferOptions.isGzip(file) ? new GZIPOutputStream(output, 1 << 16) : output) {
+        result = export(text, reporter);
+        if (text instanceof GZIPOutputStream gzip) {
+          gzip.finish();
+        }
         output.getFD().sync();
       }
       Files.move(partial, file, ATOMIC_MOVE);

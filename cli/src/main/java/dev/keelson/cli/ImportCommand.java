@@ -3,7 +3,11 @@ package dev.keelson.cli;
 import dev.keelson.cli.transfer.ImportJournal;
 import dev.keelson.cli.transfer.Importer;
 import dev.keelson.client.Database;
+import java.io.EOFException;
 import java.io.IOException;
+import java.util.Objects;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +18,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "import", description = "Add the objects and roots in a JSON Lines file.")
 final class ImportCommand extends Subcommand {
-  @Parameters(paramLabel = "FILE", description = "The file, or - for standard input.")
+  @Parameters(paramLabel = "FILE", description = "The file, gzipped if its name ends in .gz, or - for standard input.")
   private Path file;
 
   @Option(names = "--replace-roots", description = "Take over the names of roots that exist.")
@@ -30,6 +34,7 @@ final class ImportCommand extends Subcommand {
     }
     try (var job = new InterruptibleJob(progress());
         InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file);
+ InputStream text = TransferOptions.isGzip(file) ? new GZIPInputStream(input, 1 << 16) : input;
         Database database =
             Database.connect(connection.clientOptions().withCacheBytes(Importer.CACHE_BYTES))) {
       for (ImportJournal other : ImportJournal.all(database)) {
@@ -39,11 +44,18 @@ final class ImportCommand extends Subcommand {
                 other.root());
       }
       Importer.Result result =
-          new Importer(database, replaceRoots, job).run(input, transfer.scratch);
+          new Importer(database, replaceRoots, job).run(text, transfer.scratch);
       out().printf("Imported %s.%n", TransferOptions.summary(result.objects(), result.roots()));
       if (result.roots() == 0 && result.objects() > 0) {
         out().println("The file names no root, so only an export will find these objects.");
       }
+    } catch (ZipException | EOFException e) {
+      if (!TransferOptions.isGzip(file)) {
+        throw e;
+      }
+      throw new CommandException(
+          "%s is not a whole gzip file (%s). Nothing was imported."
+              .formatted(file, Objects.requireNonNullElse(e.getMessage(), "it ends early")));
     }
     return 0;
   }

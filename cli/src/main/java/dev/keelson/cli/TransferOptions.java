@@ -1,6 +1,7 @@
 package dev.keelson.cli;
 
 import java.nio.file.Path;
+import java.util.Locale;
 import picocli.CommandLine.Option;
 
 /** What import and export share. */
@@ -14,5 +15,9 @@ final class TransferOptions {
   static String summary(long objects, int roots) {
     return "%,d object%s and %,d root%s"
         .formatted(objects, objects == 1 ? "" : "s", roots, roots == 1 ? "" : "s");
+  }
+
+  static boolean isGzip(Path file) {
+    return file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
   }
 }

@@ -9,7 +9,10 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,5 +58,26 @@ class DataCommandsTest {
     run(0, "import", "--replace-roots", export.toString());
     assertThat(run(0, "export", "--force", export.toString())).contains("Exported 6 objects");
     assertThat(folder.toFile().list()).containsExactlyInAnyOrder("deck.jsonl", "export.jsonl");
+  }
+
+  @Test
+  void gzippedFilesAreReadAndWrittenAndDamageIsNamed() throws IOException {
+    Path file = folder.resolve("in.jsonl.gz");
+    try (var gzip = new GZIPOutputStream(Files.newOutputStream(file))) {
+      gzip.write("{\"id\":1,\"type\":\"T\",\"value\":{}}".getBytes(StandardCharsets.UTF_8));
+    }
+    assertThat(run(0, "import", file.toString())).contains("Imported 1 object");
+    String export = folder.resolve("out.gz").toString();
+    run(0, "export", export);
+    assertThat(run(0, "import", export)).contains("Imported 1 object");
+
+    byte[] whole = Files.readAllBytes(file);
+    Path unnamed = Files.write(folder.resolve("in.jsonl"), whole);
+    assertThat(run(1, "import", unnamed.toString())).contains("end its name in .gz");
+    for (int length : new int[] {0, whole.length / 2, whole.length - 3}) {
+      Files.write(file, Arrays.copyOf(whole, length));
+      assertThat(run(1, "import", file.toString())).contains("not a whole gzip file");
+    }
+    assertThat(run(0, "export", "--force", export)).contains("Exported 2 objects");
   }
 }

@@ -1,6 +1,7 @@
 package dev.keelson.cli.transfer;
 
 import dev.keelson.cli.CommandException;
+import dev.keelson.client.LimitExceededException;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import java.io.BufferedOutputStream;
@@ -121,7 +122,7 @@ final class Graph {
                     targets.add(target);
                     return target;
                   });
-    } catch (IllegalArgumentException e) {
+    } catch (IllegalArgumentException | LimitExceededException e) {
       throw reader.error(String.valueOf(e.getMessage()));
     }
     define(line.id(), Kind.TYPED, bytes, firstTarget);

@@ -6,6 +6,9 @@ import dev.keelson.objects.Document;
 sealed interface Line {
   int FORMAT_VERSION = 1;
 
+  /** A line nests as its document does, and a reference adds a level. */
+  int MAX_DEPTH = Document.MAX_DEPTH + 1;
+
   /**
    * The optional first line. An export also promises an {@link End} and ids that show its pages.
    */

@@ -35,14 +35,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses a file into {@link Line}s, and refuses whatever it would have to guess at. */
 final class LineReader implements Closeable {
-  private static final int MAX_TOKEN_CHARS = 2 * Limits.OBJECT_BYTES;
+  /** A number has 2.41 digits for each byte that stores it. */
+  private static final int MAX_TOKEN_CHARS = 3 * Limits.OBJECT_BYTES;
+
   private static final JsonFactory JSON =
       JsonFactory.builder()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(StreamReadFeature.USE_FAST_BIG_NUMBER_PARSER)
+          // Names include the keys of users' maps, which may all collide in the parser's table. The
+          // table stays on, since without it the parser replaces bytes that are not UTF-8.
           .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
           .streamReadConstraints(
               StreamReadConstraints.builder()
+                  .maxNestingDepth(Line.MAX_DEPTH)
                   .maxStringLength(MAX_TOKEN_CHARS)
                   .maxNameLength(MAX_TOKEN_CHARS)
                   .maxNumberLength(MAX_TOKEN_CHARS)
@@ -58,7 +64,7 @@ final class LineReader implements Closeable {
 
   /** The function gives the number to put in a reference to each id. */
   LineReader(InputStream input, ToLongFunction<String> references) throws IOException {
-    this.in = JSON.createParser(input);
+    this.in = JSON.copy().createParser(input);
     this.references = references;
   }
 
@@ -94,7 +100,7 @@ final class LineReader implements Closeable {
       throw error("the file ends in the middle of this line");
     } catch (JsonProcessingException e) {
       long at = in.currentLocation().getLineNr();
-      String problem = "invalid JSON: " + explain(e);
+      String problem = explain(e);
       throw begun && at != lineNumber
           ? error(problem + " (seen on line " + at + ")")
           : error(at, problem);
@@ -103,9 +109,17 @@ final class LineReader implements Closeable {
 
   /** The parser's message, with advice for this program's users in place of that for its own. */
   private static String explain(JsonProcessingException e) {
-    return String.valueOf(e.getOriginalMessage())
-        .replaceFirst("'(NaN|-?Infinity)': enable .*", "'$1': write {\"\\$double\": \"$1\"}")
-        .replaceFirst(" \\(not recognized as one since .*", "");
+    String message = String.valueOf(e.getOriginalMessage());
+    if (message.startsWith("Invalid UTF-8")) {
+      return "the text is not UTF-8 (%s). Save the file as UTF-8, or convert it with iconv"
+          .formatted(message);
+    }
+    return "invalid JSON: "
+        + message
+            .replaceFirst("'(NaN|-?Infinity)': enable .*", "'$1': write {\"\\$double\": \"$1\"}")
+            .replaceFirst("(?<=code 31\\)\\)).*", ". If the file is gzipped, end its name in .gz")
+            .replaceFirst(", from `StreamReadConstraints.*`", "")
+            .replaceFirst(" \\(not recognized as one since .*", "");
   }
 
   private Line interpret(JsonNode line) {
@@ -199,9 +213,15 @@ final class LineReader implements Closeable {
     if (Double.toString(value).equals(digits)) {
       return DoubleNode.valueOf(value);
     }
+    // Jackson's parser is quick for many digits, but refuses exponents that a BigDecimal can have.
+    int mark = Math.max(digits.indexOf('e'), digits.indexOf('E'));
+    BigDecimal mantissa =
+        NumberInput.parseBigDecimal(mark < 0 ? digits : digits.substring(0, mark), true);
     try {
-      return DecimalNode.valueOf(new BigDecimal(digits));
-    } catch (NumberFormatException e) {
+      long exponent = mark < 0 ? 0 : Long.parseLong(digits.substring(mark + 1));
+      int scale = Math.toIntExact(mantissa.scale() - exponent);
+      return DecimalNode.valueOf(new BigDecimal(mantissa.unscaledValue(), scale));
+    } catch (NumberFormatException | ArithmeticException e) {
       throw error("the exponent of %.80s is out of range".formatted(digits));
     }
   }

@@ -10,12 +10,16 @@ import com.fasterxml.jackson.core.util.Separators;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.core.StreamWriteConstraints;
+import dev.keelson.client.LimitExceededException;
 import dev.keelson.objects.Document;
+import dev.keelson.protocol.Limits;
 import dev.keelson.objects.WrongTypeException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.Writer;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.function.LongConsumer;
@@ -29,10 +33,18 @@ public final class LineWriter implements Closeable {
           .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
           .disable(StreamWriteFeature.AUTO_CLOSE_CONTENT)
+          .streamWriteConstraints(
+ StreamWriteConstraints.builder().maxNestingDepth(Line.MAX_DEPTH).build())
           .build();
 
   private final JsonGenerator out;
   private final LongConsumer references;
+
+  /**
+   * Import stores 0.1 as a double, which reads the same as the decimal but takes 9 bytes for 4. In
+   * an object that could outgrow the limit that way, it is written as 1E-1, which stays a decimal.
+   */
+  private boolean marksDecimals;
 
   /** The consumer is told of each id that is referred to. */
   LineWriter(OutputStream output, LongConsumer references) throws IOException {
@@ -71,6 +83,7 @@ public final class LineWriter implements Closeable {
     } else {
       out.writeStringField("type", document.type());
       out.writeFieldName("value");
+      marksDecimals = bytes.length > Limits.OBJECT_BYTES / 4;
       write(document.fields());
     }
     endLine();
@@ -85,7 +98,7 @@ public final class LineWriter implements Closeable {
     try {
       Document document = Document.decode(bytes);
       return Arrays.equals(document.encode(), bytes) ? document : null;
-    } catch (WrongTypeException | IllegalArgumentException e) {
+    } catch (WrongTypeException | LimitExceededException | IllegalArgumentException e) {
       return null;
     }
   }
@@ -143,6 +156,9 @@ public final class LineWriter implements Closeable {
       case NUMBER -> {
         if (node.isDouble() && !Double.isFinite(node.doubleValue())) {
           special("$double", TextNode.valueOf(Double.toString(node.doubleValue())));
+        } else if (marksDecimals && node.isBigDecimal()) {
+          BigDecimal decimal = node.decimalValue();
+          out.writeNumber(decimal.unscaledValue() + "E" + -(long) decimal.scale());
         } else {
           out.writeNumber(node.numberValue().toString());
         }

@@ -244,7 +244,7 @@ class TransferTest {
                 .hasMessageStartingWith("line 3: " + problem));
     assertThatThrownBy(
             () -> load(db, (link("a", "a") + link("rør", "a")).getBytes(ISO_8859_1), SILENT))
-        .hasMessageStartingWith("line 2: invalid JSON: Invalid UTF-8");
+        .hasMessageStartingWith("line 2: the text is not UTF-8");
     assertThat(export(db, SILENT)).hasLineCount(2);
   }
 
