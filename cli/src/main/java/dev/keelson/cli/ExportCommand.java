@@ -70,7 +70,8 @@ final class ExportCommand extends Subcommand {
     try {
       Exporter.Result result;
       try (var output = new FileOutputStream(partial.toFile());
-          OutputStream text = TransferOptions.isGzip(file) ? new GZIPOutputStream(output, 1 << 16) : output) {
+          OutputStream text =
+              TransferOptions.isGzip(file) ? new GZIPOutputStream(output, 1 << 16) : output) {
         result = export(text, reporter);
         if (text instanceof GZIPOutputStream gzip) {
           gzip.finish();

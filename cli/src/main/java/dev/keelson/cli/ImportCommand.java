@@ -5,12 +5,12 @@ import dev.keelson.cli.transfer.Importer;
 import dev.keelson.client.Database;
 import java.io.EOFException;
 import java.io.IOException;
-import java.util.Objects;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.ZipException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,7 +18,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "import", description = "Add the objects and roots in a JSON Lines file.")
 final class ImportCommand extends Subcommand {
-  @Parameters(paramLabel = "FILE", description = "The file, gzipped if its name ends in .gz, or - for standard input.")
+  @Parameters(
+      paramLabel = "FILE",
+      description = "The file, gzipped if its name ends in .gz, or - for standard input.")
   private Path file;
 
   @Option(names = "--replace-roots", description = "Take over the names of roots that exist.")
@@ -34,7 +36,8 @@ final class ImportCommand extends Subcommand {
     }
     try (var job = new InterruptibleJob(progress());
         InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file);
- InputStream text = TransferOptions.isGzip(file) ? new GZIPInputStream(input, 1 << 16) : input;
+        InputStream text =
+            TransferOptions.isGzip(file) ? new GZIPInputStream(input, 1 << 16) : input;
         Database database =
             Database.connect(connection.clientOptions().withCacheBytes(Importer.CACHE_BYTES))) {
       for (ImportJournal other : ImportJournal.all(database)) {

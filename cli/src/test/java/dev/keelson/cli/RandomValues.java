@@ -39,13 +39,34 @@ final class RandomValues {
   record Others(UUID uuid, Blob blob, Thread.State state, Ref<Target> target) implements Value {}
 
   record Nested(
-      List<Value> list, Set<String> set, Map<BigDecimal, Value> map, Optional<Optional<Value>> maybe)
+      List<Value> list,
+      Set<String> set,
+      Map<BigDecimal, Value> map,
+      Optional<Optional<Value>> maybe)
       implements Value {}
 
   private static final List<String> PIECES =
       List.of(
-          "", "a", "$", "$ref", "@type", "\0", "\n", "\"", "\\", "ø", "\u0800", "\u2028", "\uFEFF",
-          "\uFFFD", "\uFFFF", "\uD83D\uDEA2", "\uDBFF\uDFFF", "007", "1e3", " ");
+          "",
+          "a",
+          "$",
+          "$ref",
+          "@type",
+          "\0",
+          "\n",
+          "\"",
+          "\\",
+          "ø",
+          "\u0800",
+          "\u2028",
+          "\uFEFF",
+          "\uFFFD",
+          "\uFFFF",
+          "\uD83D\uDEA2",
+          "\uDBFF\uDFFF",
+          "007",
+          "1e3",
+          " ");
 
   private final Random random;
   private final Ref<Target> target;
@@ -119,7 +140,8 @@ final class RandomValues {
   private Others others() {
     byte[] bytes = new byte[pick(0, 1, 23, 24, random.nextInt(20_000))];
     random.nextBytes(bytes);
-    return new Others(new UUID(whole(), whole()), Blob.of(bytes), pick(Thread.State.values()), target);
+    return new Others(
+        new UUID(whole(), whole()), Blob.of(bytes), pick(Thread.State.values()), target);
   }
 
   private <K, V> Map<K, V> map(Supplier<K> keys, Supplier<V> values) {

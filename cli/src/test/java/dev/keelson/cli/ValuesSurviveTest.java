@@ -50,7 +50,10 @@ class ValuesSurviveTest {
   void randomValues() {
     assertSurvive(
         Holder.class,
-        to -> IntStream.range(0, 1500).mapToObj(i -> new Holder(new RandomValues(i, to).next(3))).toList(),
+        to ->
+            IntStream.range(0, 1500)
+                .mapToObj(i -> new Holder(new RandomValues(i, to).next(3)))
+                .toList(),
         1300,
         Function.identity());
   }
@@ -75,7 +78,10 @@ class ValuesSurviveTest {
   @Test
   void valuesAtTheNestingLimit() {
     assertSurvive(
-        Chain.class, to -> List.of(chain(DEEPEST, to), chain(DEEPEST - 1, to)), 2, ValuesSurviveTest::links);
+        Chain.class,
+        to -> List.of(chain(DEEPEST, to), chain(DEEPEST - 1, to)),
+        2,
+        ValuesSurviveTest::links);
   }
 
   @Test
@@ -121,7 +127,10 @@ class ValuesSurviveTest {
 
   /** Stores the values that are accepted, and finds them again here and in two copies. */
   private <T> void assertSurvive(
-      Class<T> type, Function<Ref<Target>, List<T>> values, int atLeast, Function<T, ?> comparable) {
+      Class<T> type,
+      Function<Ref<Target>, List<T>> values,
+      int atLeast,
+      Function<T, ?> comparable) {
     Root<Index<Integer, T>> all = Root.ofIndex("all", Integer.class, type);
     List<T> offered = values.apply(target);
     Map<Integer, Ref<T>> accepted = new LinkedHashMap<>();

@@ -126,7 +126,7 @@ public final class Index<K extends Comparable<? super K>, V> implements Handle {
   }
 
   private void change(ObjectTransaction tx, Consumer<TreeWriter> change) {
-    tx.allOrNoCommit(() -> change.accept(new TreeWriter(tx.transaction, tx.nodes(nodes), root)));
+    tx.allOrNoCommit(() -> change.accept(new TreeWriter(tx.view(), tx.nodes(nodes), root)));
   }
 
   @Override

@@ -5,9 +5,11 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Applies a program's edit to an object of which the program may see only a part.
@@ -24,20 +26,23 @@ final class Merge {
   private final Inventory removed = new Inventory();
   private final Inventory added = new Inventory();
 
-  private Merge() {}
+  private final Predicate<RecordBinding> reusesEvery;
+
+  private Merge(Edit edit) {
+    Map<RecordBinding, Boolean> answers = new HashMap<>();
+    reusesEvery = kind -> answers.computeIfAbsent(kind, edit::reusesEvery);
+  }
 
   /** The fields to store for an object. See {@link ObjectCodec#encodeOver}. */
-  static ObjectNode object(
-      RecordBinding record,
-      ObjectNode stored,
-      ObjectNode written,
-      Consumer<PartlyKnown> onRemoved) {
+  static ObjectNode object(Edit edit, ObjectNode stored, Consumer<PartlyKnown> onRemoved) {
+    RecordBinding record = edit.type();
+    ObjectNode written = record.write(edit.after(), 0);
     JsonNode view = record.view(stored);
     if (Views.identical(view, stored)) {
       return written;
     }
     record.checkIsVersion(stored);
-    Merge merge = new Merge();
+    Merge merge = new Merge(edit);
     ObjectNode merged = merge.fields(record, stored, view, written, "");
     merge.checkRemovalsAreCertain();
     merge.removed.partlyKnown().forEach(onRemoved);
@@ -154,6 +159,7 @@ final class Merge {
     }
     Binding element = collection.element();
     Pairing pairing = new Pairing(collection, stored, written, path);
+    pairing.checkReordering(reusesEvery);
     ArrayNode merged = JsonNodeFactory.instance.arrayNode(written.size());
     for (int to = 0; to < written.size(); to++) {
       List<JsonNode> partners = pairing.partnersOf(to);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.Decoder;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns whole objects of one type into bytes and back. One per type, since it keys the cache. */
@@ -48,17 +49,19 @@ final class ObjectCodec<T> implements Decoder<T> {
   /**
    * Encodes the next version of an object, keeping all that the program did not change.
    *
+   * @param seen gives the value that the program read, or null
    * @param removed is told of each nested record that goes, and takes unknown fields with it
    * @throws WrongTypeException if the object is of another type, or the merge would be a guess
    */
-  byte[] encodeOver(T value, byte[] stored, Consumer<PartlyKnown> removed) {
+  byte[] encodeOver(
+      T value, byte[] stored, Supplier<@Nullable Object> seen, Consumer<PartlyKnown> removed) {
     RecordBinding record = family().of(value);
     Document before = Document.decode(stored);
     if (!before.type().equals(record.name())) {
       throw new WrongTypeException(
           "its type is " + before.type() + ", and cannot become " + record.name());
     }
-    ObjectNode fields = Merge.object(record, before.fields(), record.write(value, 0), removed);
+    ObjectNode fields = Merge.object(new Edit(record, seen, value), before.fields(), removed);
     return new Document(record.name(), fields).encodePortably();
   }
 

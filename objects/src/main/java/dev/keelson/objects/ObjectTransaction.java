@@ -8,10 +8,11 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** A view that can also write. It sees its own writes; others see all of them or none. */
 public sealed class ObjectTransaction extends ObjectView permits OpenObjectTransaction {
-  final Transaction transaction;
+  private final Transaction transaction;
   private final MoveGuard moves = new MoveGuard();
   private int unfinishedChanges;
 
@@ -22,17 +23,17 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
 
   /** Stores a record as a new object. The reference can be used at once. */
   public final <T> Ref<T> create(T value) {
-    return create(value, transaction::create);
+    return create(value, view()::create);
   }
 
   /** Stores a new object on the page of {@code near} if there is room, so both ship together. */
   public final <T> Ref<T> create(T value, Handle near) {
-    return create(value, bytes -> transaction.create(bytes, near.id()));
+    return create(value, bytes -> view().create(bytes, near.id()));
   }
 
   /** Stores a new object on a page of its own, as the first of a group that is created near it. */
   public final <T> Ref<T> createApart(T value) {
-    return create(value, transaction::createApart);
+    return create(value, view()::createApart);
   }
 
   private <T> Ref<T> create(T value, ToLongFunction<byte[]> store) {
@@ -47,7 +48,7 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
   public final <K extends Comparable<? super K>, V> Index<K, V> createIndex(
       Class<K> keyType, Class<V> valueType) {
     NodeCodec codec = NodeCodec.of(keyType);
-    long root = nodes(codec).createApart(transaction, Node.EMPTY);
+    long root = nodes(codec).createApart(view(), Node.EMPTY);
     return new Index<>(codec, ObjectCodec.of(valueType), root);
   }
 
@@ -60,20 +61,29 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
    *     nested record an unknown field belongs to now; see {@link Key}
    */
   public final <T> void put(Ref<T> ref, T value) {
+    put(ref, value, () -> view().get(ref.id(), ref.codec()));
+  }
+
+  private <T> void put(Ref<T> ref, T value, Supplier<@Nullable Object> seen) {
     applyOverwrite(ref);
-    byte[] stored = transaction.get(ref.id());
+    byte[] stored = view().get(ref.id());
     if (stored == null) {
       throw missing(ref);
     }
     List<PartlyKnown> removed = new ArrayList<>();
-    transaction.put(ref.id(), encodeOver(ref, value, stored, removed::add));
+    view().put(ref.id(), encodeOver(ref, value, stored, seen, removed::add));
     moves.wrote(ref.id());
     moves.removed(ref, removed);
   }
 
-  static <T> byte[] encodeOver(Ref<T> ref, T value, byte[] stored, Consumer<PartlyKnown> removed) {
+  static <T> byte[] encodeOver(
+      Ref<T> ref,
+      T value,
+      byte[] stored,
+      Supplier<@Nullable Object> seen,
+      Consumer<PartlyKnown> removed) {
     try {
-      return ref.codec().encodeOver(value, stored, removed);
+      return ref.codec().encodeOver(value, stored, seen, removed);
     } catch (WrongTypeException e) {
       throw e.at("Cannot replace " + ref);
     }
@@ -81,8 +91,9 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
 
   /** Replaces an object's value by a function of it, and returns the new value. */
   public final <T> T modify(Ref<T> ref, UnaryOperator<T> change) {
-    T value = change.apply(get(ref));
-    put(ref, value);
+    T seen = get(ref);
+    T value = change.apply(seen);
+    put(ref, value, () -> seen);
     return value;
   }
 
@@ -98,13 +109,13 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
   public final void delete(Ref<?> ref) {
     moves.deleting(ref, transaction);
     applyOverwrite(ref);
-    transaction.delete(ref.id());
+    view().delete(ref.id());
     moves.wrote(ref.id());
   }
 
   /** Gives a name to an object or an index, in place of whatever had that name. */
   public final <H extends Handle> void setRoot(Root<H> root, H target) {
-    transaction.setRoot(root.name(), target.id());
+    view().setRoot(root.name(), target.id());
   }
 
   /** What has this name, after making and naming it if nothing has. */
@@ -120,11 +131,16 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
 
   /** Removes a name, if it is there. The object stays. */
   public final void removeRoot(Root<?> root) {
-    transaction.removeRoot(root.name());
+    view().removeRoot(root.name());
   }
 
   @Override
   public Transaction raw() {
+    return transaction;
+  }
+
+  @Override
+  Transaction view() {
     return transaction;
   }
 

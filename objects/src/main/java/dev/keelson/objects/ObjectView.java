@@ -55,7 +55,7 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
 
   /** Brings these objects into the cache in batches. They do not count as read. */
   public final void prefetch(Collection<? extends Handle> objects) {
-    view.prefetch(ids(objects));
+    view().prefetch(ids(objects));
   }
 
   /**
@@ -74,17 +74,21 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
 
   /** What has this name, if anything. */
   public final <H extends Handle> Optional<H> findRoot(Root<H> root) {
-    OptionalLong id = view.root(root.name());
+    OptionalLong id = view().root(root.name());
     return id.isPresent() ? Optional.of(root.handle(id.getAsLong())) : Optional.empty();
   }
 
   /** The commit number of the object's last change, its deletion included. */
   public final long version(Ref<?> ref) {
-    return view.version(ref.id());
+    return view().version(ref.id());
   }
 
   /** The same picture, as ids and bytes. */
   public View raw() {
+    return view;
+  }
+
+  View view() {
     return view;
   }
 
@@ -93,18 +97,18 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
   private <T> @Nullable T decoded(Ref<T> ref) {
     beforeReading(ref);
     try {
-      return view.get(ref.id(), ref.codec());
+      return view().get(ref.id(), ref.codec());
     } catch (WrongTypeException e) {
       throw e.at("Cannot read " + ref);
     }
   }
 
   final NodeStore nodes(NodeCodec codec) {
-    return nodeStores.computeIfAbsent(codec, key -> new NodeStore(view, key));
+    return nodeStores.computeIfAbsent(codec, key -> new NodeStore(view(), key));
   }
 
   final NoSuchObjectException missing(Ref<?> ref) {
-    long version = view.version(ref.id());
+    long version = view().version(ref.id());
     String fate = version > 0 ? " was deleted by commit " + version : " does not exist";
     return new NoSuchObjectException(
         ref + fate + ". Use find where a reference may outlive its object.");

@@ -4,19 +4,31 @@ import dev.keelson.client.ConflictException;
 import dev.keelson.client.Database;
 import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.Transaction;
+import dev.keelson.client.View;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** A transaction that its caller ends. It may stay open for hours, and is never run again. */
 public final class OpenObjectTransaction extends ObjectTransaction implements AutoCloseable {
-  private record Overwrite<T>(Ref<T> ref, T value, long version) {}
+  /** The version is the newest at the time of the call. */
+  private record Overwrite<T>(Ref<T> ref, T value, long version) {
+    void applyIn(ObjectTransaction tx) {
+      if (tx.view().get(ref.id()) == null) {
+        throw new ConflictException(ref.id(), version, tx.version(ref));
+      }
+      tx.put(ref, value);
+    }
+  }
 
   private final Database database;
   private final OpenTransaction open;
 
   /** Put off until the commit, because merging with the stored object is a read of it. */
   private final Map<Long, Overwrite<?>> overwrites = new LinkedHashMap<>();
+
+  /** Whether it has done anything but overwrite. */
+  private boolean used;
 
   /** Whether the caller can read the bytes, which must then show each write at once. */
   private boolean rawInUse;
@@ -34,31 +46,38 @@ public final class OpenObjectTransaction extends ObjectTransaction implements Au
   @Override
   public <T> void overwrite(Ref<T> ref, T value) {
     open.prefetch(ref.id());
-    // Merging with the newest version refuses now what the commit would refuse.
-    long version =
-        rawInUse || hasWritten(ref)
-            ? 0
-            : database.read(
-                view -> {
-                  byte[] newest = view.get(ref.id());
-                  if (newest == null) {
-                    return 0L;
-                  }
-                  encodeOver(ref, value, newest, removed -> {});
-                  return view.version(ref.id());
-                });
+    long version = rawInUse || hasWritten(ref) ? 0 : database.read(now -> tryOut(now, ref, value));
     if (version == 0) {
       put(ref, value);
     } else {
+      // A copy, since the caller may go on to change a collection in its value.
       T copy = ref.codec().decode(ref.codec().encode(value));
       overwrites.put(ref.id(), new Overwrite<>(ref, copy, version));
     }
+  }
+
+  /**
+   * Refuses now what the commit would refuse. Returns the object's version, or 0 if it is absent.
+   */
+  private static <T> long tryOut(View now, Ref<T> ref, T value) {
+    byte[] stored = now.get(ref.id());
+    if (stored == null) {
+      return 0;
+    }
+    encodeOver(ref, value, stored, () -> null, removed -> {});
+    return now.version(ref.id());
   }
 
   @Override
   public Transaction raw() {
     applyOverwrites();
     rawInUse = true;
+    return view();
+  }
+
+  @Override
+  Transaction view() {
+    used = true;
     return open;
   }
 
@@ -66,25 +85,21 @@ public final class OpenObjectTransaction extends ObjectTransaction implements Au
   void applyOverwrite(Ref<?> ref) {
     Overwrite<?> pending = overwrites.isEmpty() ? null : overwrites.remove(ref.id());
     if (pending != null) {
-      allOrNoCommit(() -> apply(pending));
+      allOrNoCommit(() -> pending.applyIn(this));
     }
   }
 
   private void applyOverwrites() {
     if (!overwrites.isEmpty()) {
       open.isDoomed(); // Moves to the newest versions, unless the commit must fail anyway.
-      List<Ref<?>> refs = overwrites.values().stream().<Ref<?>>map(Overwrite::ref).toList();
+      List<Ref<?>> refs = overwritten();
       prefetch(refs);
       refs.forEach(this::applyOverwrite);
     }
   }
 
-  private <T> void apply(Overwrite<T> pending) {
-    long id = pending.ref().id();
-    if (open.get(id) == null) {
-      throw new ConflictException(id, pending.version(), open.version(id));
-    }
-    put(pending.ref(), pending.value());
+  private List<Ref<?>> overwritten() {
+    return overwrites.values().stream().<Ref<?>>map(Overwrite::ref).toList();
   }
 
   /**
@@ -93,10 +108,21 @@ public final class OpenObjectTransaction extends ObjectTransaction implements Au
    * @see OpenTransaction#commit
    */
   public long commit() {
-    try (open) {
+    try {
+      if (!used && !overwrites.isEmpty()) {
+        // Nothing rests on what it has seen, so after a conflict it can run again.
+        return Keelson.of(database)
+            .write(
+                tx -> {
+                  tx.prefetch(overwritten());
+                  overwrites.values().forEach(pending -> pending.applyIn(tx));
+                });
+      }
       applyOverwrites();
       checkWhole();
       return open.commit();
+    } finally {
+      close();
     }
   }
 
@@ -108,6 +134,7 @@ public final class OpenObjectTransaction extends ObjectTransaction implements Au
   /** Aborts, unless it has committed. */
   @Override
   public void close() {
+    overwrites.clear();
     open.close();
   }
 }

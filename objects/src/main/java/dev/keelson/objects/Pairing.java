@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -62,9 +63,31 @@ final class Pairing {
         pairInOrder(rest);
       }
     }
-    if (!lookalikes.isEmpty() && !keepsOrder()) {
-      refuseIfAnythingIsHidden(lookalikes);
+  }
+
+  /**
+   * Refuses a new order that may be something else. Arithmetic can give one: symmetric points that
+   * are mirrored equal those points reversed. So records of numbers alone count as reordered only
+   * if the program hands back the instances that it read.
+   */
+  void checkReordering(Predicate<RecordBinding> reusesEvery) {
+    if (collection.isSet() || keepsOrder()) {
+      return;
     }
+    refuseIfAnythingIsHidden(lookalikes);
+    List<Integer> paired = Arrays.stream(partner).filter(from -> from != UNPAIRED).boxed().toList();
+    for (PartlyKnown record : inventory(paired).partlyKnown()) {
+      RecordBinding kind = record.binding();
+      if (!kind.hasKey() && isAllNumbers(kind.view(record.stored())) && !reusesEvery.test(kind)) {
+        throw record.uncertainMatch();
+      }
+    }
+  }
+
+  private static boolean isAllNumbers(JsonNode view) {
+    return view.isContainerNode()
+        ? view.valueStream().allMatch(Pairing::isAllNumbers)
+        : view.isNumber() || view.isBoolean() || view.isNull();
   }
 
   /** The stored elements that the written one at this position stands for. */

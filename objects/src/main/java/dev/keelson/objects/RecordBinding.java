@@ -135,7 +135,7 @@ final class RecordBinding implements Binding {
     return true;
   }
 
-  private @Nullable Object get(Field field, Object value) {
+  @Nullable Object get(Field field, Object value) {
     try {
       return field.accessor.invoke(value);
     } catch (ReflectiveOperationException e) {

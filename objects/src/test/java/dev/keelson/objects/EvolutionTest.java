@@ -55,7 +55,9 @@ class EvolutionTest {
   private static Pipe afterOldTool(UnaryOperator<OldPipe> edit) {
     byte[] stored = encode(PIPE);
     OldPipe edited = edit.apply(decode(OldPipe.class, stored));
-    return decode(Pipe.class, ObjectCodec.of(OldPipe.class).encodeOver(edited, stored, removed -> {}));
+    return decode(
+        Pipe.class,
+        ObjectCodec.of(OldPipe.class).encodeOver(edited, stored, () -> null, removed -> {}));
   }
 
   private static List<Clamp> listAfterOldToolWrites(OldClamp... list) {

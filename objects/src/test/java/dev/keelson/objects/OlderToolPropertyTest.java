@@ -33,7 +33,11 @@ class OlderToolPropertyTest {
   record Box(String label, List<Thing> things) implements Part {}
 
   record Store(
-      String name, List<Part> list, Set<Thing> set, Map<Integer, Thing> map, Optional<Thing> slot) {}
+      String name,
+      List<Part> list,
+      Set<Thing> set,
+      Map<Integer, Thing> map,
+      Optional<Thing> slot) {}
 
   sealed interface OldPart {}
 
@@ -94,7 +98,9 @@ class OlderToolPropertyTest {
                 ? rewrite(KeyedStore.class, before, intended)
                 : rewrite(KeylessStore.class, before, intended);
         if (!model.isIndistinguishable(before, intended)) {
-          assertThat(decode(Store.class, stored)).as("seed %d: %s", seed, edits).isEqualTo(intended);
+          assertThat(decode(Store.class, stored))
+              .as("seed %d: %s", seed, edits)
+              .isEqualTo(intended);
         }
       } catch (WrongTypeException e) {
         assertThat(model.mustSucceed(edits)).as("seed %d: %s: %s", seed, edits, e).isFalse();
@@ -106,11 +112,14 @@ class OlderToolPropertyTest {
   }
 
   private static <T> byte[] rewrite(Class<T> older, Store before, Store intended) {
+    // Every instance counts as one that was read, which leaves the merge the most to get wrong.
     T written = decode(older, encode(intended));
-    return ObjectCodec.of(older).encodeOver(written, encode(before), removed -> {});
+    return ObjectCodec.of(older).encodeOver(written, encode(before), () -> written, removed -> {});
   }
 
-  /** A store as five places that hold things: a list, a box in that list, a set, a map and a slot. */
+  /**
+   * A store as five places that hold things: a list, a box in that list, a set, a map and a slot.
+   */
   private static final class Model {
     private static final int MAP = 3;
     private static final int SLOT = 4;
@@ -151,7 +160,11 @@ class OlderToolPropertyTest {
         map.put(mapKeys.computeIfAbsent(which, key -> mapKeys.size()), thing);
       }
       return new Store(
-          name, list, new LinkedHashSet<>(places.get(2)), map, places.get(SLOT).stream().findFirst());
+          name,
+          list,
+          new LinkedHashSet<>(places.get(2)),
+          map,
+          places.get(SLOT).stream().findFirst());
     }
 
     List<Edit> editAtRandom() {
@@ -194,15 +207,17 @@ class OlderToolPropertyTest {
     /** Whether the match is certain, so that a refusal would be a needless one. */
     boolean mustSucceed(List<Edit> edits) {
       Set<Edit> kinds = Set.copyOf(edits);
-      Set<Edit> free = keyed ? Set.of(Edit.REORDER, Edit.CHANGE, Edit.SHIFT_ALL) : Set.of(Edit.REORDER);
+      Set<Edit> free =
+          keyed ? Set.of(Edit.REORDER, Edit.CHANGE, Edit.SHIFT_ALL) : Set.of(Edit.REORDER);
       Set<Edit> rest = kinds.stream().filter(e -> !free.contains(e)).collect(Collectors.toSet());
       return edits.isEmpty()
-          || (distinct && (Set.of(Edit.INSERT).containsAll(rest) || rest.equals(Set.of(Edit.REMOVE))));
+          || (distinct
+              && (Set.of(Edit.INSERT).containsAll(rest) || rest.equals(Set.of(Edit.REMOVE))));
     }
 
     /**
-     * Whether the older tool writes the very same value for another edit that only reorders, inserts
-     * or removes. That takes a thing that ends up looking exactly like another one did.
+     * Whether the older tool writes the very same value for another edit that only reorders,
+     * inserts or removes. That takes a thing that ends up looking exactly like another one did.
      */
     boolean isIndistinguishable(Store before, Store after) {
       List<List<Thing>> from = placesOf(before);
@@ -219,7 +234,8 @@ class OlderToolPropertyTest {
         impostor |= twins && (plain || place == 2);
         impostor |=
             plain
-                && to.get(place).stream().anyMatch(t -> old.contains(looks.apply(t)) && !was.contains(t));
+                && to.get(place).stream()
+                    .anyMatch(t -> old.contains(looks.apply(t)) && !was.contains(t));
       }
       return !distinct && impostor;
     }

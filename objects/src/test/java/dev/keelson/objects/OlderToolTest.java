@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -35,7 +36,11 @@ class OlderToolTest {
     record Plate(String tag, Mat mat) implements Part {}
 
     record Pipe(
-        String name, List<Part> parts, List<Part> spares, Optional<Mat> mat, Map<String, Mat> mats) {}
+        String name,
+        List<Part> parts,
+        List<Part> spares,
+        Optional<Mat> mat,
+        Map<String, Mat> mats) {}
 
     record Size(double width, double height) {}
 
@@ -66,7 +71,11 @@ class OlderToolTest {
     record Plate(String tag, Mat mat) implements Part {}
 
     record Pipe(
-        String name, List<Part> parts, List<Part> spares, Optional<Mat> mat, Map<String, Mat> mats) {
+        String name,
+        List<Part> parts,
+        List<Part> spares,
+        Optional<Mat> mat,
+        Map<String, Mat> mats) {
       Pipe with(List<Part> parts, List<Part> spares) {
         return new Pipe(name, parts, spares, mat, mats);
       }
@@ -161,8 +170,37 @@ class OlderToolTest {
   @Test
   void pointsThatAreAllMovedDoNotTakeEachOthersHeights() {
     var shift = points(all -> all.stream().map(p -> new Old.Point(p.x() + 1000, p.y())).toList());
-    assertRefused("points.z", route(0, 0, 10, 1000, 500, 20, 2000, 900, 30), Old.Route.class, shift);
+    assertRefused(
+        "points.z", route(0, 0, 10, 1000, 500, 20, 2000, 900, 30), Old.Route.class, shift);
     assertRefused("points.z", route(0, 0, 10, 1000, 0, 20, 2000, 0, 30), Old.Route.class, shift);
+  }
+
+  @Test
+  void mirroredPointsAreNotTakenForReversedOnes() {
+    New.Route symmetric = route(-1, 0, 10, 1, 0, 20);
+    var mirror = points(all -> all.stream().map(p -> new Old.Point(-p.x(), p.y())).toList());
+    assertRefused("points.z", symmetric, Old.Route.class, mirror);
+
+    Ref<New.Route> ref = store(symmetric);
+    Ref<Old.Route> old = ref.as(Old.Route.class);
+    db.write(tx -> tx.put(old, points(List::reversed).apply(tx.get(old))));
+    assertThat(read(ref)).isEqualTo(route(1, 0, 20, -1, 0, 10));
+  }
+
+  @Test
+  void racingOverwritesDoNotConflict() {
+    Ref<New.Tag> tag = store(new New.Tag("a", "red"));
+    IntStream.range(0, 100)
+        .parallel()
+        .forEach(
+            i -> {
+              try (var tx = db.begin()) {
+                tx.overwrite(tag.as(Old.Tag.class), new Old.Tag("b" + i));
+                tx.commit();
+              }
+            });
+    assertThat(read(tag).name()).startsWith("b");
+    assertThat(read(tag).colour()).isEqualTo("red");
   }
 
   @Test
@@ -193,9 +231,11 @@ class OlderToolTest {
         "parts.certificate",
         PIPE,
         Old.Pipe.class,
-        p -> p.with(List.of(p.parts().get(0), new Old.Fitting("NEW"), p.parts().get(2)), List.of()));
+        p ->
+            p.with(List.of(p.parts().get(0), new Old.Fitting("NEW"), p.parts().get(2)), List.of()));
     assertRefused("mat.heat", PIPE, Old.Pipe.class, p -> p.with(Optional.of(stainless), p.mats()));
-    assertRefused("mats.heat", PIPE, Old.Pipe.class, p -> p.with(p.mat(), Map.of("hull", stainless)));
+    assertRefused(
+        "mats.heat", PIPE, Old.Pipe.class, p -> p.with(p.mat(), Map.of("hull", stainless)));
     var otherPlate = new Old.Plate("NEW", new Old.Mat("steel", "AH36"));
     assertRefused(
         "parts.mat.heat",
@@ -225,7 +265,8 @@ class OlderToolTest {
     Ref<Old.Pipe> from = store(PIPE).as(Old.Pipe.class);
     Old.Pipe empty = new Old.Pipe("Q", List.of(), List.of(), Optional.empty(), Map.of());
     Ref<Old.Pipe> to = store(empty);
-    Consumer<ObjectTransaction> copy = tx -> tx.put(to, empty.with(tx.get(from).parts(), List.of()));
+    Consumer<ObjectTransaction> copy =
+        tx -> tx.put(to, empty.with(tx.get(from).parts(), List.of()));
     assertRefused("parts.certificate", copy.andThen(tx -> tx.put(from, empty)));
     assertRefused("parts.certificate", copy.andThen(tx -> tx.delete(from)));
     db.write(copy);
@@ -241,7 +282,9 @@ class OlderToolTest {
         edited(
             GAUGE,
             Old.Gauge.class,
-            g -> g.with("G", List.of(g.marks().get(1), 2.0, 3.0), Map.of(0.1f, new Old.Size(0.3f, 2))));
+            g ->
+                g.with(
+                    "G", List.of(g.marks().get(1), 2.0, 3.0), Map.of(0.1f, new Old.Size(0.3f, 2))));
     assertThat(changed.marks()).containsExactly(ODD, 2L, 3L);
     assertThat(changed.sizes()).isEqualTo(Map.of(0.1, new New.Size(0.3, 2)));
   }
@@ -297,6 +340,7 @@ class OlderToolTest {
     Ref<Old.Tag> plain = store(new Old.Tag("a"));
     try (var blind = db.begin();
         Keelson newer = Keelson.of(DATABASE.connect())) {
+      blind.get(tag);
       blind.overwrite(plain, new Old.Tag("blind"));
       newer.write(tx -> tx.put(plain.as(New.Tag.class), new New.Tag("a", "blue")));
       blind.commit();

@@ -3,6 +3,7 @@ package dev.keelson.cli.transfer;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
@@ -10,11 +11,10 @@ import com.fasterxml.jackson.core.util.Separators;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.TextNode;
-import com.fasterxml.jackson.core.StreamWriteConstraints;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.objects.Document;
-import dev.keelson.protocol.Limits;
 import dev.keelson.objects.WrongTypeException;
+import dev.keelson.protocol.Limits;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -34,7 +34,7 @@ public final class LineWriter implements Closeable {
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
           .disable(StreamWriteFeature.AUTO_CLOSE_CONTENT)
           .streamWriteConstraints(
- StreamWriteConstraints.builder().maxNestingDepth(Line.MAX_DEPTH).build())
+              StreamWriteConstraints.builder().maxNestingDepth(Line.MAX_DEPTH).build())
           .build();
 
   private final JsonGenerator out;
