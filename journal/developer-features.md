@@ -79,7 +79,8 @@ and annotations that let data name a class.
 **Unknown fields are merged at `put` from the stored bytes.** A field for them in each record would
 burden every application, and a table keyed by instance would lose them at the first `withBore`. The
 price is that list elements must be paired by a rule (equal, same first field, same position), which
-cannot tell an element replaced in place from one edited, and that blind writes drop them.
+cannot tell an element replaced in place from one edited, and that blind writes drop them. That price
+proved too high: see [older tools](older-tools.md).
 
 **An index holds references only.** Nodes are then small and bounded, editing a part never touches its
 leaf, and there are no unknown fields in nodes. Leaves are not linked and no size is kept, because

@@ -55,7 +55,7 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
 
   /** Brings these objects into the cache in batches. They do not count as read. */
   public final void prefetch(Collection<? extends Handle> objects) {
-    view().prefetch(ids(objects));
+    view.prefetch(ids(objects));
   }
 
   /**

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -71,7 +72,7 @@ class OlderToolPropertyTest {
       Map<Integer, Keyed> map,
       Optional<Keyed> slot) {}
 
-  private enum Edit {
+  private enum Step {
     REORDER,
     INSERT,
     REMOVE,
@@ -82,6 +83,7 @@ class OlderToolPropertyTest {
   }
 
   private static final int SEEDS = 10_000;
+  private static final List<Step> STEPS = List.copyOf(EnumSet.allOf(Step.class));
 
   @ParameterizedTest(name = "with a key: {0}")
   @ValueSource(booleans = {false, true})
@@ -90,7 +92,7 @@ class OlderToolPropertyTest {
     for (int seed = 0; seed < SEEDS; seed++) {
       Model model = new Model(new Random(seed), keyed);
       Store before = model.store("before");
-      List<Edit> edits = model.editAtRandom();
+      List<Step> edits = model.editAtRandom();
       Store intended = model.store("after");
       try {
         byte[] stored =
@@ -167,12 +169,12 @@ class OlderToolPropertyTest {
           places.get(SLOT).stream().findFirst());
     }
 
-    List<Edit> editAtRandom() {
-      List<Edit> edits = new ArrayList<>();
+    List<Step> editAtRandom() {
+      List<Step> edits = new ArrayList<>();
       for (int i = random.nextInt(4); i > 0; i--) {
-        Edit edit = Edit.values()[random.nextInt(Edit.values().length)];
+        Step edit = STEPS.get(random.nextInt(STEPS.size()));
         List<Thing> things = places.get(random.nextInt(places.size()));
-        if (edit == Edit.INSERT || !things.isEmpty()) {
+        if (edit == Step.INSERT || !things.isEmpty()) {
           apply(edit, things);
           edits.add(edit);
         }
@@ -180,7 +182,7 @@ class OlderToolPropertyTest {
       return edits;
     }
 
-    private void apply(Edit edit, List<Thing> things) {
+    private void apply(Step edit, List<Thing> things) {
       int at = random.nextInt(Math.max(1, things.size()));
       switch (edit) {
         case REORDER -> Collections.shuffle(things, random);
@@ -205,14 +207,14 @@ class OlderToolPropertyTest {
     }
 
     /** Whether the match is certain, so that a refusal would be a needless one. */
-    boolean mustSucceed(List<Edit> edits) {
-      Set<Edit> kinds = Set.copyOf(edits);
-      Set<Edit> free =
-          keyed ? Set.of(Edit.REORDER, Edit.CHANGE, Edit.SHIFT_ALL) : Set.of(Edit.REORDER);
-      Set<Edit> rest = kinds.stream().filter(e -> !free.contains(e)).collect(Collectors.toSet());
+    boolean mustSucceed(List<Step> edits) {
+      Set<Step> kinds = Set.copyOf(edits);
+      Set<Step> free =
+          keyed ? Set.of(Step.REORDER, Step.CHANGE, Step.SHIFT_ALL) : Set.of(Step.REORDER);
+      Set<Step> rest = kinds.stream().filter(e -> !free.contains(e)).collect(Collectors.toSet());
       return edits.isEmpty()
           || (distinct
-              && (Set.of(Edit.INSERT).containsAll(rest) || rest.equals(Set.of(Edit.REMOVE))));
+              && (Set.of(Step.INSERT).containsAll(rest) || rest.equals(Set.of(Step.REMOVE))));
     }
 
     /**

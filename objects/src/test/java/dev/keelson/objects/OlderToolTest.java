@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** What a tool that sees only part of an object may do to it, against a real database. */
+@SuppressWarnings("SameNameButDifferent") // Two versions of each record.
 class OlderToolTest {
   interface New {
     record Point(int x, int y, int z) {}
