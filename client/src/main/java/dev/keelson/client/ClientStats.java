@@ -10,6 +10,8 @@ package dev.keelson.client;
  * @param requests requests sent, heartbeats aside
  * @param reservationWaitNanos time that retries waited for their turn
  * @param reconnects sessions opened after the first
+ * @param fetchWaits round trips for objects that callers waited for, one after another. Batches
+ *     that are in flight together count once
  */
 public record ClientStats(
     long commits,
@@ -21,7 +23,8 @@ public record ClientStats(
     long bytesReceived,
     long cachedBytes,
     long reservationWaitNanos,
-    long reconnects) {
+    long reconnects,
+    long fetchWaits) {
   /** The share of reads that the cache served, from 0 to 1. */
   public double hitRate() {
     return hits + misses == 0 ? 1 : (double) hits / (hits + misses);

@@ -10,6 +10,7 @@ final class Counters {
   long hits;
   long misses;
   long requests;
+  long fetchWaits;
   long reservationWaitNanos;
   long sessions;
   private long bytesSent;
@@ -31,6 +32,7 @@ final class Counters {
         bytesReceived + (link == null ? 0 : link.bytesReceived()),
         cachedBytes,
         reservationWaitNanos,
-        Math.max(0, sessions - 1));
+        Math.max(0, sessions - 1),
+        fetchWaits);
   }
 }

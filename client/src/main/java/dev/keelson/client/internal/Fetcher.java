@@ -93,6 +93,7 @@ final class Fetcher {
           return found;
         }
         asks = asksFor(cache, snapshot, id, found != null);
+        session.counters.fetchWaits++;
       }
       caller.checkTime();
       boolean outOfDate = cache.page(Ids.page(id)) != null;
@@ -345,6 +346,11 @@ final class Fetcher {
       Batching batching,
       Supplier<Deadline> deadlines,
       Consumer<PageImage> told) {
+    if (!asks.isEmpty()) {
+      try (var _ = session.lock()) {
+        session.counters.fetchWaits += Math.ceilDiv(asks.size(), batching.queries * batching.calls);
+      }
+    }
     ArrayDeque<Exchange> ahead = new ArrayDeque<>();
     for (int next = 0; next < asks.size() || !ahead.isEmpty(); ) {
       for (; next < asks.size() && ahead.size() < batching.calls; next += batching.queries) {

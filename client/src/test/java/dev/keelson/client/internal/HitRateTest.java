@@ -16,6 +16,7 @@ class HitRateTest extends ScriptedTest {
     assertThat(db.stats().hitRate()).isZero();
     db.read(view -> view.getMany(ids));
     assertThat(db.stats().hitRate()).isEqualTo(0.5);
+    assertThat(db.stats().fetchWaits()).isEqualTo(1);
   }
 
   @Test

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
@@ -25,7 +24,6 @@ final class KeelsonClient implements Client {
   private final Database database;
   private final Catalog catalog;
   private final boolean prefetch;
-  private final LongAdder prefetchWaits = new LongAdder();
   private final List<Watch> watches = new ArrayList<>();
 
   KeelsonClient(Database database, Catalog catalog, boolean prefetch) {
@@ -84,7 +82,7 @@ final class KeelsonClient implements Client {
         stats.bytesSent(),
         stats.bytesReceived(),
         0,
-        stats.misses() + prefetchWaits.sum());
+        stats.fetchWaits());
   }
 
   @Override
@@ -120,17 +118,6 @@ final class KeelsonClient implements Client {
       }
     }
     navigator.fetch(parts.build().toArray());
-  }
-
-  /**
-   * The client counts no prefetch as a miss, so one counts as a wait if anything came meanwhile.
-   */
-  private void prefetch(View view, long[] ids) {
-    long before = database.stats().bytesReceived();
-    view.prefetch(ids);
-    if (database.stats().bytesReceived() != before) {
-      prefetchWaits.increment();
-    }
   }
 
   private static void attempt(Runnable transaction) {
@@ -175,7 +162,7 @@ final class KeelsonClient implements Client {
     @Override
     public void willRead(long[] ids, int count) {
       if (prefetch) {
-        prefetch(tx.raw(), Arrays.copyOf(ids, count));
+        tx.raw().prefetch(Arrays.copyOf(ids, count));
       }
     }
 
@@ -213,7 +200,7 @@ final class KeelsonClient implements Client {
     Access(View view, Footprint footprint) {
       this.view = view;
       if (prefetch) {
-        prefetch(view, ids(footprint));
+        view.prefetch(ids(footprint));
       }
     }
 
