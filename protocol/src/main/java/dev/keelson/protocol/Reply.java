@@ -91,6 +91,8 @@ public sealed interface Reply {
     OVERLOADED,
     /** The snapshot's versions or changes are gone. Move to a newer one. */
     TOO_OLD,
+    /** The replicas that answered lack the snapshot's versions, but a silent one may have them. */
+    OUT_OF_REACH,
     /** The sequencer has forgotten this incarnation. Register again. */
     UNKNOWN_CLIENT,
     /** Another client has locked an object. */

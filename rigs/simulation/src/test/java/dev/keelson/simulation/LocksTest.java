@@ -94,20 +94,18 @@ class LocksTest {
 
   @Test
   void closingACheckoutDoesNotFailAnotherThreadsCommit() {
-    Supplier<Boolean> locking =
-        ann.start(
-            db -> {
-              for (int i = 0; i < 200; i++) {
-                db.lock(x).close();
-              }
-              return true;
-            });
-    for (int i = 0; i < 100; i++) {
-      ann.call(
-          db -> db.write(tx -> tx.put(y, new byte[] {(byte) (tx.get(x)[0] + tx.get(y)[0] + 1)})));
-    }
-    assertThat(locking.get()).isTrue();
-    assertThat(bob.read(y)).isEqualTo(100);
+    Checkout checkout = ann.call(db -> db.lock(x));
+    ann.read(x);
+    scene
+        .followers()
+        .forEach(
+            node -> scene.cluster.network().delay(node.id(), scene.leader().id(), 20 * MILLIS));
+    Supplier<Long> commit =
+        ann.start(db -> db.write(tx -> tx.put(y, new byte[] {(byte) (tx.get(x)[0] + 1)})));
+    scene.await("commit", () -> scene.total("commits_in_flight") == 1);
+    ann.workstation.start("closer", checkout::close);
+    assertThat(commit.get()).isPositive();
+    assertThat(bob.read(y)).isEqualTo(1);
   }
 
   @Test
@@ -129,13 +127,14 @@ class LocksTest {
 
   @Test
   void overlappingLocksAreBothHeldWhicheverWasGrantedFirst() {
-    ann.increment(y);
+    User user = scene.connect(scene.followers().getFirst());
+    user.increment(y);
     scene.loseNext(PeerMessage.Forward.class, () -> {});
-    Supplier<Checkout> overtaken = ann.start(db -> db.lock(x));
+    Supplier<Checkout> overtaken = user.start(db -> db.lock(x));
     scene.world.run(20 * MILLIS);
-    Checkout later = ann.call(db -> db.lock(x));
+    Checkout later = user.call(db -> db.lock(x));
     Checkout earlier = overtaken.get();
-    assertThat(ann.<Boolean>call(_ -> earlier.isHeld() && later.isHeld())).isTrue();
+    assertThat(user.<Boolean>call(_ -> earlier.isHeld() && later.isHeld())).isTrue();
   }
 
   @Test

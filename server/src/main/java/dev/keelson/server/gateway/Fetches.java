@@ -129,10 +129,17 @@ final class Fetches {
   }
 
   private static Reply.Refused refusal(int shard, ReadResult result) {
-    return result.status() == Status.TOO_OLD
-        ? new Reply.Refused(
-            Reason.TOO_OLD, "Shard " + shard + " no longer has the versions of that snapshot")
-        : new Reply.Refused(Reason.UNAVAILABLE, "No replica of shard " + shard + " answered");
+    return switch (result.status()) {
+      case TOO_OLD ->
+          new Reply.Refused(
+              Reason.TOO_OLD, "Shard " + shard + " no longer has the versions of that snapshot");
+      case OUT_OF_REACH ->
+          new Reply.Refused(
+              Reason.OUT_OF_REACH,
+              "No replica of shard " + shard + " that has the snapshot answered");
+      default ->
+          new Reply.Refused(Reason.UNAVAILABLE, "No replica of shard " + shard + " answered");
+    };
   }
 
   private final class Fetch {

@@ -9,18 +9,22 @@ import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.support.Context;
 import dev.keelson.server.wire.PeerMessage;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** Passes on what heartbeats keep alive: leases to the sequencer, and pins to every node. */
 final class Heartbeats {
   private static final int MAX_PINS = 4096;
   private static final long RENEW_MICROS = 250_000;
+  private static final int NO_RELAY = -1;
 
   private final Context context;
   private final Feed feed;
   private final Sessions sessions;
   private final Forwarder forwarder;
   private final LongOpenHashSet announcedPins = new LongOpenHashSet();
+  private int relayTurn;
 
   Heartbeats(Context context, Feed feed, Sessions sessions, Forwarder forwarder) {
     this.context = context;
@@ -63,11 +67,18 @@ final class Heartbeats {
     }
   }
 
-  /** Called once a second. */
+  /** Called once a second. One node relays the pins, and another the next time. */
   void renewPins() {
     announcedPins.clear();
-    announce(
-        sessions.all().stream().flatMapToLong(session -> Arrays.stream(session.pins)).toArray());
+    // Every session's first pin, then every session's second, so that none crowds out the others.
+    List<long[]> lists = new ArrayList<>();
+    sessions.all().forEach(session -> lists.add(session.pins));
+    for (int rank = 0; !lists.isEmpty() && announcedPins.size() < MAX_PINS; rank++) {
+      int at = rank;
+      lists.removeIf(pins -> pins.length == at);
+      lists.forEach(pins -> announcedPins.add(pins[at]));
+    }
+    tellNodes(announcedPins.toLongArray(), relayTurn++ % Math.max(1, feed.members().size()));
   }
 
   private void renewLeases(Session session) {
@@ -80,14 +91,19 @@ final class Heartbeats {
 
   /** Tells every node of the pins that it has not heard of in this second. */
   private void announce(long[] pins) {
-    long[] fresh =
-        pins.length == 0
-            ? pins
-            : Arrays.stream(pins)
-                .filter(pin -> announcedPins.size() < MAX_PINS && announcedPins.add(pin))
-                .toArray();
-    if (fresh.length > 0) {
-      feed.members().forEach(node -> context.send(node, new PeerMessage.Pins(fresh)));
+    if (pins.length > 0) {
+      tellNodes(
+          Arrays.stream(pins)
+              .filter(pin -> announcedPins.size() < MAX_PINS && announcedPins.add(pin))
+              .toArray(),
+          NO_RELAY);
+    }
+  }
+
+  private void tellNodes(long[] pins, int relayIndex) {
+    List<Integer> nodes = pins.length == 0 ? List.of() : feed.members();
+    for (int i = 0; i < nodes.size(); i++) {
+      context.send(nodes.get(i), new PeerMessage.Pins(pins, i == relayIndex));
     }
   }
 }

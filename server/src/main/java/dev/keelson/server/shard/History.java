@@ -124,6 +124,13 @@ final class History {
     current.from.put(shard, number);
   }
 
+  /** A copy has ended. Earlier generations lack part of it, so they end where it was last whole. */
+  void onCopied(int shard, long wholeThrough) {
+    for (Span span : spans.subList(0, spans.size() - 1)) {
+      span.through.put(shard, Math.min(span.through.get(shard), wholeThrough));
+    }
+  }
+
   /** The picture for a number that the shard has applied, or null if that is no longer kept. */
   @Nullable Picture at(int shard, long number) {
     for (int i = spans.size() - 1; i >= 0; i--) {

@@ -106,7 +106,7 @@ final class Reads {
       decline(request, Status.BUSY);
     } else if (read.query() instanceof Exactly versions) {
       readExactly(request, versions);
-    } else if (needed >= replica.readableFrom()
+    } else if (replica.isWholeAt(needed)
         && history.at(read.shard(), needed) instanceof History.Picture picture) {
       if (read.query() instanceof PagesAt pages) {
         readPages(request, pages, picture);

@@ -77,6 +77,7 @@ final class Replica {
   private final Staging staging;
   private final ShardReader peers;
   private final ArrayDeque<Pending> queue = new ArrayDeque<>();
+  private final Gaps gaps = new Gaps();
   private long queuedIds;
   private State state = State.CATCHING_UP;
 
@@ -85,7 +86,7 @@ final class Replica {
 
   private long copyFromId;
 
-  /** Below this number some write is missing that no peer still had, because it was replaced. */
+  /** The end of the last gap that a repair left. A restart keeps only this of the gaps. */
   private long readableFrom;
 
   private long catchUpTo = Long.MAX_VALUE;
@@ -113,6 +114,7 @@ final class Replica {
     this.peers = peers;
     this.copySince = image.wholeThrough() == image.applied() ? WHOLE : image.wholeThrough();
     this.readableFrom = image.readableFrom();
+    gaps.add(0, readableFrom);
     this.checkpointed = image.wholeThrough();
     history.startShard(shard, image.applied());
     resumeAfter(image.applied());
@@ -130,8 +132,9 @@ final class Replica {
     return state == State.READY;
   }
 
-  long readableFrom() {
-    return readableFrom;
+  /** Whether it has applied every write that a snapshot at this number could read. */
+  boolean isWholeAt(long number) {
+    return !gaps.contains(number);
   }
 
   /** The number up to which a checkpoint holds the whole shard. */
@@ -281,7 +284,8 @@ final class Replica {
       context.count(Counter.VERSIONS_COPIED, result.versions().size());
       copyFromId = result.nextId();
       if (copyFromId == 0) {
-        history.startShard(shard, applied());
+        history.onCopied(shard, copySince);
+        gaps.add(copySince + 1, applied());
         copySince = WHOLE;
         borrowed = true;
         state = State.CATCHING_UP;
@@ -352,6 +356,7 @@ final class Replica {
     borrowed = true;
     if (version.kind() == Version.Kind.WITHHELD) {
       readableFrom = Math.max(readableFrom, version.number());
+      gaps.add(applied() + 1, version.number());
     } else {
       history.add(
           version.id(), version.number(), version.kind() == Version.Kind.DELETED, version.bytes());

@@ -138,9 +138,9 @@ public final class ShardReader {
     void tick() {
       long now = context.now();
       if (tooOld() > nodes.size() / 2 && now > startMicros + AFTER_SILENCE_MICROS) {
-        fail(Status.TOO_OLD);
+        fail(Status.OUT_OF_REACH);
       } else if (now > startMicros + DEADLINE_MICROS + 2 * transferMicros) {
-        fail(Status.NOT_READY);
+        fail(tooOld() > 0 ? Status.OUT_OF_REACH : Status.NOT_READY);
       } else if (now >= hedgeMicros) {
         if (awaited != 0) {
           suspectedUntil.put(awaited, now + SUSPICION_MICROS);

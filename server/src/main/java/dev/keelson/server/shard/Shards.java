@@ -19,7 +19,6 @@ import dev.keelson.server.wire.PeerMessage.ToShards;
 import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -135,9 +134,7 @@ public final class Shards implements Feed.Listener {
           staging.take(unstage.shard(), unstage.key());
         }
       }
-      case PeerMessage.Pins wanted ->
-          Arrays.stream(wanted.snapshots())
-              .forEach(snapshot -> pins.put(snapshot, context.now() + PIN_MICROS));
+      case PeerMessage.Pins wanted -> pin(wanted);
       case PeerMessage.Read read -> reads.onRead(from, read);
     }
   }
@@ -268,6 +265,16 @@ public final class Shards implements Feed.Listener {
         new NodeStatus.Measure("pinned_snapshots", pins.size()),
         new NodeStatus.Measure(
             "unapplied_decisions", replicas.values().stream().mapToLong(Replica::backlog).sum()));
+  }
+
+  private void pin(PeerMessage.Pins wanted) {
+    for (long snapshot : wanted.snapshots()) {
+      pins.put(snapshot, context.now() + PIN_MICROS);
+    }
+    if (wanted.relay()) {
+      PeerMessage.Pins relayed = new PeerMessage.Pins(wanted.snapshots(), false);
+      feed.members().forEach(node -> context.send(node, relayed));
+    }
   }
 
   /** Those still being renewed come first, and of them the oldest, which has the most to lose. */

@@ -197,9 +197,13 @@ public sealed interface PeerMessage {
   @Tag(21)
   record Unstage(long identity, long key, int shard) implements ToShards {}
 
-  /** The snapshots that this node's clients are using. */
+  /**
+   * The snapshots that a node's clients are using.
+   *
+   * @param relay whether the receiver should tell all nodes, in case the sender cannot reach one
+   */
   @Tag(22)
-  record Pins(long[] snapshots) implements ToShards {}
+  record Pins(long[] snapshots, boolean relay) implements ToShards {}
 
   /** Answered {@link ReadResult}. */
   @Tag(23)
@@ -234,6 +238,8 @@ public sealed interface PeerMessage {
     /** It does not have the shard, or is catching up. */
     NOT_READY,
     TOO_OLD,
+    /** Never sent. Some replicas said {@link #TOO_OLD}, and the rest have not answered. */
+    OUT_OF_REACH,
     BUSY,
     DISK_FULL
   }

@@ -72,6 +72,21 @@ class HistoryTest {
     assertThat(history.at(0, 8)).isNull();
   }
 
+  @Test
+  void aGenerationThatEndedDuringACopyServesOnlyWhatCameBeforeIt() {
+    writeVersions(1, 3);
+    store(history.cut(Map.of(0, 9L)));
+    history.add(ID, 8, false, new byte[] {8});
+    history.onCopied(0, 3);
+    store(history.cut(Map.of(0, 12L)));
+    assertThat(read(9).number()).isEqualTo(8);
+
+    host.now += 1000;
+    history.collect(List.of(2L));
+    assertThat(read(2).number()).isEqualTo(2);
+    assertThat(history.at(0, 9)).isNull();
+  }
+
   /** Writes one version a commit, with a checkpoint after every fifth. */
   private void writeVersions(long first, long last) {
     history.startShard(0, first - 1);
