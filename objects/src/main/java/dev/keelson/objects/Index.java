@@ -42,21 +42,25 @@ public final class Index<K extends Comparable<? super K>, V> implements Handle {
 
   /** The reference under this key, if any. */
   public Optional<Ref<V>> get(ObjectView view, K key) {
-    Objects.requireNonNull(key, "key");
-    NodeStore store = view.nodes(nodes);
-    Node node = store.load(root);
-    while (!node.isLeaf()) {
-      node = store.load(node.id(node.childFor(key)));
+    try (var held = view.guard.lock()) {
+      Objects.requireNonNull(key, "key");
+      NodeStore store = view.nodes(nodes);
+      Node node = store.load(root);
+      while (!node.isLeaf()) {
+        node = store.load(node.id(node.childFor(key)));
+      }
+      int position = node.search(key);
+      return position < 0 ? Optional.empty() : Optional.of(new Ref<>(values, node.id(position)));
     }
-    int position = node.search(key);
-    return position < 0 ? Optional.empty() : Optional.of(new Ref<>(values, node.id(position)));
   }
 
   /** Adds or replaces an entry, and returns the reference that was there. */
   public Optional<Ref<V>> put(ObjectTransaction tx, K key, Ref<V> value) {
-    Optional<Ref<V>> before = get(tx, key);
-    putAll(tx, Map.of(key, value));
-    return before;
+    try (var held = tx.guard.lock()) {
+      Optional<Ref<V>> before = get(tx, key);
+      putAll(tx, Map.of(key, value));
+      return before;
+    }
   }
 
   /** Adds or replaces many entries, writing each node once. This is the fast way to load. */
@@ -79,11 +83,13 @@ public final class Index<K extends Comparable<? super K>, V> implements Handle {
 
   /** Removes an entry, and returns the reference that was there. The object itself stays. */
   public Optional<Ref<V>> remove(ObjectTransaction tx, K key) {
-    Optional<Ref<V>> before = get(tx, key);
-    if (before.isPresent()) {
-      change(tx, tree -> tree.remove(key));
+    try (var held = tx.guard.lock()) {
+      Optional<Ref<V>> before = get(tx, key);
+      if (before.isPresent()) {
+        change(tx, tree -> tree.remove(key));
+      }
+      return before;
     }
-    return before;
   }
 
   /** All entries in ascending order. See {@link #range}. */

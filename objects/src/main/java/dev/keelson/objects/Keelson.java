@@ -35,7 +35,7 @@ public final class Keelson implements AutoCloseable {
     return of(Database.connect(addresses));
   }
 
-  /** Connects with these options. */
+  /** Connects with these options. With a cache file it can start {@link #offline}. */
   public static Keelson connect(ClientOptions options) {
     return of(Database.connect(options));
   }
@@ -87,6 +87,11 @@ public final class Keelson implements AutoCloseable {
    */
   public ObjectView offline() {
     return new ObjectView(database.offline());
+  }
+
+  /** Whether the client has a session with a node just now. Without one it keeps trying. */
+  public boolean isOnline() {
+    return database.isOnline();
   }
 
   /**

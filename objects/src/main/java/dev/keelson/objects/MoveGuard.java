@@ -3,12 +3,12 @@ package dev.keelson.objects;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.Transaction;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * Stops a transaction that takes a record out of one object and puts it in another without the
@@ -22,13 +22,22 @@ final class MoveGuard {
   private final Set<Long> written = new HashSet<>();
 
   /** A Bloom filter of what was read, so that deleting an unread object does not fetch it. */
-  private final BitSet read = new BitSet(0);
+  private final AtomicLongArray read = new AtomicLongArray(READ_BITS / Long.SIZE + 1);
 
   /** By what the program saw of each. */
   private final Map<JsonNode, Removal> removals = new HashMap<>();
 
+  /** Needs no lock, unlike the other methods. */
   void read(long id) {
-    read.set(Math.floorMod(id, READ_BITS));
+    if (!mayHaveRead(id)) {
+      int bit = Math.floorMod(id, READ_BITS);
+      read.accumulateAndGet(bit / Long.SIZE, 1L << bit, (word, mask) -> word | mask);
+    }
+  }
+
+  private boolean mayHaveRead(long id) {
+    int bit = Math.floorMod(id, READ_BITS);
+    return (read.get(bit / Long.SIZE) & 1L << bit) != 0;
   }
 
   void wrote(long id) {
@@ -49,7 +58,7 @@ final class MoveGuard {
   }
 
   void deleting(Ref<?> ref, Transaction transaction) {
-    byte[] stored = read.get(Math.floorMod(ref.id(), READ_BITS)) ? transaction.get(ref.id()) : null;
+    byte[] stored = mayHaveRead(ref.id()) ? transaction.get(ref.id()) : null;
     if (stored != null) {
       try {
         removed(ref, ref.codec().partlyKnownIn(stored));

@@ -12,11 +12,15 @@ import java.util.Map;
  * again for every key.
  */
 final class NodeStore {
+  /** Is held while the tree is walked or changed. */
+  final ViewGuard guard;
+
   private final View view;
   private final NodeCodec codec;
   private final Map<Long, Node> written = new HashMap<>();
 
-  NodeStore(View view, NodeCodec codec) {
+  NodeStore(View view, NodeCodec codec, ViewGuard guard) {
+    this.guard = guard;
     this.view = view;
     this.codec = codec;
   }

@@ -39,17 +39,22 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
   private <T> Ref<T> create(T value, ToLongFunction<byte[]> store) {
     @SuppressWarnings("unchecked") // An object keeps its class, which is T or one of T's records.
     ObjectCodec<T> codec = ObjectCodec.of((Class<T>) value.getClass());
-    long id = store.applyAsLong(codec.encode(value));
-    moves.wrote(id);
-    return new Ref<>(codec, id);
+    byte[] bytes = codec.encode(value);
+    try (var held = guard.lock()) {
+      long id = store.applyAsLong(bytes);
+      moves.wrote(id);
+      return new Ref<>(codec, id);
+    }
   }
 
   /** Makes an empty sorted map. Keep it in a field or a root. */
   public final <K extends Comparable<? super K>, V> Index<K, V> createIndex(
       Class<K> keyType, Class<V> valueType) {
-    NodeCodec codec = NodeCodec.of(keyType);
-    long root = nodes(codec).createApart(view(), Node.EMPTY);
-    return new Index<>(codec, ObjectCodec.of(valueType), root);
+    try (var held = guard.lock()) {
+      NodeCodec codec = NodeCodec.of(keyType);
+      long root = nodes(codec).createApart(view(), Node.EMPTY);
+      return new Index<>(codec, ObjectCodec.of(valueType), root);
+    }
   }
 
   /**
@@ -65,15 +70,17 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
   }
 
   private <T> void put(Ref<T> ref, T value, Supplier<@Nullable Object> seen) {
-    applyOverwrite(ref);
-    byte[] stored = view().get(ref.id());
-    if (stored == null) {
-      throw missing(ref);
+    try (var held = guard.lock()) {
+      applyOverwrite(ref);
+      byte[] stored = view().get(ref.id());
+      if (stored == null) {
+        throw missing(ref);
+      }
+      List<PartlyKnown> removed = new ArrayList<>();
+      view().put(ref.id(), encodeOver(ref, value, stored, seen, removed::add));
+      moves.wrote(ref.id());
+      moves.removed(ref, removed);
     }
-    List<PartlyKnown> removed = new ArrayList<>();
-    view().put(ref.id(), encodeOver(ref, value, stored, seen, removed::add));
-    moves.wrote(ref.id());
-    moves.removed(ref, removed);
   }
 
   static <T> byte[] encodeOver(
@@ -91,10 +98,14 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
 
   /** Replaces an object's value by a function of it, and returns the new value. */
   public final <T> T modify(Ref<T> ref, UnaryOperator<T> change) {
-    T seen = get(ref);
-    T value = change.apply(seen);
-    put(ref, value, () -> seen);
-    return value;
+    return guard.changeAlone(
+        ref,
+        () -> {
+          T seen = get(ref);
+          T value = change.apply(seen);
+          put(ref, value, () -> seen);
+          return value;
+        });
   }
 
   /**
@@ -107,10 +118,12 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
 
   /** Deletes an object. References to it stay, and {@link #find} gives empty for them. */
   public final void delete(Ref<?> ref) {
-    moves.deleting(ref, transaction);
-    applyOverwrite(ref);
-    view().delete(ref.id());
-    moves.wrote(ref.id());
+    try (var held = guard.lock()) {
+      moves.deleting(ref, transaction);
+      applyOverwrite(ref);
+      view().delete(ref.id());
+      moves.wrote(ref.id());
+    }
   }
 
   /** Gives a name to an object or an index, in place of whatever had that name. */
@@ -120,13 +133,14 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
 
   /** What has this name, after making and naming it if nothing has. */
   public final <H extends Handle> H root(Root<H> root, Supplier<H> ifAbsent) {
+    Supplier<H> make =
+        () -> {
+          H target = ifAbsent.get();
+          setRoot(root, target);
+          return target;
+        };
     return findRoot(root)
-        .orElseGet(
-            () -> {
-              H target = ifAbsent.get();
-              setRoot(root, target);
-              return target;
-            });
+        .orElseGet(() -> guard.changeAlone(root.name(), () -> findRoot(root).orElseGet(make)));
   }
 
   /** Removes a name, if it is there. The object stays. */
@@ -159,16 +173,20 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
 
   /** Runs writes that must not be committed in part, even if the application catches a failure. */
   final void allOrNoCommit(Runnable writes) {
-    unfinishedChanges++;
-    writes.run();
-    unfinishedChanges--;
+    try (var held = guard.lock()) {
+      unfinishedChanges++;
+      writes.run();
+      unfinishedChanges--;
+    }
   }
 
   final void checkWhole() {
-    if (unfinishedChanges > 0) {
-      throw new KeelsonException(
-          "A change to an index or an overwrite failed half-way, so this transaction cannot commit. Start again.");
+    try (var held = guard.lock()) {
+      if (unfinishedChanges > 0) {
+        throw new KeelsonException(
+            "A change to an index or an overwrite failed half-way, so this transaction cannot commit. Start again.");
+      }
+      moves.check(transaction);
     }
-    moves.check(transaction);
   }
 }

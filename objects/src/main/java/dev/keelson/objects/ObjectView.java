@@ -13,10 +13,12 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads typed objects from one consistent picture of the database. For one thread at a time. The
- * values are immutable, and may be kept and shared after the view has ended.
+ * Reads typed objects from one consistent picture of the database. Threads may share it. The values
+ * are immutable, and may be kept and shared after the view has ended.
  */
 public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
+  final ViewGuard guard = new ViewGuard();
+
   private final View view;
   private final Map<NodeCodec, NodeStore> nodeStores = new HashMap<>();
 
@@ -104,7 +106,9 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
   }
 
   final NodeStore nodes(NodeCodec codec) {
-    return nodeStores.computeIfAbsent(codec, key -> new NodeStore(view(), key));
+    try (var held = guard.lock()) {
+      return nodeStores.computeIfAbsent(codec, key -> new NodeStore(view(), key, guard));
+    }
   }
 
   final NoSuchObjectException missing(Ref<?> ref) {

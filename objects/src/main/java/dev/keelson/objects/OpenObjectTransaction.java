@@ -27,6 +27,9 @@ public final class OpenObjectTransaction extends ObjectTransaction implements Au
   /** Put off until the commit, because merging with the stored object is a read of it. */
   private final Map<Long, Overwrite<?>> overwrites = new LinkedHashMap<>();
 
+  /** Whether {@link #overwrites} was ever used. Until then a read needs no lock. */
+  private volatile boolean hasPutOff;
+
   /** Whether it has done anything but overwrite. */
   private boolean used;
 
@@ -45,14 +48,18 @@ public final class OpenObjectTransaction extends ObjectTransaction implements Au
 
   @Override
   public <T> void overwrite(Ref<T> ref, T value) {
-    open.prefetch(ref.id());
-    long version = rawInUse || hasWritten(ref) ? 0 : database.read(now -> tryOut(now, ref, value));
-    if (version == 0) {
-      put(ref, value);
-    } else {
-      // A copy, since the caller may go on to change a collection in its value.
-      T copy = ref.codec().decode(ref.codec().encode(value));
-      overwrites.put(ref.id(), new Overwrite<>(ref, copy, version));
+    try (var held = guard.lock()) {
+      open.prefetch(ref.id());
+      long version =
+          rawInUse || hasWritten(ref) ? 0 : database.read(now -> tryOut(now, ref, value));
+      if (version == 0) {
+        put(ref, value);
+      } else {
+        // A copy, since the caller may go on to change a collection in its value.
+        T copy = ref.codec().decode(ref.codec().encode(value));
+        hasPutOff = true;
+        overwrites.put(ref.id(), new Overwrite<>(ref, copy, version));
+      }
     }
   }
 
@@ -70,9 +77,11 @@ public final class OpenObjectTransaction extends ObjectTransaction implements Au
 
   @Override
   public Transaction raw() {
-    applyOverwrites();
-    rawInUse = true;
-    return view();
+    try (var held = guard.lock()) {
+      applyOverwrites();
+      rawInUse = true;
+      return view();
+    }
   }
 
   @Override
@@ -83,9 +92,12 @@ public final class OpenObjectTransaction extends ObjectTransaction implements Au
 
   @Override
   void applyOverwrite(Ref<?> ref) {
-    Overwrite<?> pending = overwrites.isEmpty() ? null : overwrites.remove(ref.id());
-    if (pending != null) {
-      allOrNoCommit(() -> pending.applyIn(this));
+    if (hasPutOff) {
+      try (var held = guard.lock()) {
+        if (overwrites.remove(ref.id()) instanceof Overwrite<?> pending) {
+          allOrNoCommit(() -> pending.applyIn(this));
+        }
+      }
     }
   }
 
@@ -108,21 +120,23 @@ public final class OpenObjectTransaction extends ObjectTransaction implements Au
    * @see OpenTransaction#commit
    */
   public long commit() {
-    try {
-      if (!used && !overwrites.isEmpty()) {
-        // Nothing rests on what it has seen, so after a conflict it can run again.
-        return Keelson.of(database)
-            .write(
-                tx -> {
-                  tx.prefetch(overwritten());
-                  overwrites.values().forEach(pending -> pending.applyIn(tx));
-                });
+    try (var held = guard.lock()) {
+      try {
+        if (!used && !overwrites.isEmpty()) {
+          // Nothing rests on what it has seen, so after a conflict it can run again.
+          return Keelson.of(database)
+              .write(
+                  tx -> {
+                    tx.prefetch(overwritten());
+                    overwrites.values().forEach(pending -> pending.applyIn(tx));
+                  });
+        }
+        applyOverwrites();
+        checkWhole();
+        return open.commit();
+      } finally {
+        close();
       }
-      applyOverwrites();
-      checkWhole();
-      return open.commit();
-    } finally {
-      close();
     }
   }
 
@@ -134,7 +148,9 @@ public final class OpenObjectTransaction extends ObjectTransaction implements Au
   /** Aborts, unless it has committed. */
   @Override
   public void close() {
-    overwrites.clear();
-    open.close();
+    try (var held = guard.lock()) {
+      overwrites.clear();
+      open.close();
+    }
   }
 }

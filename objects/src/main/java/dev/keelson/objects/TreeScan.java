@@ -67,32 +67,34 @@ final class TreeScan<E> implements Spliterator<E> {
   }
 
   private void nextLeaf() {
-    Object fence = null;
-    long id = root;
-    Node node = nodes.load(id);
-    while (!node.isLeaf()) {
-      int first = from == null ? 0 : node.childFor(from);
-      int last = to == null ? node.size() - 1 : node.childBelow(to);
-      // A scan that ends within its first leaf, as most short ones do, fetches nothing more.
-      if (node.height() == 1 && pastFirstLeaf && id != prefetchedBranch) {
-        nodes.prefetch(node.ids(first, last + 1));
-        prefetchedBranch = id;
+    try (var held = nodes.guard.lock()) {
+      Object fence = null;
+      long id = root;
+      Node node = nodes.load(id);
+      while (!node.isLeaf()) {
+        int first = from == null ? 0 : node.childFor(from);
+        int last = to == null ? node.size() - 1 : node.childBelow(to);
+        // A scan that ends within its first leaf, as most short ones do, fetches nothing more.
+        if (node.height() == 1 && pastFirstLeaf && id != prefetchedBranch) {
+          nodes.prefetch(node.ids(first, last + 1));
+          prefetchedBranch = id;
+        }
+        if (first < last) {
+          fence = node.key(ascending ? first + 1 : last);
+        }
+        id = node.id(ascending ? first : last);
+        node = nodes.load(id);
       }
-      if (first < last) {
-        fence = node.key(ascending ? first + 1 : last);
+      leaf = node;
+      low = from == null ? 0 : node.ceiling(from);
+      high = to == null ? node.size() : node.ceiling(to);
+      pastFirstLeaf = true;
+      exhausted = fence == null;
+      if (ascending) {
+        from = fence;
+      } else {
+        to = fence;
       }
-      id = node.id(ascending ? first : last);
-      node = nodes.load(id);
-    }
-    leaf = node;
-    low = from == null ? 0 : node.ceiling(from);
-    high = to == null ? node.size() : node.ceiling(to);
-    pastFirstLeaf = true;
-    exhausted = fence == null;
-    if (ascending) {
-      from = fence;
-    } else {
-      to = fence;
     }
   }
 
