@@ -22,10 +22,15 @@ final class DrainNodeCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     Membership membership = new Membership(connection, folder, this);
+    if (membership.finishLeaving(node)) {
+      return 0;
+    }
     membership.drain(membership.member(node).node());
     if (!noWait) {
       membership.awaitGone(node);
       membership.awaitBalance();
+    } else if (connection.clientOptions().credentials() != null) {
+      out().println("Run this again without --no-wait, which then revokes its certificate.");
     }
     return 0;
   }

@@ -62,11 +62,11 @@ final class Membership {
   private int enrolAt(Site site) throws IOException {
     Health health = health();
     Optional<Health.Member> already =
-        health.nodes().stream().filter(one -> one.address().equals(site.address())).findFirst();
+        health.nodes().stream().filter(one -> site.isAt(one.address())).findFirst();
     int node = already.isPresent() ? already.get().node() : writeFolder(site, health);
     String zone = site.zone().isEmpty() ? already.map(Health.Member::zone).orElse("") : site.zone();
     try (Admin admin = Admin.connect(cluster)) {
-      admin.addNode(node, site.address(), zone);
+      admin.addNode(node, already.map(Health.Member::address).orElse(site.address()), zone);
     }
     out.printf("Node %d at %s is a member.%n", node, site.address());
     if (already.filter(Health.Member::up).isEmpty()) {
@@ -121,6 +121,21 @@ final class Membership {
       CredentialsCommand.revoke(CertificateAuthority.nodeName(node), cluster, folder);
       out.println("Its certificate is revoked. It can be shut down.");
     }
+  }
+
+  /** Shuts out a node that left while no command waited for it. False if there is no such node. */
+  boolean finishLeaving(int node) throws IOException {
+    Path own = cluster.credentials();
+    boolean left =
+        own != null
+            && folder.nodes().contains(node)
+            && folder.hasIssued(own)
+            && !folder.revoked().contains(CertificateAuthority.nodeName(node))
+            && health().node(node).isEmpty();
+    if (left) {
+      awaitGone(node);
+    }
+    return left;
   }
 
   /** Waits until the replicas have found their places, and shows where. */

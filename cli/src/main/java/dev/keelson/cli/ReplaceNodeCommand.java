@@ -30,11 +30,15 @@ final class ReplaceNodeCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     Membership membership = new Membership(connection, folder, this);
+    if (membership.finishLeaving(old)) {
+      return 0;
+    }
     Health.Member outgoing = membership.member(old);
-    if (site != null && site.address().equals(outgoing.address())) {
+    if (site != null && site.isAt(outgoing.address())) {
       out()
           .printf(
-              "At the same address it stays node %d, and refills an empty disk by itself.%n", old);
+              "At the same address it stays node %d, keeps its certificate, and refills an empty disk by itself.%n",
+              old);
       membership.sayHowToStart(old);
       membership.awaitUp(old);
     } else {

@@ -31,13 +31,18 @@ record Site(String address, String zone) {
     }
   }
 
+  /** Whether that is this address, however it is spelled. */
+  boolean isAt(String other) {
+    return Addresses.canonical(address).equals(Addresses.canonical(other));
+  }
+
   /**
    * The settings of a node here. One that is known by a host name listens on every interface, since
    * a machine often resolves its own name to loopback.
    */
   NodeConfig config(int node, Path data, long database) {
     InetSocketAddress parsed = Addresses.parse(address);
-    String host = parsed.getHostString();
+    String host = Addresses.canonicalHost(parsed.getHostString());
     boolean exact = IPAddress.isValid(host) || host.equals("localhost");
     return new NodeConfig(
         node,

@@ -58,6 +58,9 @@ class OperationsTest {
         keelson("replace-node", 2, sites.get(4), "--folder", folder, admin).succeeds();
         assertEven(admin, "1", "3", "4", "5");
 
+        // It leaves while no command waits, and is still revoked when the command is run again.
+        keelson("drain-node", 1, "--no-wait", "--folder", folder, admin).succeeds();
+        Waiting.until(PATIENCE, () -> !keelson("status", admin).out().contains(sites.get(0)));
         keelson("drain-node", 1, "--folder", folder, admin).succeeds();
         first.kill(1);
         assertEven(admin, "3", "4", "5");

@@ -1,6 +1,7 @@
 package dev.keelson.cli.deploy;
 
 import dev.keelson.protocol.Limits;
+import dev.keelson.server.node.net.Addresses;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -175,7 +176,8 @@ public final class CertificateAuthority {
   /** Certifies a node. Only browsers and metrics scrapers check the host. */
   public Issued issueNode(int node, String host) throws IOException {
     KeyPair keys = newKeys();
-    int kind = IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName;
+    String named = Addresses.canonicalHost(host);
+    int kind = IPAddress.isValid(named) ? GeneralName.iPAddress : GeneralName.dNSName;
     X509v3CertificateBuilder draft =
         draftLeaf(
                 nodeName(node),
@@ -187,7 +189,7 @@ public final class CertificateAuthority {
             .addExtension(
                 Extension.subjectAlternativeName,
                 false,
-                new GeneralNames(new GeneralName(kind, host)));
+                new GeneralNames(new GeneralName(kind, named)));
     return finish(draft, keys);
   }
 

@@ -1,15 +1,27 @@
 package dev.keelson.cli.deploy;
 
+import dev.keelson.server.node.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.AclEntry;
+import java.nio.file.attribute.AclEntryFlag;
+import java.nio.file.attribute.AclEntryPermission;
+import java.nio.file.attribute.AclEntryType;
+import java.nio.file.attribute.AclFileAttributeView;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 
-/** Creates files and folders that only their owner can read, from the first instant. */
+/**
+ * Creates files and folders that only their owner can read, before anything is put in them: by
+ * POSIX modes, or else by an access control list. A file system with neither protects nothing.
+ */
 public final class PrivateFiles {
   private PrivateFiles() {}
 
@@ -19,16 +31,51 @@ public final class PrivateFiles {
     if (parent != null) {
       Files.createDirectories(parent);
     }
-    return Files.createDirectory(
-        folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Files.createDirectory(folder, modes(folder, "rwx------"));
+    restrictAcl(folder, EnumSet.of(AclEntryFlag.DIRECTORY_INHERIT, AclEntryFlag.FILE_INHERIT));
+    return folder;
   }
 
   /** Opens a file that does not exist yet. */
   public static FileChannel newFile(Path file) throws IOException {
-    return FileChannel.open(
-        file,
-        Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    FileChannel channel =
+        FileChannel.open(
+            file,
+            Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
+            modes(file, "rw-------"));
+    try {
+      restrictAcl(file, EnumSet.noneOf(AclEntryFlag.class));
+      return channel;
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  private static FileAttribute<?>[] modes(Path path, String modes) {
+    return hasModes(path)
+        ? new FileAttribute<?>[] {
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(modes))
+        }
+        : new FileAttribute<?>[0];
+  }
+
+  private static boolean hasModes(Path path) {
+    return path.getFileSystem().supportedFileAttributeViews().contains("posix");
+  }
+
+  private static void restrictAcl(Path path, Set<AclEntryFlag> flags) throws IOException {
+    if (!hasModes(path) && Files.getFileStore(path).supportsFileAttributeView("acl")) {
+      AclFileAttributeView view = Files.getFileAttributeView(path, AclFileAttributeView.class);
+      view.setAcl(
+          List.of(
+              AclEntry.newBuilder()
+                  .setType(AclEntryType.ALLOW)
+                  .setPrincipal(view.getOwner())
+                  .setPermissions(EnumSet.allOf(AclEntryPermission.class))
+                  .setFlags(flags)
+                  .build()));
+    }
   }
 
   static void write(Path file, byte[] bytes) throws IOException {
@@ -42,8 +89,6 @@ public final class PrivateFiles {
 
   /** Makes the creation, renaming or deletion of this file durable. */
   public static void syncFolderOf(Path file) throws IOException {
-    try (FileChannel folder = FileChannel.open(file.toAbsolutePath().resolveSibling("."))) {
-      folder.force(true);
-    }
+    DurableFiles.syncFolderOf(file);
   }
 }

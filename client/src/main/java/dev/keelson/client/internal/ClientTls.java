@@ -98,6 +98,7 @@ final class ClientTls {
 
     private @Nullable Cluster cluster;
     private String node = "";
+    private boolean informed;
     private long notedNanos = System.nanoTime() - NOTE_NANOS;
 
     Handshake(Platform.@Nullable Listener listener) {
@@ -134,7 +135,7 @@ final class ClientTls {
         known.learned = welcome.gateways();
       }
       // Changes come only in an open session, which has been sent the list.
-      boolean informed = answer.changes() != null || answer.reply() instanceof Reply.RevokedNodes;
+      informed |= answer.changes() != null || answer.reply() instanceof Reply.RevokedNodes;
       if (informed && System.nanoTime() - notedNanos >= NOTE_NANOS) {
         notedNanos = System.nanoTime();
         known.revoked.onHeard(node, notedNanos);

@@ -103,9 +103,9 @@ public record NodeConfig(
     if (!advertise.equals(listen)) {
       table.put("advertise", advertise);
     }
-    table.put("data", data.toString());
+    table.put("data", withSlashes(data));
     if (credentials != null) {
-      table.put("credentials", credentials.toString());
+      table.put("credentials", withSlashes(credentials));
     }
     if (diskLimitBytes != NO_DISK_LIMIT) {
       table.put("disk_limit_bytes", diskLimitBytes);
@@ -118,6 +118,11 @@ public record NodeConfig(
     } catch (JacksonException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /** Settings that are written on Windows are read on Linux. */
+  private static String withSlashes(Path path) {
+    return path.toString().replace(path.getFileSystem().getSeparator(), "/");
   }
 
   private static NodeConfig parse(JsonNode table, Path file) {

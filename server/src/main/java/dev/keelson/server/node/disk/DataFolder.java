@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -16,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * The right to use a data folder: its lock, and the marker that says whose it is.
@@ -133,7 +135,12 @@ final class DataFolder implements Closeable {
       checkEmpty();
     }
     if (path.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
+      try {
+        Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
+      } catch (FileSystemException e) { // A mount may set its files' modes itself.
+        LoggerFactory.getLogger(DataFolder.class)
+            .warn("Cannot make {} private to this user: {}", path, e.getReason());
+      }
     }
     lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
     if (lock.tryLock() == null) {

@@ -9,20 +9,34 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** File operations that have reached the disk when they return. */
-final class DurableFiles {
+public final class DurableFiles {
+  /** EINVAL and ENOTSUP, from network and shared folders. Java gives only an error's text. */
+  private static final Pattern NO_FOLDER_SYNC =
+      Pattern.compile("Invalid argument|(Operation n|N)ot supported");
+
   private DurableFiles() {}
 
-  /** Syncs a file's contents, or a folder's list of names. */
+  /** Syncs a file's contents, or a folder's list of names where the file system can. */
   static void sync(Path path) throws IOException {
+    boolean isFolder = Files.isDirectory(path);
+    if (isFolder && !path.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+      return; // Windows cannot open a folder.
+    }
     try (FileChannel channel = FileChannel.open(path, READ)) {
       channel.force(true);
+    } catch (IOException e) {
+      if (!isFolder || !NO_FOLDER_SYNC.matcher(String.valueOf(e.getMessage())).matches()) {
+        throw e;
+      }
     }
   }
 
-  static void syncFolderOf(Path file) throws IOException {
+  /** Makes the creation, renaming or deletion of this file durable. */
+  public static void syncFolderOf(Path file) throws IOException {
     sync(Objects.requireNonNull(file.toAbsolutePath().getParent()));
   }
 

@@ -54,8 +54,7 @@ public final class Addresses {
    * The host as certificates name it: in lower case and without a final dot, or as an IP address in
    * its shortest form and without a zone.
    */
-  public static String canonicalHost(String address) {
-    String host = parse(address).getHostString();
+  public static String canonicalHost(String host) {
     InetAddress ip = NetUtil.createInetAddressFromIpAddressString(host.replaceFirst("%.*", ""));
     return ip != null
         ? NetUtil.toAddressString(ip)
@@ -64,7 +63,9 @@ public final class Addresses {
 
   /** A form that is equal for all spellings of an address. It is for comparing, not for calling. */
   public static String canonical(String address) {
-    return isValid(address) ? canonicalHost(address) + " " + parse(address).getPort() : address;
+    return isValid(address)
+        ? canonicalHost(parse(address).getHostString()) + " " + parse(address).getPort()
+        : address;
   }
 
   public static boolean isValid(String address) {
