@@ -17,6 +17,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "init", description = "Make a new cluster's certificates and settings.")
 final class InitCommand extends Subcommand {
+  private static final int MAX_FIRST_NODE = 1_000_000;
+
   @Parameters(
       arity = "1..*",
       paramLabel = Site.LABEL,
@@ -48,35 +50,64 @@ final class InitCommand extends Subcommand {
   @Option(
       names = "--authority-from",
       paramLabel = "FOLDER",
-      description = "An earlier cluster's folder, so that workstations keep their credentials.")
+      description = "An earlier cluster's folder, so that workstations keep their credentials."
+              + " The new cluster serves nobody until a backup is restored into it.")
   @Nullable Path earlier;
+
+  @Option(
+      names = "--empty",
+      description = "With --authority-from: serve an empty database, and wait for no restore.")
+  boolean empty;
+
+  @Option(
+      names = "--first-node",
+      paramLabel = "N",
+      description = "With --authority-from: number the nodes from N. Default: the next unused.")
+  @Nullable Integer firstNode;
 
   @Override
   public Integer call() throws IOException {
-    FoundingTicket ticket = ticket();
-    ClusterFolder predecessor = earlier == null ? null : new ClusterFolder(earlier);
-    if (predecessor != null) {
-      predecessor.requireSecured();
-    }
-    ClusterFolder cluster = new ClusterFolder(PrivateFiles.newFolder(folder));
-    if (predecessor == null) {
-      cluster.secure();
-    } else {
-      cluster.secureLike(predecessor);
-    }
+    ClusterFolder cluster = new ClusterFolder(folder);
+    FoundingTicket ticket = earlier == null ? begin(cluster) : succeed(new ClusterFolder(earlier), cluster);
     long identity = ClusterFolder.newIdentity();
-    for (int node = 1; node <= sites.size(); node++) {
-      cluster.addNode(sites.get(node - 1).config(node, data, identity));
+    for (int i = 0; i < sites.size(); i++) {
+      cluster.addNode(sites.get(i).config(ticket.nodes().get(i).id(), data, identity));
     }
     cluster.addTicket(ticket);
     explain(cluster, ticket);
     return 0;
   }
 
-  private FoundingTicket ticket() {
+  private FoundingTicket begin(ClusterFolder cluster) throws IOException {
+    if (empty || firstNode != null) {
+      throw misuse("--empty and --first-node need --authority-from");
+    }
+    FoundingTicket ticket = ticket(1);
+    PrivateFiles.newFolder(folder);
+    cluster.secure();
+    return ticket;
+  }
+
+  /** A node's certificate names its number, so one authority never uses a number twice. */
+  private FoundingTicket succeed(ClusterFolder predecessor, ClusterFolder cluster) throws IOException {
+    predecessor.requireSecured();
+    // Node 1 founded the first cluster, even if its folder has been moved away.
+    int unused = Math.max(1, predecessor.highestNode()) + 1;
+    int first = Objects.requireNonNullElse(firstNode, unused);
+    if (first < unused || first > MAX_FIRST_NODE) {
+      throw misuse("--first-node must be from %d to %d".formatted(unused, MAX_FIRST_NODE));
+    }
+    FoundingTicket ticket = ticket(first).succeeding(predecessor.revoked(), !empty);
+    PrivateFiles.newFolder(folder);
+    predecessor.noteNodesTaken(ticket.nodes().getLast().id());
+    cluster.secureLike(predecessor, first);
+    return ticket;
+  }
+
+  private FoundingTicket ticket(int first) {
     List<Topology.Node> nodes = new ArrayList<>();
     for (Site site : sites) {
-      nodes.add(new Topology.Node(nodes.size() + 1, site.address(), site.zone(), false));
+      nodes.add(new Topology.Node(first + nodes.size(), site.address(), site.zone(), false));
     }
     return FoundingTicket.of(
         nodes,
@@ -84,7 +115,7 @@ final class InitCommand extends Subcommand {
         Objects.requireNonNullElse(replication, FoundingTicket.defaultReplication(nodes.size())));
   }
 
-  private void explain(ClusterFolder cluster, FoundingTicket ticket) throws IOException {
+  private void explain(ClusterFolder cluster, FoundingTicket ticket) {
     out()
         .printf(
             "Made %s. Keep it private: it holds the cluster's certificate authority.%n%n", folder);
@@ -94,16 +125,13 @@ final class InitCommand extends Subcommand {
     }
     out().printf("2. On each, run: keelson node --config node-N/%s%n", ClusterFolder.CONFIG);
     out()
-        .printf("   Node 1 founds the database, once, if it starts before %s.%n", ticket.expires());
+        .printf("   Node %d founds the database, once, if it starts before %s.%n", ticket.nodes().getFirst().id(), ticket.expires());
     out()
         .printf(
             "3. Check: keelson status --wait --cluster %s --credentials %s%n",
             sites.getFirst().address(), cluster.admin());
-    if (!cluster.revoked().isEmpty()) {
-      out()
-          .println(
-              "4. A new database has revoked nobody. Revoke again, with `keelson credentials revoke`:");
-      cluster.revoked().forEach(name -> out().println("     " + name));
+    if (ticket.awaitsRestore()) {
+      out().println("4. Run `keelson restore FILE` with the same options. Until then it serves nobody.");
     }
   }
 }

@@ -1,5 +1,8 @@
 package dev.keelson.cli;
 
+import dev.keelson.client.internal.AdminClient;
+import dev.keelson.client.UnavailableException;
+import java.time.Duration;
 import static dev.keelson.cli.Clusters.at;
 import static dev.keelson.cli.Clusters.small;
 import static dev.keelson.cli.Run.keelson;
@@ -87,7 +90,9 @@ class RecoveryTest {
     }
 
     try (LocalCluster fresh = Clusters.started(scratch.resolve("fresh"), small(1));
-        Database database = Database.connect(fresh.clientOptions())) {
+        Database database = Database.connect(fresh.clientOptions());
+        Database early = Database.connect(fresh.clientOptions().withTimeout(Duration.ofSeconds(2)));
+        AdminClient operator = AdminClient.connect(fresh.clientOptions())) {
       Contents contents = BackupReader.verify(file, (_, _) -> {});
       assertThatThrownBy(
               () ->
@@ -101,13 +106,19 @@ class RecoveryTest {
                         }
                       }))
           .hasMessage("interrupted");
-      assertThat(everything(database).size()).isBetween(2, objects.size());
-      assertThat(database.read(View::roots)).containsOnlyKeys(Restore.UNFINISHED);
+      assertThatThrownBy(() -> early.read(View::roots)).isInstanceOf(UnavailableException.class);
+      assertThat(keelson("status", at(fresh)).succeeds()).contains("serves nobody");
+      assertThat(everything(operator.database()).size()).isBetween(2, objects.size());
+      assertThat(operator.database().read(View::roots)).containsOnlyKeys(Restore.UNFINISHED);
       keelson("backup", scratch.resolve("partial"), at(fresh)).failsWith("partly restored");
 
       keelson("restore", file, at(fresh)).succeeds();
       assertThat(everything(database)).isEqualTo(objects);
       assertThat(database.read(View::roots)).isEqualTo(roots);
+
+      // As if it had been killed just after its last commit.
+      operator.beginRestore(database.read(View::commitNumber));
+      keelson("restore", file, at(fresh)).succeeds();
       for (int i = 0; i < 200; i++) {
         assertThat(database.<Long>update(tx -> tx.createApart(new byte[0]))).isNotEqualTo(deleted);
       }

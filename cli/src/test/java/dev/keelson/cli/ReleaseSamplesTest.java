@@ -75,7 +75,7 @@ class ReleaseSamplesTest {
   @Test
   void backupIsRestoredWhole() {
     keelson("backup", "verify", SAMPLES.resolve("ship.backup")).succeeds();
-    assertLoadedWhole("restore", "ship.backup", db -> db.write(ReleaseSamplesTest::assertWhole));
+    assertLoadedWhole("restore", "ship.backup", ReleaseSamplesTest::assertWholeAndWritable);
   }
 
   @Test

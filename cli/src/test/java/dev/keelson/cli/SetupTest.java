@@ -98,9 +98,13 @@ class SetupTest {
                     cluster.path(),
                     "127.0.0.1:7400")
                 .succeeds())
-        .contains("Revoke again", "bob");
+        .contains("keelson restore");
     assertThat(successor.hasIssued(cluster.admin())).isTrue();
-    assertThat(successor.config(1).database()).isNotEqualTo(cluster.config(1).database());
+    assertThat(successor.revoked()).containsExactly("bob");
+    int next = cluster.nodes().getLast() + 1;
+    assertThat(successor.nodes()).containsExactly(next);
+    assertThat(cluster.highestNode()).isEqualTo(next);
+    assertThat(successor.config(next).database()).isNotEqualTo(cluster.config(1).database());
   }
 
   @Test

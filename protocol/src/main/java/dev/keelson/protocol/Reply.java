@@ -83,6 +83,17 @@ public sealed interface Reply {
   @Tag(15)
   record Redirect(String address) implements Reply {}
 
+  /**
+   * Part of the gateway's ledger.
+   *
+   * @param restoring whether a restore is awaited or under way
+   * @param nextPages by shard, the first page that was never handed out
+   */
+  @Tag(28)
+  record Described(
+      long identity, boolean restoring, List<Integer> nodes, List<Long> nextPages, List<String> revoked)
+      implements Reply {}
+
   /** Why a request was refused. */
   enum Reason {
     /** A leader changed or a shard did not answer. Try again soon, through the same gateway. */

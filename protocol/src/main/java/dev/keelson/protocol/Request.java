@@ -9,9 +9,14 @@ public sealed interface Request {
    * Only heartbeats and {@link Admin.Local} requests may come before that answer.
    *
    * @param identity with the epoch and number, the last place that the cache reached; 0 if none
+   * @param operator whether it is an operator's tool, which a restore does not shut out
    */
   @Tag(1)
-  record Open(long identity, long epoch, long number) implements Request {}
+  record Open(long identity, long epoch, long number, boolean operator) implements Request {
+    public Open(long identity, long epoch, long number) {
+      this(identity, epoch, number, false);
+    }
+  }
 
   /**
    * Keeps the session, and what is named here, alive. Answered {@link Reply.Done} at once.
@@ -90,6 +95,10 @@ public sealed interface Request {
       long lockingClient,
       long[] locks)
       implements Request {}
+
+  /** Asks what a backup or a restore needs of the ledger. Answered {@link Reply.Described}. */
+  @Tag(28)
+  record Describe() implements Request {}
 
   /** Gives up a reservation that no commit will end. Not answered. */
   @Tag(9)
@@ -195,5 +204,16 @@ public sealed interface Request {
     /** Opens shards up to this one and marks its pages below this number as used, for a restore. */
     @Tag(35)
     record Provision(int shard, long nextPage) implements Change {}
+
+    /**
+     * Shuts out all but operators until {@link EndRestore}.
+     *
+     * @param commitNumber it is refused if anything has been committed after this
+     */
+    @Tag(38)
+    record BeginRestore(long commitNumber) implements Change {}
+
+    @Tag(39)
+    record EndRestore() implements Change {}
   }
 }

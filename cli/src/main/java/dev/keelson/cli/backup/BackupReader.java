@@ -24,6 +24,7 @@ public final class BackupReader implements AutoCloseable {
   private final DataInputStream in;
   private final Meter meter;
   private final Section.Header header;
+  private final List<String> revoked;
   private Section.@Nullable End end;
   private long offset;
   private long lastId;
@@ -49,7 +50,7 @@ public final class BackupReader implements AutoCloseable {
       while (reader.end == null) {
         reader.next();
       }
-      return new Contents(reader.header, reader.end);
+      return new Contents(reader.header, reader.revoked, reader.end);
     }
   }
 
@@ -63,9 +64,9 @@ public final class BackupReader implements AutoCloseable {
     }
     offset = magic.length;
     int format = readInt();
-    if (format != Section.FORMAT) {
+    if (format != Section.FORMAT && format != Section.RELEASED_FORMAT) {
       throw new IOException(
-          "%s has backup format %d, and this version reads format %d"
+          "%s has backup format %d, and this version reads formats up to %d"
               .formatted(file, format, Section.FORMAT));
     }
     offset += Integer.BYTES;
@@ -73,6 +74,13 @@ public final class BackupReader implements AutoCloseable {
       throw damaged("it has no header");
     }
     header = first;
+    if (format == Section.RELEASED_FORMAT) {
+      revoked = List.of();
+    } else if (readSection() instanceof Section.Revocations(List<String> names)) {
+      revoked = names;
+    } else {
+      throw damaged("its list of revoked names is missing");
+    }
   }
 
   /** The objects, a batch at a time, read as they are asked for. */
@@ -91,7 +99,7 @@ public final class BackupReader implements AutoCloseable {
   /** Reads one section, and returns its objects. */
   private List<Section.Item> next() throws IOException {
     return switch (readSection()) {
-      case Section.Header _ -> throw damaged("it has a second header");
+      case Section.Header _, Section.Revocations _ -> throw damaged("it has a second header");
       case Section.Batch(List<Section.Item> items) -> {
         for (Section.Item item : items) {
           count(item);

@@ -30,6 +30,7 @@ public final class BackupWriter implements AutoCloseable {
   private final Path partial;
   private final FileChannel channel;
   private final Section.Header header;
+  private final List<String> revoked;
   private final Meter meter;
   private final Output encoded = new Output();
   private final List<Section.Item> batch = new ArrayList<>();
@@ -38,12 +39,13 @@ public final class BackupWriter implements AutoCloseable {
   private long bytes;
 
   /** Starts a file that does not exist yet. */
-  public BackupWriter(Path file, Section.Header header, Meter meter) throws IOException {
+  public BackupWriter(Path file, Section.Header header, List<String> revoked, Meter meter) throws IOException {
     if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
       throw new FileAlreadyExistsException(file.toString());
     }
     this.file = file;
     this.header = header;
+    this.revoked = revoked;
     this.meter = meter;
     String unique = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
     Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent()).toRealPath();
@@ -53,6 +55,7 @@ public final class BackupWriter implements AutoCloseable {
     write(ByteBuffer.wrap(Section.MAGIC.getBytes(StandardCharsets.US_ASCII)));
     write(ByteBuffer.allocate(Integer.BYTES).putInt(Section.FORMAT).flip());
     write(header);
+    write(new Section.Revocations(revoked));
   }
 
   /** Adds an object, whose id is above all before it. */
@@ -84,7 +87,7 @@ public final class BackupWriter implements AutoCloseable {
     channel.force(true);
     Files.move(partial, file);
     PrivateFiles.syncFolderOf(file);
-    return new Contents(header, end);
+    return new Contents(header, revoked, end);
   }
 
   /** Removes what was written, unless it was finished. */

@@ -1,5 +1,12 @@
 package dev.keelson.cli.backup;
 
+import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Reply;
+import java.util.stream.Collectors;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.Map;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
@@ -17,37 +24,45 @@ import org.jspecify.annotations.Nullable;
 /**
  * Loads a backup into a cluster in which nothing has been committed, keeping every id.
  *
- * <p>The first commit sets the root {@link #UNFINISHED}, which names the backup. The last swaps it
- * for the real roots. In between, applications can reach nothing, and a second run recognises the
- * first one's work and adds what is missing.
+ * <p>The cluster serves only operators from the restore's first step to its last. The first commit
+ * sets the root {@link #UNFINISHED}, which names the backup, so that a second run recognises the
+ * first one's work and adds what is missing. The last commit swaps it for the real roots.
  */
 public final class Restore {
   /** The only root while a restore is under way, or after it was interrupted. */
   public static final String UNFINISHED = "keelson.unfinished-restore";
 
-  private static final long CACHE_BYTES = 64 << 20;
-
+  private final AdminClient admin;
   private final Database database;
-  private final Admin admin;
   private final Contents contents;
 
-  private Restore(Database database, Admin admin, Contents contents) {
-    this.database = database;
+  private Restore(AdminClient admin, Contents contents) {
     this.admin = admin;
+    this.database = admin.database();
     this.contents = contents;
   }
 
   /** Restores a file, given what {@link BackupReader#verify} found in it. */
   public static void run(ClientOptions cluster, Path file, Contents contents, Meter meter)
       throws IOException {
-    try (Database database = Database.connect(cluster.withCacheBytes(CACHE_BYTES));
-        Admin admin = Admin.connect(cluster);
+    try (AdminClient admin = AdminClient.connect(cluster);
         BackupReader reader = BackupReader.open(file, meter)) {
-      new Restore(database, admin, contents).from(reader);
+      new Restore(admin, contents).from(reader);
     }
   }
 
   private void from(BackupReader reader) {
+    Reply.Described target = admin.describe();
+    // An earlier run may have been killed just after its last commit.
+    if (!(target.restoring() && database.read(this::isLoaded))) {
+      load(reader, revocationsFor(target));
+    }
+    admin.endRestore();
+  }
+
+  private void load(BackupReader reader, List<String> revocations) {
+    admin.beginRestore(database.read(this::checkTarget));
+    revocations.forEach(admin::revoke);
     boolean resuming = database.read(this::isResuming);
     if (!resuming) {
       begin();
@@ -59,6 +74,33 @@ public final class Restore {
             .map(item -> new Admin.Entry(item.id(), item.value()))
             .iterator());
     finish();
+  }
+
+  /** Only a new authority starts with node 1, and the old one's revocations mean nothing to it. */
+  private List<String> revocationsFor(Reply.Described target) {
+    int firstNode = Collections.min(target.nodes());
+    if (firstNode == 1) {
+      return List.of();
+    }
+    List<String> names = new ArrayList<>(contents.revoked());
+    names.removeAll(target.revoked());
+    int highest = ClusterFolder.nodeNumbers(names.stream()).reduce(0, Math::max);
+    if (highest >= firstNode) {
+      throw new IllegalArgumentException(
+          "The backup has revoked node %d, and this cluster numbers its nodes from %d. Make it again with `keelson init --first-node %d`."
+              .formatted(highest, firstNode, highest + 1));
+    }
+    return names;
+  }
+
+  /** Returns the commit number at which the target is empty or holds part of this backup. */
+  private long checkTarget(View view) {
+    var _ = isResuming(view);
+    return view.commitNumber();
+  }
+
+  private boolean isLoaded(View view) {
+    return view.commitNumber() > 0 && view.roots().equals(roots());
   }
 
   private boolean isResuming(View view) {
@@ -93,13 +135,22 @@ public final class Restore {
     return IntStream.range(0, ids.length).filter(i -> present.get(i) == null).mapToObj(batch::get);
   }
 
+  /** Does nothing if a run beside this one has finished, since the roots may be in use by now. */
   private void finish() {
     database.write(
         transaction -> {
-          transaction.root(UNFINISHED).ifPresent(transaction::delete);
-          transaction.removeRoot(UNFINISHED);
-          contents.end().roots().forEach(root -> transaction.setRoot(root.name(), root.id()));
+          OptionalLong mark = transaction.root(UNFINISHED);
+          if (mark.isPresent()) {
+            transaction.delete(mark.getAsLong());
+            transaction.removeRoot(UNFINISHED);
+            roots().forEach(transaction::setRoot);
+          }
         });
+  }
+
+  private Map<String, Long> roots() {
+    return contents.end().roots().stream()
+        .collect(Collectors.toMap(Section.Root::name, Section.Root::id));
   }
 
   private byte[] mark() {

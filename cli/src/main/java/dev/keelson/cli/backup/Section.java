@@ -6,12 +6,16 @@ import java.util.List;
 
 /**
  * A part of a backup file. The file is {@link #MAGIC}, four bytes of {@link #FORMAT}, one {@link
- * Header}, any number of {@link Batch} sections and one {@link End}. Each section is its length,
+ * Header}, one {@link Revocations}, any number of {@link Batch} sections and one {@link End}. Each section is its length,
  * the CRC-32C of its bytes, and those bytes. Numbers outside sections are big-endian.
  */
 public sealed interface Section {
   String MAGIC = "Keelson backup\n";
-  int FORMAT = 1;
+  int FORMAT = 2;
+
+  /** The first release's format, which lacks the revocations. */
+  int RELEASED_FORMAT = 1;
+
   Codec<Section> CODEC = Codec.of(Section.class);
 
   /**
@@ -23,6 +27,10 @@ public sealed interface Section {
   @Tag(1)
   record Header(long database, long commitNumber, long takenAtMillis, List<Long> nextPages)
       implements Section {}
+
+  /** The names whose certificates the database had shut out. */
+  @Tag(4)
+  record Revocations(List<String> names) implements Section {}
 
   /** Objects, whose ids ascend through the whole file. */
   @Tag(2)

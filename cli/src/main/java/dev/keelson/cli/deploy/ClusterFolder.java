@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  * The folder from which a cluster is set up.
  *
  * <pre>
- * authority/   the certificate authority, and the names that were revoked
+ * authority/   the certificate authority, the names that were revoked, and the last node
+ *              number that another cluster with this authority has taken
  * admin/       the first operator's credentials
  * node-N/      all that node N needs: keelson.toml, credentials/, and for node 1 the ticket
  * </pre>
@@ -36,21 +37,32 @@ public record ClusterFolder(Path path) {
 
   /** Makes an authority and the first operator's credentials. */
   public void secure() throws IOException {
-    issueAdmin(CertificateAuthority.create(authorityFolder()));
+    issueAdmin(CertificateAuthority.create(authorityFolder()), "admin");
   }
 
-  /** Takes over an earlier cluster's authority, so that workstations keep their credentials. */
-  public void secureLike(ClusterFolder earlier) throws IOException {
+  /**
+   * Takes over an earlier cluster's authority, so that workstations keep their credentials. The
+   * first operator gets a new name, since "admin" may have been revoked.
+   */
+  public void secureLike(ClusterFolder earlier, int firstNode) throws IOException {
     earlier.authority().writeTo(authorityFolder());
     for (String name : earlier.revoked()) {
       noteRevoked(name);
     }
-    issueAdmin(authority());
+    issueAdmin(authority(), "admin-" + firstNode);
   }
 
-  private void issueAdmin(CertificateAuthority authority) throws IOException {
+  /** Keeps this folder from giving out node numbers up to one that a successor has taken. */
+  public void noteNodesTaken(int lastNode) throws IOException {
+    // A copy on read-only media gives out no numbers.
+    if (Files.isWritable(authorityFolder())) {
+      Files.write(takenFile(), List.of(CertificateAuthority.nodeName(lastNode)), StandardOpenOption.CREATE, StandardOpenOption.APPEND, StandardOpenOption.SYNC);
+    }
+  }
+
+  private void issueAdmin(CertificateAuthority authority, String name) throws IOException {
     authority
-        .issue("admin", CertificateAuthority.Role.ADMIN, CertificateAuthority.LIFE)
+        .issue(name, CertificateAuthority.Role.ADMIN, CertificateAuthority.LIFE)
         .writeTo(admin());
   }
 
@@ -121,10 +133,12 @@ public record ClusterFolder(Path path) {
 
   /** The highest number that a node has had, as far as this folder knows; or 0. */
   public int highestNode() throws IOException {
-    return Stream.concat(nodes().stream(), nodeNumbers(revoked().stream())).reduce(0, Math::max);
+    Stream<String> names = Stream.concat(revoked().stream(), lines(takenFile()).stream());
+    return Stream.concat(nodes().stream(), nodeNumbers(names)).reduce(0, Math::max);
   }
 
-  private static Stream<Integer> nodeNumbers(Stream<String> names) {
+  /** The numbers in those names that belong to nodes. */
+  public static Stream<Integer> nodeNumbers(Stream<String> names) {
     return names
         .filter(name -> name.matches("node-\\d{1,9}"))
         .map(name -> Integer.valueOf(name.substring("node-".length())));
@@ -149,7 +163,11 @@ public record ClusterFolder(Path path) {
 
   /** The names that were revoked from this folder. The cluster holds the list that counts. */
   public List<String> revoked() throws IOException {
-    return Files.exists(revokedFile()) ? Files.readAllLines(revokedFile()) : List.of();
+    return lines(revokedFile());
+  }
+
+  private static List<String> lines(Path file) throws IOException {
+    return Files.exists(file) ? Files.readAllLines(file) : List.of();
   }
 
   public void noteRevoked(String name) throws IOException {
@@ -180,6 +198,10 @@ public record ClusterFolder(Path path) {
         Files.delete(path);
       }
     }
+  }
+
+  private Path takenFile() {
+    return authorityFolder().resolve("taken");
   }
 
   private Path revokedFile() {

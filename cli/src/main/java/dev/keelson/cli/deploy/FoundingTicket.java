@@ -1,5 +1,8 @@
 package dev.keelson.cli.deploy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.server.wire.Command;
+import java.util.stream.Stream;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -28,13 +31,16 @@ import org.slf4j.LoggerFactory;
  * also expires, so that a stray copy, deployed with the settings months later, founds nothing.
  *
  * @param expires an instant in ISO 8601 form
+ * @param revoked the names that are shut out from the start
+ * @param awaitsRestore whether the database serves nobody until a backup is restored into it
  */
 public record FoundingTicket(
-    int format, String expires, List<Topology.Node> nodes, int shards, int replication) {
+    int format, String expires, List<Topology.Node> nodes, int shards, int replication, List<String> revoked, boolean awaitsRestore) {
   public static final String FILE = "found-once.json";
 
   private static final Logger LOG = LoggerFactory.getLogger(FoundingTicket.class);
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
+  private static final int RELEASED_FORMAT = 1;
   private static final Duration LIFE = Duration.ofDays(1);
   private static final JsonMapper JSON =
       JsonMapper.builder()
@@ -60,7 +66,12 @@ public record FoundingTicket(
 
   public static FoundingTicket of(List<Topology.Node> nodes, int shards, int replication) {
     Instant expires = Instant.now().plus(LIFE).truncatedTo(ChronoUnit.SECONDS);
-    return new FoundingTicket(FORMAT, expires.toString(), nodes, shards, replication);
+    return new FoundingTicket(FORMAT, expires.toString(), nodes, shards, replication, List.of(), false);
+  }
+
+  /** This ticket, for a database that takes over an earlier one's authority. */
+  public FoundingTicket succeeding(List<String> revoked, boolean awaitsRestore) {
+    return new FoundingTicket(format, expires, nodes, shards, replication, revoked, awaitsRestore);
   }
 
   /** Three replicas, or as many as there are nodes. */
@@ -81,7 +92,7 @@ public record FoundingTicket(
     FoundingTicket ticket;
     Instant expires;
     try {
-      ticket = JSON.readValue(file.toFile(), FoundingTicket.class);
+      ticket = read(file);
       expires = Instant.parse(ticket.expires);
     } catch (JacksonException e) {
       throw new StartupException(file + ": " + e.getOriginalMessage(), e);
@@ -103,10 +114,25 @@ public record FoundingTicket(
     if (Disk.isUsed(config.data())) {
       LOG.warn("Deleting {} unused, since {} already holds a node's data", file, config.data());
     } else {
-      long identity = Node.found(config, ticket.nodes, ticket.shards, ticket.replication);
+      long identity = Node.found(config, ticket.nodes, ticket.shards, ticket.replication, ticket.opening());
       LOG.info("Founded a new, empty database {}", HexFormat.of().toHexDigits(identity));
     }
     Files.delete(file);
     PrivateFiles.syncFolderOf(file);
+  }
+
+  private static FoundingTicket read(Path file) throws IOException {
+    ObjectNode fields = JSON.readValue(file.toFile(), ObjectNode.class);
+    if (fields.path("format").asInt() == RELEASED_FORMAT) {
+      fields.put("format", FORMAT).put("awaitsRestore", false).putArray("revoked");
+    }
+    return JSON.treeToValue(fields, FoundingTicket.class);
+  }
+
+  private Command[] opening() {
+    return Stream.<Command>concat(
+            revoked.stream().map(Command.Revoke::new),
+            Stream.of(new Command.Restoring(awaitsRestore)))
+        .toArray(Command[]::new);
   }
 }

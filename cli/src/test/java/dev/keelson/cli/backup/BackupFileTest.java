@@ -23,6 +23,8 @@ class BackupFileTest {
   private static final Meter SILENT = (_, _) -> {};
   private static final Section.Header HEADER = new Section.Header(7, 42, 0, List.of(100L, 100L));
 
+  private static final List<String> REVOKED = List.of("ann", "node-2");
+
   @TempDir Path folder;
 
   @Test
@@ -44,6 +46,7 @@ class BackupFileTest {
     assertThat(read).allMatch(item -> Arrays.equals(item.value(), objects.get(item.id())));
     Contents contents = BackupReader.verify(file, SILENT);
     assertThat(contents.header()).isEqualTo(HEADER);
+    assertThat(contents.revoked()).isEqualTo(REVOKED);
     assertThat(contents.end().roots()).containsExactly(new Section.Root("船 \"1\"\n", id(0, 0)));
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
         .isEqualTo("rw-------");
@@ -67,18 +70,20 @@ class BackupFileTest {
   @Test
   void noticesAMissingSection() throws IOException {
     byte[] whole = Files.readAllBytes(write(Map.of(id(0, 0), new byte[9]), Map.of()));
-    int batch = after(whole, Section.MAGIC.length() + Integer.BYTES);
-    int end = after(whole, batch);
-    assertRefused(
-        ByteBuffer.allocate(whole.length - (end - batch))
-            .put(whole, 0, batch)
-            .put(whole, end, whole.length - end)
-            .array());
+    int start = Section.MAGIC.length() + Integer.BYTES;
+    for (int end; start < whole.length; start = end) {
+      end = after(whole, start);
+      assertRefused(
+          ByteBuffer.allocate(whole.length - (end - start))
+              .put(whole, 0, start)
+              .put(whole, end, whole.length - end)
+              .array());
+    }
   }
 
   @Test
   void leavesNothingUnlessFinished() throws IOException {
-    try (BackupWriter writer = new BackupWriter(folder.resolve("backup"), HEADER, SILENT)) {
+    try (BackupWriter writer = new BackupWriter(folder.resolve("backup"), HEADER, REVOKED, SILENT)) {
       writer.add(id(0, 0), new byte[2 << 20]);
       assertThat(folder.resolve("backup")).doesNotExist();
     }
@@ -88,11 +93,11 @@ class BackupFileTest {
   @Test
   void neverReplacesAFile() throws IOException {
     Path file = folder.resolve("backup");
-    try (BackupWriter writer = new BackupWriter(file, HEADER, SILENT)) {
+    try (BackupWriter writer = new BackupWriter(file, HEADER, REVOKED, SILENT)) {
       Files.writeString(file, "precious");
       assertThatThrownBy(() -> writer.finish(Map.of())).isInstanceOf(IOException.class);
     }
-    assertThatThrownBy(() -> new BackupWriter(file, HEADER, SILENT))
+    assertThatThrownBy(() -> new BackupWriter(file, HEADER, REVOKED, SILENT))
         .isInstanceOf(IOException.class);
     assertThat(file).hasContent("precious");
   }
@@ -100,7 +105,7 @@ class BackupFileTest {
   @Test
   void theLayoutChangesOnlyWithTheFormat() {
     assertThat(Section.FORMAT + " " + Section.CODEC.layout())
-        .isEqualTo("1 {1=(long long long long*), 2=((long bytes)*), 3=(long long (string long)*)}");
+        .isEqualTo("2 {1=(long long long long*), 2=((long bytes)*), 3=(long long (string long)*), 4=(string*)}");
   }
 
   private static int after(byte[] file, int section) {
@@ -116,7 +121,7 @@ class BackupFileTest {
 
   private Path write(Map<Long, byte[]> objects, Map<String, Long> roots) throws IOException {
     Path file = folder.resolve("backup");
-    try (BackupWriter writer = new BackupWriter(file, HEADER, SILENT)) {
+    try (BackupWriter writer = new BackupWriter(file, HEADER, REVOKED, SILENT)) {
       objects.forEach(writer::add);
       writer.finish(roots);
     }

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal;
 
+import dev.keelson.client.Database;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.LimitExceededException;
@@ -21,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 public final class AdminClient implements Admin {
   private static final int BATCH_OBJECTS = 20_000;
   private static final int BATCH_BYTES = 8 << 20;
-  private static final long CACHE_BYTES = 32 << 20;
+  private static final long CACHE_BYTES = 64 << 20;
 
   private final Platform platform;
   private final Hello.Client hello;
@@ -31,13 +32,14 @@ public final class AdminClient implements Admin {
     this.platform = platform;
     this.hello = new Hello.Client(options.name());
     this.client = new Client(options.withCacheFile(null).withCacheBytes(CACHE_BYTES), platform);
+    client.session.openAsOperator();
   }
 
-  public static Admin connect(ClientOptions options) {
+  public static AdminClient connect(ClientOptions options) {
     return connect(options, new SocketPlatform(options));
   }
 
-  public static Admin connect(ClientOptions options, Platform platform) {
+  public static AdminClient connect(ClientOptions options, Platform platform) {
     return new AdminClient(options, platform);
   }
 
@@ -105,6 +107,25 @@ public final class AdminClient implements Admin {
       restoreBatch(batch);
     }
     return count;
+  }
+
+  /** The database through this connection, which a restore does not shut out. */
+  public Database database() {
+    return client;
+  }
+
+  /** What the ledger holds, at least as new as any view that {@link #database} has opened. */
+  public Reply.Described describe() {
+    return call(new Request.Describe(), Reply.Described.class);
+  }
+
+  /** Shuts out all but operators, provided that nothing has been committed after this number. */
+  public void beginRestore(long commitNumber) {
+    call(new Request.Admin.BeginRestore(commitNumber), Reply.Done.class);
+  }
+
+  public void endRestore() {
+    call(new Request.Admin.EndRestore(), Reply.Done.class);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal;
 
+import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.Checkout;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.ClientStats;
@@ -205,7 +206,7 @@ public final class Client implements Database {
   Space spaceIn(Cache cache) {
     try (var _ = session.lock()) {
       if (cache.isVoid()) {
-        throw new HistoryChangedException();
+        throw new DatabaseReplacedException();
       } else if (space == null || space.isVoid()) {
         space = new Space(session, cache, timeoutNanos);
       }
@@ -219,7 +220,7 @@ public final class Client implements Database {
       Cache cache = session.cache();
       try {
         return work.apply(cache);
-      } catch (HistoryChangedException e) {
+      } catch (DatabaseReplacedException e) {
         if (!cache.isVoid()) {
           throw e; // It concerns some older view that the body used.
         }

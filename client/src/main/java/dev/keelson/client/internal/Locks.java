@@ -1,5 +1,6 @@
 package dev.keelson.client.internal;
 
+import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.Checkout;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LockedException;
@@ -85,7 +86,7 @@ final class Locks implements Session.Tenant {
         }
         Caller.expect(reply, Reply.Done.class);
         return true;
-      } catch (HistoryChangedException e) {
+      } catch (DatabaseReplacedException e) {
         return false;
       }
     }

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal;
 
+import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ final class Registrar {
       Platform.Signal answered = null;
       try (var _ = session.lock()) {
         if (cache.isVoid()) {
-          throw new HistoryChangedException();
+          throw new DatabaseReplacedException();
         } else if (current != null && current.isUsable()) {
           return current;
         } else if (asking) {

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal;
 
+import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.protocol.Ids;
@@ -154,7 +155,7 @@ class Run extends OnlineView {
   /** Tells whether the run is confirmed, after a sync if that can still make it so. */
   final boolean confirm() {
     if (cache.isVoid()) {
-      throw new HistoryChangedException();
+      throw new DatabaseReplacedException();
     }
     return isConfirmed() || (!(isKnownStale() && present != NOT_SYNCED) && catchUp());
   }

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal;
 
+import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.ClientStats;
@@ -80,6 +81,7 @@ final class Session {
   private boolean probing;
   private long lastTick;
   private boolean resting;
+  private boolean operator;
   private boolean started;
   private boolean closed;
   private String trouble = "no node has answered yet";
@@ -98,6 +100,13 @@ final class Session {
   Held lock() {
     lock.lock();
     return held;
+  }
+
+  /** Asks to be served even during a restore. Call it before the first call. */
+  void openAsOperator() {
+    try (var _ = lock()) {
+      operator = true;
+    }
   }
 
   void addTenant(Tenant tenant) {
@@ -271,7 +280,7 @@ final class Session {
       if (!closed) {
         connection = new Connection(gateways.next());
         liveness.onConnecting();
-        Request open = new Request.Open(cache.identity(), cache.epoch(), cache.through());
+        Request open = new Request.Open(cache.identity(), cache.epoch(), cache.through(), operator);
         send(new Exchange(open, null, null, null));
         flushLater();
       }
@@ -399,7 +408,7 @@ final class Session {
       Exchange exchange = queued.iterator().next();
       queued.remove(exchange);
       if (exchange.cache != null && exchange.cache.isVoid()) {
-        exchange.failure = HistoryChangedException::new;
+        exchange.failure = DatabaseReplacedException::new;
         exchange.wake();
       } else {
         send(exchange);

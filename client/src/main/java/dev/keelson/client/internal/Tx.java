@@ -1,5 +1,6 @@
 package dev.keelson.client.internal;
 
+import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
@@ -167,7 +168,7 @@ final class Tx extends Run implements OpenTransaction {
       checkOpen();
       try {
         return isKnownStale() || !catchUp();
-      } catch (HistoryChangedException e) {
+      } catch (DatabaseReplacedException e) {
         return true;
       }
     }

@@ -1,5 +1,7 @@
 package dev.keelson.server.core;
 
+import dev.keelson.server.wire.Command;
+import java.util.Arrays;
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
@@ -23,9 +25,11 @@ public final class Genesis {
   /**
    * The record to put in the log of one voter, such as the first node. The others start empty and
    * get it from there once every voter is up.
+   *
+   * @param opening what is decided from the start, such as revocations
    */
   public static WalRecord create(
-      long identity, List<Topology.Node> nodes, int shards, int replication) {
+      long identity, List<Topology.Node> nodes, int shards, int replication, Command... opening) {
     if (identity == 0
         || shards < 1
         || shards > Ids.MAX_SHARDS
@@ -42,8 +46,9 @@ public final class Genesis {
       topology =
           topology.with(shard, Objects.requireNonNull(new Layout(topology, _ -> true).newShard()));
     }
-    byte[] state =
-        Feed.CODEC.encode(new Feed.Image(Ledger.Image.founded(identity, topology), List.of()));
+    Ledger ledger = new Ledger(Ledger.Image.founded(identity, topology));
+    Arrays.stream(opening).forEach(ledger::apply);
+    byte[] state = Feed.CODEC.encode(new Feed.Image(ledger.image(), List.of()));
     return new WalRecord.Snapshot(new LogSnapshot(INDEX, 1, voters, state));
   }
 }

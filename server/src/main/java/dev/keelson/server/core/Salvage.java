@@ -105,9 +105,11 @@ public final class Salvage {
 
   /** By shard, the first page that was never handed out. */
   public List<Long> nextPages() {
-    return IntStream.range(0, spans.size())
-        .mapToObj(shard -> history.shard(shard).nextPage())
-        .toList();
+    return history.nextPages();
+  }
+
+  public List<String> revoked() {
+    return List.copyOf(history.revoked());
   }
 
   /** Visits every live object in order of id, those of the root page included. */

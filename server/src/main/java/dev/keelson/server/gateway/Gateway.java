@@ -132,6 +132,11 @@ public final class Gateway implements Feed.Listener {
     }
   }
 
+  @Override
+  public void onRestoring() {
+    sessions.closeAll(session -> session.open && !session.operator, Counter.SESSIONS_DROPPED);
+  }
+
   public void onLinkDown(int node) {
     commits.onLinkDown(node);
   }
@@ -193,6 +198,7 @@ public final class Gateway implements Feed.Listener {
         new NodeStatus.Measure("interest_bytes", sessions.interest().bytes()),
         new NodeStatus.Measure("value_cache_bytes", values.bytes() + remotePages.bytes()),
         new NodeStatus.Measure("commits_in_flight", commits.inFlight()),
+        new NodeStatus.Measure("restoring", feed.ledger().isRestoring() ? 1 : 0),
         new NodeStatus.Measure("update_limit", admission.limit()));
   }
 
@@ -247,6 +253,7 @@ public final class Gateway implements Feed.Listener {
                   : new Reply.Refused(
                       Reason.INVALID, "This node's disk is empty, so nobody can vouch for it"));
       case Request.Open open when !session.open -> open(session, call, open);
+      case Request.Describe _ when session.open -> sessions.answer(session, call, describe());
       case Request.Sync sync when session.open -> sync(session, call, sync);
       case Request.Refresh refresh when session.open -> admitAndRefresh(session, call, refresh);
       case Request.Fetch fetch when session.open -> fetches.fetch(session, call, fetch);
@@ -258,6 +265,12 @@ public final class Gateway implements Feed.Listener {
           sessions.refuse(
               session, call, Reason.INVALID, "A session must be opened first, and only once");
     }
+  }
+
+  private Reply describe() {
+    Ledger ledger = feed.ledger();
+    return new Reply.Described(
+        ledger.identity(), ledger.isRestoring(), feed.members(), ledger.nextPages(), List.copyOf(ledger.revoked()));
   }
 
   private void forward(Session session, long call, Request.Sequenced request) {
@@ -299,6 +312,13 @@ public final class Gateway implements Feed.Listener {
           Ledger ledger = feed.ledger();
           if (ledger.isRevoked(session.name)) {
             turnAway(session, call);
+            return;
+          }
+          session.operator = request.operator() && session.link.principal().may(Role.ADMIN);
+          if (ledger.isRestoring() && !session.operator) {
+            sessions.refuse(
+                session, call, Reason.UNAVAILABLE, "its database waits for a restore to finish");
+            sessions.close(session);
             return;
           }
           revocations.inform(session);

@@ -18,6 +18,10 @@ final class Session {
   final String name;
   boolean open;
   boolean closed;
+
+  /** Whether it is an admin's tool, which is served during a restore. */
+  boolean operator;
+
   long heardMicros;
 
   /** When it last asked for more than to be kept alive. */

@@ -30,6 +30,9 @@ public final class Feed implements StateMachine {
     /** The topology has changed. */
     default void onRearranged() {}
 
+    /** A restore has begun. */
+    default void onRestoring() {}
+
     /** A snapshot has replaced the ledger, so decisions after this number were missed. */
     default void onGap(long lastNumber) {}
   }
@@ -125,6 +128,8 @@ public final class Feed implements StateMachine {
         }
       } else if (command instanceof Command.Settle) {
         unsettled.removeIf(this::isSettled);
+      } else if (command instanceof Command.Restoring && ledger.isRestoring()) {
+        listeners.forEach(Listener::onRestoring);
       }
       rearranged |= command instanceof Command.Rearrange;
     }

@@ -1,5 +1,7 @@
 package dev.keelson.server.ledger;
 
+import java.util.stream.Stream;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Topology;
@@ -16,6 +18,12 @@ import java.util.TreeSet;
  */
 public final class Ledger {
   private static final int MAX_EPOCHS = 10_000;
+
+  /**
+   * Among an image's revoked names, this says that a restore has shut everyone out. It is too long
+   * to be a name, and leaves the image with the layout that the first release stored.
+   */
+  private static final String EVERYONE = "*".repeat(Limits.NAME_CHARS + 1);
 
   /** A leader's term, and the commit number that it started from. */
   public record Epoch(long epoch, long startNumber) {}
@@ -60,9 +68,10 @@ public final class Ledger {
   private final long identity;
   private final List<Epoch> epochs;
   private final List<ShardNotes> shards;
-  private final Clients clients;
-  private final Locks locks;
   private final Set<String> revoked;
+  private Clients clients;
+  private Locks locks;
+  private boolean restoring;
   private Topology topology;
   private long timeMillis;
   private long commitNumber;
@@ -77,6 +86,7 @@ public final class Ledger {
     clients = new Clients(image.clients);
     locks = new Locks(image.locks, clients);
     revoked = new TreeSet<>(image.revoked);
+    restoring = revoked.remove(EVERYONE);
   }
 
   public Image image() {
@@ -89,7 +99,7 @@ public final class Ledger {
         List.copyOf(shards),
         clients.image(),
         locks.image(),
-        List.copyOf(revoked));
+        Stream.concat(revoked.stream(), restoring ? Stream.of(EVERYONE) : Stream.empty()).toList());
   }
 
   public long identity() {
@@ -116,6 +126,11 @@ public final class Ledger {
     return shards.get(shard);
   }
 
+  /** By shard, the first page that was never handed out. */
+  public List<Long> nextPages() {
+    return shards.stream().map(ShardNotes::nextPage).toList();
+  }
+
   public Clients clients() {
     return clients;
   }
@@ -134,6 +149,11 @@ public final class Ledger {
 
   public boolean hasRevocations() {
     return !revoked.isEmpty();
+  }
+
+  /** Whether a restore is awaited or under way, so that only operators are served. */
+  public boolean isRestoring() {
+    return restoring;
   }
 
   /** Whether the page has been handed out, so that objects may live there. */
@@ -188,6 +208,14 @@ public final class Ledger {
         topology = rearrange.topology();
         while (shards.size() < topology.shards().size()) {
           shards.add(ShardNotes.NEW);
+        }
+      }
+      case Command.Restoring(boolean begins) -> {
+        restoring = begins;
+        if (begins) {
+          // A commit that is still on its way now comes from an unknown client, and is refused.
+          clients = new Clients(List.of());
+          locks = new Locks(List.of(), clients);
         }
       }
       case Command.Revoke revoke -> revoked.add(revoke.name());

@@ -1,5 +1,6 @@
 package dev.keelson.server.node;
 
+import dev.keelson.server.wire.Command;
 import dev.keelson.server.core.Genesis;
 import dev.keelson.server.core.NodeCore;
 import dev.keelson.server.host.Host;
@@ -57,14 +58,15 @@ public final class Node implements AutoCloseable {
   /**
    * Founds a database in this node's unused folder. The other nodes start with empty folders.
    *
+   * @param opening what is decided from the start, such as revocations
    * @return the database's identity: the one in the settings, or else a random one
    * @throws StartupException if the folder has been used or cannot be written
    */
   public static long found(
-      NodeConfig config, List<Topology.Node> nodes, int shards, int replication) {
+      NodeConfig config, List<Topology.Node> nodes, int shards, int replication, Command... opening) {
     long identity =
         config.database() == 0 ? new SecureRandom().nextLong(1, Long.MAX_VALUE) : config.database();
-    WalRecord genesis = Genesis.create(identity, nodes, shards, replication);
+    WalRecord genesis = Genesis.create(identity, nodes, shards, replication, opening);
     try {
       Disk.found(folderOf(config.withDatabase(identity)), genesis);
       return identity;

@@ -182,11 +182,26 @@ public final class Sequencer {
       case Admin.AddNode add -> placer.addNode(add);
       case Admin.DrainNode drain -> placer.drainNode(drain.node());
       case Admin.Provision provision -> placer.provision(provision);
+      case Admin.BeginRestore begin -> beginRestore(begin.commitNumber());
+      case Admin.EndRestore _ -> {
+        tip.log(new Command.Restoring(false));
+        yield Reply.DONE;
+      }
       case Admin.Revoke revoke -> {
         tip.log(new Command.Revoke(revoke.name()));
         yield Reply.DONE;
       }
     };
+  }
+
+  private Reply beginRestore(long commitNumber) {
+    if (!tip.ledger().isRestoring()) {
+      if (tip.ledger().commitNumber() != commitNumber) {
+        return new Refused(Reason.INVALID, "This cluster is not empty: a client has just committed");
+      }
+      tip.log(new Command.Restoring(true));
+    }
+    return Reply.DONE;
   }
 
   private Reply resolve(Principal principal, TxId id) {

@@ -49,4 +49,8 @@ public sealed interface Command {
 
   @Tag(11)
   record Revoke(String name) implements Command {}
+
+  /** Whether the database serves only operators, because a restore is awaited or under way. */
+  @Tag(15)
+  record Restoring(boolean restoring) implements Command {}
 }

@@ -81,7 +81,10 @@ public record Health(
   @JsonProperty
   public String headline() {
     return switch (state) {
-      case HEALTHY -> "Healthy: every group counts every node.";
+      case HEALTHY ->
+          nodes.stream().anyMatch(node -> node.measures.getOrDefault("restoring", 0L) != 0)
+              ? "Healthy, but it serves nobody until `keelson restore` has finished."
+              : "Healthy: every group counts every node.";
       case DEGRADED -> "Degraded: the cluster serves, but do not stop another node.";
       case UNAVAILABLE -> "Unavailable: some or all transactions cannot commit.";
     };

@@ -1,0 +1,254 @@
+package dev.keelson.cli;
+
+import static dev.keelson.cli.Run.keelson;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.cli.deploy.FoundingTicket;
+import dev.keelson.client.AccessDeniedException;
+import dev.keelson.client.Admin;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.Database;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.OpenTransaction;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.client.View;
+import dev.keelson.client.Watch;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.node.Node;
+import dev.keelson.server.node.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What references, running clients and revocations become across a restore. */
+@Timeout(180)
+class RestoreTest {
+  private static final byte[] VALUE = {1};
+  private static final Duration BRIEF = Duration.ofSeconds(2);
+
+  @TempDir Path scratch;
+  private final List<AutoCloseable> opened = new ArrayList<>();
+
+  /** A secured cluster from {@code keelson init}, whose nodes run in this process. */
+  private record Cluster(ClusterFolder folder, List<String> addresses, List<Node> nodes) {
+    ClientOptions options() {
+      return ClientOptions.of(addresses.toArray(String[]::new))
+          .withCredentials(folder.admin())
+          .withCacheBytes(16 << 20);
+    }
+
+    List<String> at() {
+      return List.of("--cluster=" + String.join(",", addresses), "--credentials=" + folder.admin());
+    }
+
+    void stop() {
+      nodes.forEach(Node::close);
+    }
+  }
+
+  @AfterEach
+  void closeAll() throws Exception {
+    for (AutoCloseable one : opened.reversed()) {
+      one.close();
+    }
+  }
+
+  @Test
+  void idsDeletedBeforeABackupLeadNowhereAfterItsRestore() throws IOException {
+    Cluster old = cluster(1);
+    Database before = connect(old.options());
+    long home = before.update(tx -> tx.createApart(VALUE));
+    long[] deleted = create(before, home);
+    before.write(tx -> LongStream.of(deleted).forEach(tx::delete));
+    assertLeadNowhere(connect(restored(old, backup(old)).options()), home, deleted);
+  }
+
+  @Test
+  void idsMadeAfterABackupLeadNowhereAfterItsRestore() throws IOException {
+    Cluster old = cluster(1);
+    Database before = connect(old.options());
+    long home = before.update(tx -> tx.createApart(VALUE));
+    Path file = backup(old);
+    assertLeadNowhere(connect(restored(old, file).options()), home, create(before, home));
+  }
+
+  @Test
+  void twoRestoresOfOneBackupShareNoNewIds() throws IOException {
+    Cluster old = cluster(1);
+    long home = connect(old.options()).update(tx -> tx.createApart(VALUE));
+    Path file = backup(old);
+    long[] inFirst = create(connect(restored(old, file).options()), home);
+    assertLeadNowhere(connect(restored(old, file).options()), home, inFirst);
+  }
+
+  @Test
+  void idsOfAnotherDatabaseLeadNowhere() throws IOException {
+    long[] foreign = create(connect(cluster(1).options()), 0);
+    assertLeadNowhere(connect(cluster(1).options()), 0, foreign);
+  }
+
+  @Test
+  void aRehearsalAtOneNodesAddressGetsNoCommits() throws IOException {
+    Cluster real = cluster(3);
+    long home = connect(real.options()).update(tx -> tx.createApart(VALUE));
+    Path file = backup(real);
+    real.nodes.getLast().close();
+    Cluster rehearsal = successor(real, List.of(real.addresses.getLast()));
+    keelson("restore", file, rehearsal.at()).succeeds();
+    Database observer = connect(rehearsal.options());
+    long restored = observer.read(View::commitNumber);
+
+    List<Database> clients = new ArrayList<>();
+    while (clients.size() < 16) {
+      clients.add(connect(real.options().withTimeout(Duration.ofSeconds(5))));
+      clients.getLast().write(tx -> tx.create(VALUE, home));
+    }
+    real.stop();
+    assertThatThrownBy(() -> clients.getFirst().write(tx -> tx.create(VALUE)))
+        .isInstanceOf(KeelsonException.class);
+    assertThat(observer.<Long>read(View::commitNumber)).isEqualTo(restored);
+  }
+
+  @Test
+  void aClientThatStaysUpSeesOnlyTheWholeRestore() throws Exception {
+    Cluster old = cluster(1);
+    Database client = connect(old.options());
+    Database impatient = connect(old.options().withTimeout(BRIEF));
+    long id = client.update(tx -> tx.createApart(VALUE));
+    Path file = backup(old);
+    BlockingQueue<List<Watch.Change>> changes = new LinkedBlockingQueue<>();
+    client.watch(new long[] {id}, changes::add);
+    OpenTransaction open = client.begin();
+    open.put(id, new byte[] {2});
+
+    old.stop();
+    Cluster target = successor(old, old.addresses);
+    assertThatThrownBy(() -> impatient.read(view -> view.get(id))).isInstanceOf(UnavailableException.class);
+    assertThatThrownBy(() -> connect(old.options().withTimeout(BRIEF))).isInstanceOf(UnavailableException.class);
+    keelson("restore", file, target.at()).succeeds();
+
+    assertThat(changes.take()).map(Watch.Change::value).containsExactly(VALUE);
+    assertThatThrownBy(open::commit)
+        .hasMessageContaining("restored")
+        .matches(thrown -> thrown.getClass().getPackage().equals(Database.class.getPackage()));
+    client.write(tx -> tx.put(id, new byte[] {3}));
+  }
+
+  @Test
+  void aClientThatStaysUpIgnoresAnEmptyDatabaseThatWaitsForNoRestore() throws IOException {
+    Cluster old = cluster(1);
+    Database client = connect(old.options().withTimeout(BRIEF));
+    long id = client.update(tx -> tx.createApart(VALUE));
+    old.stop();
+    Cluster empty = start(old.addresses, "--authority-from=" + old.folder.path(), "--empty");
+    assertThat(connect(empty.options()).<Long>read(View::commitNumber)).isZero();
+    assertThatThrownBy(() -> client.read(view -> view.get(id))).isInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void whatWasRevokedStaysOutAndNodeNumbersDoNotRepeat() throws IOException {
+    Cluster old = cluster(1);
+    String folder = "--folder=" + old.folder.path();
+    for (String name : List.of("ann", "bob", "eve")) {
+      keelson("credentials", "issue", folder, "--name", name, "--role=admin", "--out", scratch.resolve(name)).succeeds();
+    }
+    // Only the backup knows of the first revocation, and only the folder of the others.
+    try (Admin admin = Admin.connect(old.options())) {
+      admin.revoke("bob");
+    }
+    Path file = backup(old);
+    keelson("credentials", "revoke", folder, "eve", old.at()).succeeds();
+    keelson("credentials", "revoke", folder, "admin", "--cluster", old.addresses.getFirst(), "--credentials", scratch.resolve("ann")).succeeds();
+
+    Cluster first = restored(old, file);
+    connect(first.options().withCredentials(scratch.resolve("ann")));
+    for (Path revoked : List.of(scratch.resolve("bob"), scratch.resolve("eve"), old.folder.admin())) {
+      assertThatThrownBy(() -> connect(first.options().withCredentials(revoked)))
+          .isInstanceOf(AccessDeniedException.class);
+    }
+    assertThat(first.folder.nodes()).containsExactly(2);
+    assertThat(restored(old, file).folder.nodes()).containsExactly(3);
+  }
+
+  @Test
+  void aTargetThatCouldRepeatARevokedNodesNumberIsRefused() throws IOException {
+    Cluster old = cluster(1);
+    try (Admin admin = Admin.connect(old.options())) {
+      admin.revoke("node-7");
+    }
+    Path file = backup(old);
+    keelson("restore", file, successor(old, addresses(1)).at()).failsWith("--first-node 8");
+    Cluster target = start(addresses(1), "--authority-from=" + old.folder.path(), "--first-node=8");
+    keelson("restore", file, target.at()).succeeds();
+  }
+
+  /** Objects both near one and on pages of their own, which reach every shard. */
+  private static long[] create(Database database, long home) {
+    return database.update(
+        tx ->
+            LongStream.range(0, 200)
+                .map(i -> i % 2 == 0 ? tx.create(VALUE, home) : tx.createApart(VALUE))
+                .toArray());
+  }
+
+  private static void assertLeadNowhere(Database database, long home, long[] ids) {
+    assertThat(create(database, home)).doesNotContain(ids);
+    assertThat(database.<List<byte[]>>read(view -> view.getMany(ids))).containsOnlyNulls();
+  }
+
+  private Database connect(ClientOptions options) {
+    Database database = Database.connect(options);
+    opened.add(database);
+    return database;
+  }
+
+  private Path backup(Cluster cluster) {
+    Path file = scratch.resolve("backup");
+    keelson("backup", file, cluster.at()).succeeds();
+    return file;
+  }
+
+  private Cluster cluster(int nodes) throws IOException {
+    return start(addresses(nodes));
+  }
+
+  private Cluster restored(Cluster earlier, Path file) throws IOException {
+    Cluster target = successor(earlier, addresses(1));
+    keelson("restore", file, target.at()).succeeds();
+    return target;
+  }
+
+  private Cluster successor(Cluster earlier, List<String> addresses) throws IOException {
+    return start(addresses, "--authority-from=" + earlier.folder.path());
+  }
+
+  private Cluster start(List<String> addresses, String... options) throws IOException {
+    ClusterFolder folder = new ClusterFolder(scratch.resolve("cluster-" + opened.size()));
+    keelson("init", "--folder", folder.path(), List.of(options), addresses).succeeds();
+    Cluster cluster = new Cluster(folder, addresses, new ArrayList<>());
+    opened.add(cluster::stop);
+    for (int node : folder.nodes()) {
+      NodeConfig config = folder.config(node);
+      FoundingTicket.redeem(folder.configFile(node), config, Instant.now());
+      cluster.nodes.add(Node.start(config, Tuning.forHeap(256 << 20)));
+    }
+    keelson("status", "--wait", cluster.at()).succeeds();
+    return cluster;
+  }
+
+  private static List<String> addresses(int count) {
+    return LocalCluster.freeAddresses().limit(count).toList();
+  }
+}
