@@ -50,7 +50,8 @@ final class InitCommand extends Subcommand {
   @Option(
       names = "--authority-from",
       paramLabel = "FOLDER",
-      description = "An earlier cluster's folder, so that workstations keep their credentials."
+      description =
+          "An earlier cluster's folder, so that workstations keep their credentials."
               + " The new cluster serves nobody until a backup is restored into it.")
   @Nullable Path earlier;
 
@@ -68,7 +69,8 @@ final class InitCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     ClusterFolder cluster = new ClusterFolder(folder);
-    FoundingTicket ticket = earlier == null ? begin(cluster) : succeed(new ClusterFolder(earlier), cluster);
+    FoundingTicket ticket =
+        earlier == null ? begin(cluster) : succeed(new ClusterFolder(earlier), cluster);
     long identity = ClusterFolder.newIdentity();
     for (int i = 0; i < sites.size(); i++) {
       cluster.addNode(sites.get(i).config(ticket.nodes().get(i).id(), data, identity));
@@ -89,7 +91,8 @@ final class InitCommand extends Subcommand {
   }
 
   /** A node's certificate names its number, so one authority never uses a number twice. */
-  private FoundingTicket succeed(ClusterFolder predecessor, ClusterFolder cluster) throws IOException {
+  private FoundingTicket succeed(ClusterFolder predecessor, ClusterFolder cluster)
+      throws IOException {
     predecessor.requireSecured();
     // Node 1 founded the first cluster, even if its folder has been moved away.
     int unused = Math.max(1, predecessor.highestNode()) + 1;
@@ -125,13 +128,17 @@ final class InitCommand extends Subcommand {
     }
     out().printf("2. On each, run: keelson node --config node-N/%s%n", ClusterFolder.CONFIG);
     out()
-        .printf("   Node %d founds the database, once, if it starts before %s.%n", ticket.nodes().getFirst().id(), ticket.expires());
+        .printf(
+            "   Node %d founds the database, once, if it starts before %s.%n",
+            ticket.nodes().getFirst().id(), ticket.expires());
     out()
         .printf(
             "3. Check: keelson status --wait --cluster %s --credentials %s%n",
             sites.getFirst().address(), cluster.admin());
     if (ticket.awaitsRestore()) {
-      out().println("4. Run `keelson restore FILE` with the same options. Until then it serves nobody.");
+      out()
+          .println(
+              "4. Run `keelson restore FILE` with the same options. Until then it serves nobody.");
     }
   }
 }

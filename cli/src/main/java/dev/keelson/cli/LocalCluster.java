@@ -218,7 +218,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** The cluster whose files are in this folder. Of the spec, only how to run a process counts. */
-  static LocalCluster open(Path path, Spec spec) {
+  public static LocalCluster open(Path path, Spec spec) {
     try {
       return new LocalCluster(path, spec);
     } catch (IOException e) {

@@ -64,7 +64,8 @@ final class SalvageCommand extends Subcommand {
             System.currentTimeMillis(),
             salvage.nextPages());
     Map<String, Long> roots = new TreeMap<>();
-    try (BackupWriter writer = new BackupWriter(file, header, salvage.revoked(), progress().meter("Salvaged"))) {
+    try (BackupWriter writer =
+        new BackupWriter(file, header, salvage.revoked(), progress().meter("Salvaged"))) {
       salvage.forEach(
           (id, value) -> {
             if (Ids.page(id) == Ids.ROOT_PAGE) {

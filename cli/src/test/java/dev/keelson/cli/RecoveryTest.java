@@ -1,8 +1,5 @@
 package dev.keelson.cli;
 
-import dev.keelson.client.internal.AdminClient;
-import dev.keelson.client.UnavailableException;
-import java.time.Duration;
 import static dev.keelson.cli.Clusters.at;
 import static dev.keelson.cli.Clusters.small;
 import static dev.keelson.cli.Run.keelson;
@@ -14,10 +11,13 @@ import dev.keelson.cli.backup.Contents;
 import dev.keelson.cli.backup.Restore;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.AdminClient;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -91,7 +91,8 @@ class RecoveryTest {
 
     try (LocalCluster fresh = Clusters.started(scratch.resolve("fresh"), small(1));
         Database database = Database.connect(fresh.clientOptions());
-        Database early = Database.connect(fresh.clientOptions().withTimeout(Duration.ofSeconds(2)));
+        Database early =
+            Database.connect(fresh.clientOptions().withTimeout(Duration.ofSeconds(2)));
         AdminClient operator = AdminClient.connect(fresh.clientOptions())) {
       Contents contents = BackupReader.verify(file, (_, _) -> {});
       assertThatThrownBy(

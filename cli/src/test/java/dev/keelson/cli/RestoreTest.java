@@ -135,8 +135,10 @@ class RestoreTest {
 
     old.stop();
     Cluster target = successor(old, old.addresses);
-    assertThatThrownBy(() -> impatient.read(view -> view.get(id))).isInstanceOf(UnavailableException.class);
-    assertThatThrownBy(() -> connect(old.options().withTimeout(BRIEF))).isInstanceOf(UnavailableException.class);
+    assertThatThrownBy(() -> impatient.read(view -> view.get(id)))
+        .isInstanceOf(UnavailableException.class);
+    assertThatThrownBy(() -> connect(old.options().withTimeout(BRIEF)))
+        .isInstanceOf(UnavailableException.class);
     keelson("restore", file, target.at()).succeeds();
 
     assertThat(changes.take()).map(Watch.Change::value).containsExactly(VALUE);
@@ -154,7 +156,8 @@ class RestoreTest {
     old.stop();
     Cluster empty = start(old.addresses, "--authority-from=" + old.folder.path(), "--empty");
     assertThat(connect(empty.options()).<Long>read(View::commitNumber)).isZero();
-    assertThatThrownBy(() -> client.read(view -> view.get(id))).isInstanceOf(UnavailableException.class);
+    assertThatThrownBy(() -> client.read(view -> view.get(id)))
+        .isInstanceOf(UnavailableException.class);
   }
 
   @Test
@@ -162,7 +165,16 @@ class RestoreTest {
     Cluster old = cluster(1);
     String folder = "--folder=" + old.folder.path();
     for (String name : List.of("ann", "bob", "eve")) {
-      keelson("credentials", "issue", folder, "--name", name, "--role=admin", "--out", scratch.resolve(name)).succeeds();
+      keelson(
+              "credentials",
+              "issue",
+              folder,
+              "--name",
+              name,
+              "--role=admin",
+              "--out",
+              scratch.resolve(name))
+          .succeeds();
     }
     // Only the backup knows of the first revocation, and only the folder of the others.
     try (Admin admin = Admin.connect(old.options())) {
@@ -170,11 +182,21 @@ class RestoreTest {
     }
     Path file = backup(old);
     keelson("credentials", "revoke", folder, "eve", old.at()).succeeds();
-    keelson("credentials", "revoke", folder, "admin", "--cluster", old.addresses.getFirst(), "--credentials", scratch.resolve("ann")).succeeds();
+    keelson(
+            "credentials",
+            "revoke",
+            folder,
+            "admin",
+            "--cluster",
+            old.addresses.getFirst(),
+            "--credentials",
+            scratch.resolve("ann"))
+        .succeeds();
 
     Cluster first = restored(old, file);
     connect(first.options().withCredentials(scratch.resolve("ann")));
-    for (Path revoked : List.of(scratch.resolve("bob"), scratch.resolve("eve"), old.folder.admin())) {
+    for (Path revoked :
+        List.of(scratch.resolve("bob"), scratch.resolve("eve"), old.folder.admin())) {
       assertThatThrownBy(() -> connect(first.options().withCredentials(revoked)))
           .isInstanceOf(AccessDeniedException.class);
     }

@@ -91,7 +91,11 @@ public sealed interface Reply {
    */
   @Tag(28)
   record Described(
-      long identity, boolean restoring, List<Integer> nodes, List<Long> nextPages, List<String> revoked)
+      long identity,
+      boolean restoring,
+      List<Integer> nodes,
+      List<Long> nextPages,
+      List<String> revoked)
       implements Reply {}
 
   /** Why a request was refused. */

@@ -1,9 +1,9 @@
 package dev.keelson.cli.backup;
 
-import dev.keelson.client.internal.AdminClient;
-import dev.keelson.protocol.Reply;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Snapshot;
+import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Reply;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -23,7 +23,10 @@ public final class Backup {
       }
       Section.Header header =
           new Section.Header(
-              ledger.identity(), snapshot.commitNumber(), System.currentTimeMillis(), ledger.nextPages());
+              ledger.identity(),
+              snapshot.commitNumber(),
+              System.currentTimeMillis(),
+              ledger.nextPages());
       try (BackupWriter writer = new BackupWriter(file, header, ledger.revoked(), meter)) {
         snapshot.scan(writer::add);
         return writer.finish(roots);

@@ -39,7 +39,8 @@ public final class BackupWriter implements AutoCloseable {
   private long bytes;
 
   /** Starts a file that does not exist yet. */
-  public BackupWriter(Path file, Section.Header header, List<String> revoked, Meter meter) throws IOException {
+  public BackupWriter(Path file, Section.Header header, List<String> revoked, Meter meter)
+      throws IOException {
     if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
       throw new FileAlreadyExistsException(file.toString());
     }

@@ -6,8 +6,9 @@ import java.util.List;
 
 /**
  * A part of a backup file. The file is {@link #MAGIC}, four bytes of {@link #FORMAT}, one {@link
- * Header}, one {@link Revocations}, any number of {@link Batch} sections and one {@link End}. Each section is its length,
- * the CRC-32C of its bytes, and those bytes. Numbers outside sections are big-endian.
+ * Header}, one {@link Revocations}, any number of {@link Batch} sections and one {@link End}. Each
+ * section is its length, the CRC-32C of its bytes, and those bytes. Numbers outside sections are
+ * big-endian.
  */
 public sealed interface Section {
   String MAGIC = "Keelson backup\n";

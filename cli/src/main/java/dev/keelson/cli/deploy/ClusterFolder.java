@@ -56,7 +56,12 @@ public record ClusterFolder(Path path) {
   public void noteNodesTaken(int lastNode) throws IOException {
     // A copy on read-only media gives out no numbers.
     if (Files.isWritable(authorityFolder())) {
-      Files.write(takenFile(), List.of(CertificateAuthority.nodeName(lastNode)), StandardOpenOption.CREATE, StandardOpenOption.APPEND, StandardOpenOption.SYNC);
+      Files.write(
+          takenFile(),
+          List.of(CertificateAuthority.nodeName(lastNode)),
+          StandardOpenOption.CREATE,
+          StandardOpenOption.APPEND,
+          StandardOpenOption.SYNC);
     }
   }
 

@@ -1,17 +1,16 @@
 package dev.keelson.cli.deploy;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.keelson.server.wire.Command;
-import java.util.stream.Stream;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.node.Node;
 import dev.keelson.server.node.NodeConfig;
 import dev.keelson.server.node.StartupException;
 import dev.keelson.server.node.disk.Disk;
+import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +21,7 @@ import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +35,13 @@ import org.slf4j.LoggerFactory;
  * @param awaitsRestore whether the database serves nobody until a backup is restored into it
  */
 public record FoundingTicket(
-    int format, String expires, List<Topology.Node> nodes, int shards, int replication, List<String> revoked, boolean awaitsRestore) {
+    int format,
+    String expires,
+    List<Topology.Node> nodes,
+    int shards,
+    int replication,
+    List<String> revoked,
+    boolean awaitsRestore) {
   public static final String FILE = "found-once.json";
 
   private static final Logger LOG = LoggerFactory.getLogger(FoundingTicket.class);
@@ -66,7 +72,8 @@ public record FoundingTicket(
 
   public static FoundingTicket of(List<Topology.Node> nodes, int shards, int replication) {
     Instant expires = Instant.now().plus(LIFE).truncatedTo(ChronoUnit.SECONDS);
-    return new FoundingTicket(FORMAT, expires.toString(), nodes, shards, replication, List.of(), false);
+    return new FoundingTicket(
+        FORMAT, expires.toString(), nodes, shards, replication, List.of(), false);
   }
 
   /** This ticket, for a database that takes over an earlier one's authority. */
@@ -114,7 +121,8 @@ public record FoundingTicket(
     if (Disk.isUsed(config.data())) {
       LOG.warn("Deleting {} unused, since {} already holds a node's data", file, config.data());
     } else {
-      long identity = Node.found(config, ticket.nodes, ticket.shards, ticket.replication, ticket.opening());
+      long identity =
+          Node.found(config, ticket.nodes, ticket.shards, ticket.replication, ticket.opening());
       LOG.info("Founded a new, empty database {}", HexFormat.of().toHexDigits(identity));
     }
     Files.delete(file);

@@ -83,7 +83,8 @@ class BackupFileTest {
 
   @Test
   void leavesNothingUnlessFinished() throws IOException {
-    try (BackupWriter writer = new BackupWriter(folder.resolve("backup"), HEADER, REVOKED, SILENT)) {
+    try (BackupWriter writer =
+        new BackupWriter(folder.resolve("backup"), HEADER, REVOKED, SILENT)) {
       writer.add(id(0, 0), new byte[2 << 20]);
       assertThat(folder.resolve("backup")).doesNotExist();
     }
@@ -105,7 +106,8 @@ class BackupFileTest {
   @Test
   void theLayoutChangesOnlyWithTheFormat() {
     assertThat(Section.FORMAT + " " + Section.CODEC.layout())
-        .isEqualTo("2 {1=(long long long long*), 2=((long bytes)*), 3=(long long (string long)*), 4=(string*)}");
+        .isEqualTo(
+            "2 {1=(long long long long*), 2=((long bytes)*), 3=(long long (string long)*), 4=(string*)}");
   }
 
   private static int after(byte[] file, int section) {

@@ -1,8 +1,8 @@
 package dev.keelson.client.internal;
 
-import dev.keelson.client.Database;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
+import dev.keelson.client.Database;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;

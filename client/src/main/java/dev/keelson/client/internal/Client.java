@@ -1,10 +1,10 @@
 package dev.keelson.client.internal;
 
-import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.Checkout;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.ClientStats;
 import dev.keelson.client.Database;
+import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.OpenTransaction;

@@ -1,7 +1,7 @@
 package dev.keelson.client.internal;
 
-import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.Checkout;
+import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LockedException;
 import dev.keelson.protocol.ObjectSet;

@@ -1,9 +1,9 @@
 package dev.keelson.client.internal;
 
-import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.ClientStats;
+import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.internal.Platform.Link;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;

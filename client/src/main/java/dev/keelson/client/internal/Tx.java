@@ -1,7 +1,7 @@
 package dev.keelson.client.internal;
 
-import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.ConflictException;
+import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.NoSuchObjectException;

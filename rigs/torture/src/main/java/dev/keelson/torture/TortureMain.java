@@ -11,6 +11,7 @@ import dev.keelson.torture.fault.Rig;
 import dev.keelson.torture.history.Clock;
 import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.HistoryFile;
+import dev.keelson.torture.restore.RestoreDrill;
 import dev.keelson.torture.workload.Fleet;
 import dev.keelson.torture.workload.Supervisor;
 import java.io.IOException;
@@ -37,6 +38,9 @@ import picocli.CommandLine.ScopeType;
     sortOptions = false)
 public final class TortureMain implements Callable<Integer> {
   private static final String DATASET = "torture";
+
+  /** The fault that follows the others, on a cluster of its own. */
+  private static final String RESTORE = "restore";
 
   @Option(
       names = "--faults",
@@ -73,7 +77,9 @@ public final class TortureMain implements Callable<Integer> {
   static final class FaultNames implements Iterable<String> {
     @Override
     public Iterator<String> iterator() {
-      return Arrays.stream(FaultKind.values()).map(FaultKind::label).iterator();
+      return Stream.concat(
+              Arrays.stream(FaultKind.values()).map(FaultKind::label), Stream.of(RESTORE))
+          .iterator();
     }
   }
 
@@ -96,7 +102,13 @@ public final class TortureMain implements Callable<Integer> {
         .log()
         .printf("Seed %d, %d nodes, %d replicas, in %s%n", workload.seed, nodes, replication, root);
     Path histories = root.resolve("history");
-    torture(root, histories, kinds);
+    try (HistoryFile history = new HistoryFile(histories, "supervisor", Clock.system())) {
+      torture(root, histories, history, kinds);
+      if (faults.contains("all") || faults.contains(RESTORE)) {
+        RestoreDrill.run(root.resolve(RESTORE), workload.seed, output.log())
+            .forEach(violation -> history.add(new Event.Incident(violation)));
+      }
+    }
     Report report = Checker.check(List.of(histories), Duration.ZERO);
     if (report.violations() == 0 && folder == null) {
       Disks.wipe(root);
@@ -105,10 +117,9 @@ public final class TortureMain implements Callable<Integer> {
     return output.print(report);
   }
 
-  private void torture(Path root, Path histories, List<FaultKind> kinds)
+  private void torture(Path root, Path histories, HistoryFile history, List<FaultKind> kinds)
       throws IOException, InterruptedException {
-    try (HistoryFile history = new HistoryFile(histories, "supervisor", Clock.system());
-        Rig rig = new Rig(root, nodes, replication)) {
+    try (Rig rig = new Rig(root, nodes, replication)) {
       history.add(new Event.Supervised());
       rig.start();
       ClientOptions options = ClientOptions.of(rig.addresses().toArray(String[]::new));
@@ -132,7 +143,7 @@ public final class TortureMain implements Callable<Integer> {
         Arrays.stream(FaultKind.values())
             .filter(kind -> name.equals("all") || name.equals(kind.label()))
             .toList();
-    if (named.isEmpty() && !name.equals("none")) {
+    if (named.isEmpty() && !name.equals("none") && !name.equals(RESTORE)) {
       throw new IllegalArgumentException(
           "There is no fault '"
               + name

@@ -1,14 +1,14 @@
 package dev.keelson.server.core;
 
-import dev.keelson.server.wire.Command;
-import java.util.Arrays;
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.sequencer.Layout;
+import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.LogSnapshot;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.WalRecord;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 

@@ -270,7 +270,11 @@ public final class Gateway implements Feed.Listener {
   private Reply describe() {
     Ledger ledger = feed.ledger();
     return new Reply.Described(
-        ledger.identity(), ledger.isRestoring(), feed.members(), ledger.nextPages(), List.copyOf(ledger.revoked()));
+        ledger.identity(),
+        ledger.isRestoring(),
+        feed.members(),
+        ledger.nextPages(),
+        List.copyOf(ledger.revoked()));
   }
 
   private void forward(Session session, long call, Request.Sequenced request) {

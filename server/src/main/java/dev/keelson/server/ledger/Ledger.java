@@ -1,8 +1,7 @@
 package dev.keelson.server.ledger;
 
-import java.util.stream.Stream;
-import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Topology;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * What the sequencer has decided so far. Each node has one as of the entry that it last applied,

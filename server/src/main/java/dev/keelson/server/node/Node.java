@@ -1,6 +1,5 @@
 package dev.keelson.server.node;
 
-import dev.keelson.server.wire.Command;
 import dev.keelson.server.core.Genesis;
 import dev.keelson.server.core.NodeCore;
 import dev.keelson.server.host.Host;
@@ -13,6 +12,7 @@ import dev.keelson.server.node.net.Addresses;
 import dev.keelson.server.node.net.Loop;
 import dev.keelson.server.node.net.Network;
 import dev.keelson.server.node.net.Tls;
+import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.WalRecord;
 import java.io.IOException;
@@ -63,7 +63,11 @@ public final class Node implements AutoCloseable {
    * @throws StartupException if the folder has been used or cannot be written
    */
   public static long found(
-      NodeConfig config, List<Topology.Node> nodes, int shards, int replication, Command... opening) {
+      NodeConfig config,
+      List<Topology.Node> nodes,
+      int shards,
+      int replication,
+      Command... opening) {
     long identity =
         config.database() == 0 ? new SecureRandom().nextLong(1, Long.MAX_VALUE) : config.database();
     WalRecord genesis = Genesis.create(identity, nodes, shards, replication, opening);

@@ -197,7 +197,8 @@ public final class Sequencer {
   private Reply beginRestore(long commitNumber) {
     if (!tip.ledger().isRestoring()) {
       if (tip.ledger().commitNumber() != commitNumber) {
-        return new Refused(Reason.INVALID, "This cluster is not empty: a client has just committed");
+        return new Refused(
+            Reason.INVALID, "This cluster is not empty: a client has just committed");
       }
       tip.log(new Command.Restoring(true));
     }
