@@ -5,6 +5,39 @@
     <format>tar.gz</format>
   </formats>
   <baseDirectory>keelson-${project.version}-client</baseDirectory>
+  <!-- "repository" is a Maven repository. The testkit needs the server, and each POM its parent. -->
+  <files>
+    <file>
+      <source>../pom.xml</source>
+      <outputDirectory>repository/dev/keelson/keelson/${project.version}</outputDirectory>
+      <destName>keelson-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../protocol/pom.xml</source>
+      <outputDirectory>repository/dev/keelson/keelson-protocol/${project.version}</outputDirectory>
+      <destName>keelson-protocol-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../client/pom.xml</source>
+      <outputDirectory>repository/dev/keelson/keelson-client/${project.version}</outputDirectory>
+      <destName>keelson-client-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../objects/pom.xml</source>
+      <outputDirectory>repository/dev/keelson/keelson-objects/${project.version}</outputDirectory>
+      <destName>keelson-objects-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../server/pom.xml</source>
+      <outputDirectory>repository/dev/keelson/keelson-server/${project.version}</outputDirectory>
+      <destName>keelson-server-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../testkit/pom.xml</source>
+      <outputDirectory>repository/dev/keelson/keelson-testkit/${project.version}</outputDirectory>
+      <destName>keelson-testkit-${project.version}.pom</destName>
+    </file>
+  </files>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
@@ -18,6 +51,14 @@
         <include>com.fasterxml.jackson.dataformat:jackson-dataformat-cbor</include>
       </includes>
     </dependencySet>
+    <dependencySet>
+      <outputDirectory>repository/dev/keelson/${artifact.artifactId}/${project.version}</outputDirectory>
+      <scope>test</scope>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes>
+        <include>dev.keelson:*</include>
+      </includes>
+    </dependencySet>
   </dependencySets>
   <moduleSets>
     <moduleSet>
@@ -26,6 +67,7 @@
         <include>dev.keelson:keelson-protocol</include>
         <include>dev.keelson:keelson-client</include>
         <include>dev.keelson:keelson-objects</include>
+        <include>dev.keelson:keelson-testkit</include>
       </includes>
       <binaries>
         <attachmentClassifier>sources</attachmentClassifier>
@@ -40,6 +82,7 @@
         <include>dev.keelson:keelson-protocol</include>
         <include>dev.keelson:keelson-client</include>
         <include>dev.keelson:keelson-objects</include>
+        <include>dev.keelson:keelson-testkit</include>
       </includes>
       <binaries>
         <attachmentClassifier>javadoc</attachmentClassifier>
