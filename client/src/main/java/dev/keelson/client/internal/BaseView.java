@@ -51,14 +51,14 @@ abstract class BaseView implements View {
 
   @Override
   public final byte @Nullable [] get(long id) {
-    try (var _ = viewLock.acquire()) {
+    try (var guard = viewLock.acquire()) {
       return find(id) ? at.copyOfValue() : null;
     }
   }
 
   @Override
   public final int read(long id, byte[] into) {
-    try (var _ = viewLock.acquire()) {
+    try (var guard = viewLock.acquire()) {
       if (!find(id)) {
         return -1;
       }
@@ -69,14 +69,14 @@ abstract class BaseView implements View {
 
   @Override
   public final <T> @Nullable T get(long id, Decoder<T> decoder) {
-    try (var _ = viewLock.acquire()) {
+    try (var guard = viewLock.acquire()) {
       return find(id) ? decode(id, decoder) : null;
     }
   }
 
   @Override
   public List<byte @Nullable []> getMany(long... ids) {
-    try (var _ = viewLock.acquire()) {
+    try (var guard = viewLock.acquire()) {
       List<byte @Nullable []> values = new ArrayList<>(ids.length);
       for (long id : ids) {
         values.add(get(id));
@@ -87,7 +87,7 @@ abstract class BaseView implements View {
 
   @Override
   public final long version(long id) {
-    try (var _ = viewLock.acquire()) {
+    try (var guard = viewLock.acquire()) {
       if (!isObject(id)) {
         return 0;
       }
@@ -98,7 +98,7 @@ abstract class BaseView implements View {
 
   @Override
   public final OptionalLong root(String name) {
-    try (var _ = viewLock.acquire()) {
+    try (var guard = viewLock.acquire()) {
       Long id = bucket(Roots.bucketOf(name)).get(name);
       return id == null ? OptionalLong.empty() : OptionalLong.of(id);
     }
@@ -106,7 +106,7 @@ abstract class BaseView implements View {
 
   @Override
   public final Map<String, Long> roots() {
-    try (var _ = viewLock.acquire()) {
+    try (var guard = viewLock.acquire()) {
       Map<String, Long> roots = new TreeMap<>();
       for (int slot = 0; slot < Ids.SLOTS; slot++) {
         roots.putAll(bucket(Ids.of(Ids.ROOT_PAGE, slot)));
@@ -140,7 +140,7 @@ abstract class BaseView implements View {
     T value = decoder.decode(at.copyOfValue());
     // A decoder that used the view made its value from more than this one version.
     if (holder != null && value != null && viewLock.reentries() == reentries && !isMutable(value)) {
-      try (var _ = session.lock()) {
+      try (var held = session.lock()) {
         cache.keepDecoded(id, number, decoder, value);
       }
     }

@@ -29,7 +29,7 @@ final class Bodies {
       if (outer == null) {
         running.remove(thread);
       } else if (outer instanceof Tx update) {
-        try (var _ = run.viewLock.acquire()) {
+        try (var guard = run.viewLock.acquire()) {
           update.dependOn(run.reads);
         }
       }

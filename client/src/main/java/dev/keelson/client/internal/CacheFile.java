@@ -154,7 +154,7 @@ final class CacheFile {
   private void save(boolean withIndex) {
     Cache cache;
     List<Page> pages;
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       cache = session.cache();
       pages = cache.pages();
       boolean small = pages.size() <= SMALL_INDEX_PAGES;
@@ -182,14 +182,14 @@ final class CacheFile {
 
   private void append(Cache cache, Page page) throws IOException {
     SavedPages.One record;
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       page.saved = true;
       record = capture(cache, page);
     }
     try {
       log.append(record);
     } catch (IOException e) {
-      try (var _ = session.lock()) {
+      try (var held = session.lock()) {
         page.saved = false;
       }
       throw e;
@@ -215,7 +215,7 @@ final class CacheFile {
   }
 
   private SavedPages.Index index(Cache cache) {
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       List<Page> pages = cache.byRecency();
       return new SavedPages.Index(
           cache.identity(),

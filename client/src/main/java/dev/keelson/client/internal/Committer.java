@@ -73,7 +73,7 @@ final class Committer {
       Locks.Claim claim = locks.claim(incarnation, tx.reads, tx.writes.ids());
       caller.checkTime();
       TxId id;
-      try (var _ = session.lock()) {
+      try (var held = session.lock()) {
         id = incarnation.takeId();
       }
       if (id == null) {
@@ -103,7 +103,7 @@ final class Committer {
           caller.pauseAfter(refused);
         }
         case Refused refused when refused.reason() == Reason.UNKNOWN_CLIENT -> {
-          try (var _ = session.lock()) {
+          try (var locked = session.lock()) {
             incarnation.onForgotten();
           }
         }
@@ -122,14 +122,14 @@ final class Committer {
   }
 
   Outcome resolve(Cache cache, Doubt doubt) {
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       if (doubt.identity() != cache.identity()) {
         return new Outcome.Unknown();
       }
     }
     return switch (new Caller(session, timeoutNanos).call(cache, new Request.Resolve(doubt.id()))) {
       case Reply.Committed(long number) -> new Outcome.Committed(number);
-      case Reply.Fenced _ -> new Outcome.Aborted();
+      case Reply.Fenced fenced -> new Outcome.Aborted();
       case Refused refused when refused.reason() != Reason.UNKNOWN_CLIENT ->
           throw Caller.exceptionFor(refused);
       default -> new Outcome.Unknown();
@@ -144,7 +144,7 @@ final class Committer {
     if (exchange.sent && (reply == null || reply instanceof Reply.Unknown)) {
       reply = settle(incarnation, commit.id(), onReply, caller);
     }
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       incarnation.settle(commit.id());
     }
     if (reply == null) {
@@ -167,7 +167,7 @@ final class Committer {
       failure = e;
     }
     InDoubtException inDoubt;
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       incarnation.retireLane();
       inDoubt = new InDoubtException(new Doubt(incarnation.cache.identity(), id).text());
     }

@@ -30,7 +30,7 @@ final class OfflinePins {
   /** Is called every few seconds while a session is open. Other time does not count as idle. */
   void expire(long nanos) {
     if (!clockSet || nanos - nowNanos > LONGEST_TICK_NANOS) {
-      usedAt.replaceAll((_, _) -> nanos);
+      usedAt.replaceAll((key, old) -> nanos);
     }
     clockSet = true;
     nowNanos = nanos;

@@ -14,7 +14,7 @@ final class OfflineView extends BaseView {
 
   OfflineView(Session session, Cache cache) {
     super(session, cache);
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       this.latest = cache.through();
       cache.offlinePins.renew(latest);
     }
@@ -22,7 +22,7 @@ final class OfflineView extends BaseView {
 
   @Override
   void locate(long id, Need need) {
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       page = cache.page(Ids.page(id));
       long number = page == null ? latest : Math.min(latest, page.verified());
       Copy copy = number < earliest ? null : cache.find(id, number);
@@ -43,7 +43,7 @@ final class OfflineView extends BaseView {
 
   @Override
   public long commitNumber() {
-    try (var _ = viewLock.acquire()) {
+    try (var guard = viewLock.acquire()) {
       earliest = latest;
       return latest;
     }

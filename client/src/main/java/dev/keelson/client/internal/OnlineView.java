@@ -47,7 +47,7 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
     super(session, cache);
     this.fetcher = fetcher;
     this.beganNanos = session.platform.nanoTime();
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       this.snapshot = cache.through();
       this.clock = cache.open(this);
     }
@@ -119,7 +119,7 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
 
   @Override
   public final List<byte @Nullable []> getMany(long... ids) {
-    try (var _ = viewLock.acquire()) {
+    try (var guard = viewLock.acquire()) {
       long stretchPages = Math.max(1, cache.budgetBytes() / STRETCH_SHARE / Limits.PAGE_FILL_BYTES);
       List<byte @Nullable []> values = new ArrayList<>(ids.length);
       while (values.size() < ids.length) {
@@ -143,7 +143,7 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
 
   @Override
   public final void prefetch(long... ids) {
-    try (var _ = viewLock.acquire()) {
+    try (var guard = viewLock.acquire()) {
       PageMasks wanted = new PageMasks();
       for (long id : ids) {
         want(wanted, id);
@@ -164,14 +164,14 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
 
   /** Ends the reading. Does nothing the second time. */
   final void endReading() {
-    try (var _ = viewLock.acquire()) {
+    try (var guard = viewLock.acquire()) {
       if (!ended) {
         ended = true;
         endedNanos = session.platform.nanoTime();
         pageId = NO_PAGE;
         page = null;
         fetched = null;
-        try (var _ = session.lock()) {
+        try (var held = session.lock()) {
           cache.close(this);
           session.counters.hits += hits;
           session.counters.misses += misses;

@@ -19,7 +19,7 @@ final class Reservation {
   static @Nullable Reservation await(Session session, Caller caller, Cache cache, Needs needs) {
     Reservation reservation = new Reservation(session);
     long start = session.platform.nanoTime();
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       session.leases.reservations.add(reservation.id);
     }
     boolean granted = false;
@@ -27,7 +27,7 @@ final class Reservation {
       granted = caller.call(cache, needs.request(reservation.id)) instanceof Reply.Done;
       return granted ? reservation : null;
     } finally {
-      try (var _ = session.lock()) {
+      try (var held = session.lock()) {
         session.counters.reservationWaitNanos += session.platform.nanoTime() - start;
       }
       if (!granted) {
@@ -43,7 +43,7 @@ final class Reservation {
 
   void onCommitAnswered() {
     ended = true;
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       session.leases.reservations.remove(id);
     }
   }
@@ -52,7 +52,7 @@ final class Reservation {
   void release() {
     if (!ended) {
       onCommitAnswered();
-      try (var _ = session.lock()) {
+      try (var held = session.lock()) {
         session.post(new Request.Release(id), null);
       }
       session.flush();

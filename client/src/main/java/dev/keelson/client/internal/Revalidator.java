@@ -28,7 +28,7 @@ final class Revalidator implements Session.Tenant {
   /** Waits at most this long for all pages to be checked. */
   void await(long patienceNanos) {
     Platform.Signal done = session.platform.newSignal();
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       if (!session.isOpen()) {
         return;
       }
@@ -37,7 +37,7 @@ final class Revalidator implements Session.Tenant {
     }
     session.flush();
     done.await(session.platform.nanoTime() + patienceNanos);
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       waiting.remove(done);
     }
   }

@@ -37,7 +37,7 @@ final class Runner {
 
   <T extends @Nullable Object> T read(Cache cache, Function<View, T> body) {
     Deadline deadline = client.fetcher.newDeadline();
-    try (var _ = readLimiter.enter(deadline)) {
+    try (var permit = readLimiter.enter(deadline)) {
       return read(cache, body, deadline);
     }
   }

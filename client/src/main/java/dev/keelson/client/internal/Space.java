@@ -49,7 +49,7 @@ final class Space {
   /** A page that is empty and that nobody else will ever be given. */
   long takeEmptyPage() {
     Request.Allocate request;
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       if (!empty.isEmpty()) {
         return empty.removeFirst();
       }
@@ -59,7 +59,7 @@ final class Space {
     }
     Reply.Allocated allocated =
         new Caller(session, timeoutNanos).call(cache, request, Reply.Allocated.class);
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       lastPage = allocated.firstPage();
       for (int i = 1; i < allocated.pages(); i++) {
         empty.add(allocated.firstPage() + i);
@@ -70,14 +70,14 @@ final class Space {
 
   /** Lends a page to one transaction, and returns its taken slots. Null if it is not open. */
   @Nullable Long borrow(long page) {
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       return open.remove(page);
     }
   }
 
   /** Opens a page to later transactions. One that is forgotten only takes no more objects. */
   void giveBack(long page, long takenSlots) {
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       open.put(page, takenSlots);
       if (open.size() > MAX_OPEN_PAGES) {
         open.pollFirstEntry();
@@ -87,15 +87,15 @@ final class Space {
 
   /** A page that has lately taken this one's overflow, or null. */
   @Nullable Long takeOverflow(long home) {
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       ArrayDeque<Long> pages = overflow.get(home);
       return pages == null ? null : pages.pollLast();
     }
   }
 
   void offerOverflow(long home, long page) {
-    try (var _ = session.lock()) {
-      ArrayDeque<Long> pages = overflow.computeIfAbsent(home, _ -> new ArrayDeque<>(1));
+    try (var held = session.lock()) {
+      ArrayDeque<Long> pages = overflow.computeIfAbsent(home, unused -> new ArrayDeque<>(1));
       if (pages.size() < MAX_PAGES_A_HOME) {
         pages.add(page);
       }

@@ -103,7 +103,7 @@ final class Watcher {
     } catch (KeelsonException | IllegalStateException e) {
       LOG.log(Level.DEBUG, "A watch will try again", e);
     } finally {
-      try (var _ = session.lock()) {
+      try (var held = session.lock()) {
         running = false;
         if (!tracked && !pollScheduled) {
           pollScheduled = true;
@@ -115,7 +115,7 @@ final class Watcher {
   }
 
   private void poll() {
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       pollScheduled = false;
       checkAll();
     }
@@ -133,7 +133,7 @@ final class Watcher {
     }
     PageMasks taken;
     PinnedView view;
-    try (var _ = session.lock()) { // Together, so that the suspects cover the snapshot.
+    try (var held = session.lock()) { // Together, so that the suspects cover the snapshot.
       taken = takeSuspects();
       view = new PinnedView(session, fetcher, cache, timeoutNanos);
     }
@@ -156,7 +156,7 @@ final class Watcher {
   }
 
   private PageMasks takeSuspects() {
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       PageMasks taken = suspects == null ? new PageMasks() : suspects;
       suspects = null;
       return taken;
@@ -169,7 +169,7 @@ final class Watcher {
    */
   private boolean survey(ObjectSet wanted, long snapshot, LongStream.Builder candidates) {
     boolean allTracked = true;
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       for (int i = 0; i < wanted.pageCount(); i++) {
         Page page = cache.page(wanted.page(i));
         boolean followed = page != null && page.isTracked();

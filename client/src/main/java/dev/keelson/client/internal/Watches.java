@@ -40,12 +40,12 @@ final class Watches implements Session.Tenant {
   Watch watch(Cache cache, ObjectSet objects, Consumer<List<Watch.Change>> listener) {
     long since = fetcher.sync(cache, fetcher.newDeadline());
     Watcher watcher = new Watcher(session, fetcher, timeoutNanos, objects, listener, cache, since);
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       add(watcher);
     }
     session.flush();
     return () -> {
-      try (var _ = session.lock()) {
+      try (var held = session.lock()) {
         remove(watcher);
       }
       session.flush();
@@ -53,7 +53,7 @@ final class Watches implements Session.Tenant {
   }
 
   void close() {
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       watchers.forEach(Watcher::stop);
       watchers.clear();
     }
@@ -101,7 +101,7 @@ final class Watches implements Session.Tenant {
     watchers.add(watcher);
     for (int i = 0; i < objects.pageCount(); i++) {
       long page = objects.page(i);
-      byPage.computeIfAbsent(page, _ -> new LinkedHashSet<>()).add(watcher);
+      byPage.computeIfAbsent(page, unused -> new LinkedHashSet<>()).add(watcher);
       setWatched(page, cache.watchedSlots(page) | objects.mask(i));
     }
     tellGateway();
