@@ -85,7 +85,7 @@ final class Fetcher {
     while (true) {
       Found found = latest[0];
       List<Ask> asks;
-      try (var _ = session.lock()) {
+      try (var held = session.lock()) {
         if (found == null) {
           found = look(cache, snapshot, id, false);
         }
@@ -114,7 +114,7 @@ final class Fetcher {
   PageMasks prefetch(Cache cache, long snapshot, PageMasks wanted) {
     PageMasks missed = new PageMasks();
     List<Ask> asks = new ArrayList<>();
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       for (int i = 0; i < wanted.pageCount(); i++) {
         Page page = cache.page(wanted.page(i));
         long slots = wanted.mask(i);
@@ -141,7 +141,7 @@ final class Fetcher {
   /** Has these pages tracked, as far as the gateway will. */
   void track(Cache cache, long snapshot, ObjectSet objects) {
     List<Ask> asks = new ArrayList<>();
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       for (int i = 0; i < objects.pageCount(); i++) {
         Page page = cache.page(objects.page(i));
         if (page == null || !page.isTracked()) {
@@ -173,7 +173,7 @@ final class Fetcher {
       Supplier<Deadline> deadlines,
       Consumer<Version> told) {
     List<Ask> asks = new ArrayList<>();
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       for (int i = 0; i < objects.pageCount(); i++) {
         Page page = cache.page(objects.page(i));
         asks.add(
@@ -208,7 +208,7 @@ final class Fetcher {
   }
 
   private @Nullable Copy deltaBase(Cache cache, long id) {
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       Page page = cache.page(Ids.page(id));
       return page == null ? null : page.head(Ids.slot(id)).deltaBase();
     }
@@ -279,7 +279,7 @@ final class Fetcher {
 
   private List<Ask> missingValues(Cache cache, long snapshot, PageMasks wanted, boolean alone) {
     List<Ask> asks = new ArrayList<>();
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       for (int i = 0; i < wanted.pageCount(); i++) {
         Page page = cache.page(wanted.page(i));
         if (page == null) {
@@ -303,7 +303,7 @@ final class Fetcher {
    * brought up in a call of their own, so that a dead shard among them delays nobody.
    */
   private void refreshOthers(Cache cache, long except) {
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       if (cache.isVoid() || !session.isOpen() || refreshingIn == session.counters.sessions) {
         return;
       }
@@ -336,7 +336,7 @@ final class Fetcher {
   }
 
   private void fetchAll(Cache cache, long snapshot, List<Ask> asks, Batching batching) {
-    fetchAll(cache, snapshot, asks, batching, this::newDeadline, _ -> {});
+    fetchAll(cache, snapshot, asks, batching, this::newDeadline, answer -> {});
   }
 
   private void fetchAll(
@@ -347,7 +347,7 @@ final class Fetcher {
       Supplier<Deadline> deadlines,
       Consumer<PageImage> told) {
     if (!asks.isEmpty()) {
-      try (var _ = session.lock()) {
+      try (var held = session.lock()) {
         session.counters.fetchWaits += Math.ceilDiv(asks.size(), batching.queries * batching.calls);
       }
     }

@@ -23,7 +23,7 @@ final class OldCopies {
   /** Keeps a copy that is current from its own number up to and including {@code until}. */
   void add(long id, Copy copy, long until) {
     Entry entry = new Entry(id, Copy.of(copy.number(), copy.exists(), copy.value()), until);
-    byId.computeIfAbsent(id, unused -> new ArrayDeque<>(1)).add(entry);
+    byId.computeIfAbsent(id, key -> new ArrayDeque<>(1)).add(entry);
     oldestFirst.add(entry);
     bytes += entry.weight();
   }

@@ -95,7 +95,7 @@ final class Space {
 
   void offerOverflow(long home, long page) {
     try (var held = session.lock()) {
-      ArrayDeque<Long> pages = overflow.computeIfAbsent(home, unused -> new ArrayDeque<>(1));
+      ArrayDeque<Long> pages = overflow.computeIfAbsent(home, key -> new ArrayDeque<>(1));
       if (pages.size() < MAX_PAGES_A_HOME) {
         pages.add(page);
       }

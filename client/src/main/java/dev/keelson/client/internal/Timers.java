@@ -27,7 +27,7 @@ final class Timers {
 
   synchronized void schedule(long delayNanos, Runnable task) {
     long due = dueNanos(System.nanoTime(), delayNanos);
-    List<Runnable> tasks = byDueNanos.computeIfAbsent(due, unused -> new ArrayList<>());
+    List<Runnable> tasks = byDueNanos.computeIfAbsent(due, key -> new ArrayList<>());
     tasks.add(task);
     if (tasks.size() == 1) {
       Thread.startVirtualThread(() -> fire(due));

@@ -101,7 +101,7 @@ final class Watches implements Session.Tenant {
     watchers.add(watcher);
     for (int i = 0; i < objects.pageCount(); i++) {
       long page = objects.page(i);
-      byPage.computeIfAbsent(page, unused -> new LinkedHashSet<>()).add(watcher);
+      byPage.computeIfAbsent(page, key -> new LinkedHashSet<>()).add(watcher);
       setWatched(page, cache.watchedSlots(page) | objects.mask(i));
     }
     tellGateway();
