@@ -138,7 +138,7 @@ public final class Client implements Database {
         cache -> {
           fetcher.sync(cache, fetcher.newDeadline());
           PinnedView view = new PinnedView(session, fetcher, cache, timeoutNanos);
-          try (var _ = session.lock()) {
+          try (var held = session.lock()) {
             session.postHeartbeat();
           }
           session.flush();
@@ -198,13 +198,13 @@ public final class Client implements Database {
   }
 
   void count(Consumer<Counters> change) {
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       change.accept(session.counters);
     }
   }
 
   Space spaceIn(Cache cache) {
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       if (cache.isVoid()) {
         throw new DatabaseReplacedException();
       } else if (space == null || space.isVoid()) {

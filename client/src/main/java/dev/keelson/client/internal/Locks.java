@@ -73,7 +73,7 @@ final class Locks implements Session.Tenant {
 
     @Override
     public boolean isHeld() {
-      try (var _ = session.lock()) {
+      try (var locked = session.lock()) {
         if (!open.contains(this) || incarnation.cache.isVoid()) {
           return false;
         }
@@ -106,7 +106,7 @@ final class Locks implements Session.Tenant {
     while (true) {
       Incarnation current = registrar.incarnation(cache, caller);
       Held held;
-      try (var _ = session.lock()) {
+      try (var locked = session.lock()) {
         held = new Held(ownerOr(current), ++lastLock, objects);
         open.add(held);
         updateLease();
@@ -115,7 +115,7 @@ final class Locks implements Session.Tenant {
       try {
         reply = caller.call(cache, new Request.Lock(held.incarnation.id, held.lock, objects));
       } finally {
-        try (var _ = session.lock()) {
+        try (var locked = session.lock()) {
           held.granted = reply instanceof Reply.Done;
           if (!held.granted) {
             open.remove(held);
@@ -125,7 +125,7 @@ final class Locks implements Session.Tenant {
         }
       }
       if (isRefused(reply, Reply.Reason.UNKNOWN_CLIENT)) {
-        try (var _ = session.lock()) {
+        try (var locked = session.lock()) {
           held.incarnation.onForgotten();
         }
       } else if (isRefused(reply, Reply.Reason.LOCK_LOST)) {
@@ -144,7 +144,7 @@ final class Locks implements Session.Tenant {
 
   /** The claim of a commit under this incarnation. It relies on the checkouts that it touches. */
   Claim claim(Incarnation current, PageMasks reads, PageMasks writes) {
-    try (var _ = session.lock()) {
+    try (var locked = session.lock()) {
       Incarnation locking = ownerOr(current);
       List<Held> relied = new ArrayList<>();
       for (Held held : open) {
@@ -165,7 +165,7 @@ final class Locks implements Session.Tenant {
    * the commit was on its way. The commit is then worth sending again, with a new claim.
    */
   boolean isOutdated(Claim claim, Reply.Refused refused) {
-    try (var _ = session.lock()) {
+    try (var locked = session.lock()) {
       return switch (refused.reason()) {
         case LOCK_LOST -> !open.containsAll(claim.relied);
         case LOCKED -> claim.owner != owner;
@@ -177,7 +177,7 @@ final class Locks implements Session.Tenant {
   /** Releases every lock, without waiting long for a cluster in which they will lapse anyway. */
   void close(long patienceNanos) {
     List<Held> all;
-    try (var _ = session.lock()) {
+    try (var locked = session.lock()) {
       all = List.copyOf(open);
     }
     long deadline = session.platform.nanoTime() + patienceNanos;
@@ -216,7 +216,7 @@ final class Locks implements Session.Tenant {
   }
 
   private void release(Held held, long patienceNanos) {
-    try (var _ = session.lock()) {
+    try (var locked = session.lock()) {
       if (!open.remove(held)) {
         return;
       }
@@ -225,7 +225,7 @@ final class Locks implements Session.Tenant {
     try {
       new Caller(session, patienceNanos).call(held.incarnation.cache, held.unlock());
     } catch (KeelsonException e) {
-      try (var _ = session.lock()) {
+      try (var locked = session.lock()) {
         releasing.add(held);
       }
     }

@@ -24,7 +24,7 @@ final class Registrar {
   Incarnation incarnation(Cache cache, Caller caller) {
     while (true) {
       Platform.Signal answered = null;
-      try (var _ = session.lock()) {
+      try (var held = session.lock()) {
         if (cache.isVoid()) {
           throw new DatabaseReplacedException();
         } else if (current != null && current.isUsable()) {
@@ -46,11 +46,11 @@ final class Registrar {
   private void ask(Cache cache, Caller caller) {
     try {
       long id = caller.call(cache, new Request.Register(), Reply.Registered.class).client();
-      try (var _ = session.lock()) {
+      try (var held = session.lock()) {
         current = new Incarnation(id, cache);
       }
     } finally {
-      try (var _ = session.lock()) {
+      try (var held = session.lock()) {
         asking = false;
         waiting.forEach(Platform.Signal::raise);
         waiting.clear();

@@ -72,7 +72,7 @@ class Run extends OnlineView {
   /** A run that stands never shows a stale number. A read-only one then stays at that number. */
   @Override
   public final long commitNumber() {
-    try (var _ = viewLock.acquire()) {
+    try (var guard = viewLock.acquire()) {
       if (!isConfirmed() && !isKnownStale()) {
         checkOpen();
         catchUp();
@@ -284,7 +284,7 @@ class Run extends OnlineView {
 
   /** Takes the lock, since the reading may have ended. */
   private void findNewer(Page cached, long slots) {
-    try (var _ = session.lock()) {
+    try (var held = session.lock()) {
       for (; slots != 0; slots &= slots - 1) {
         int slot = Long.numberOfTrailingZeros(slots);
         if (cached.number(slot) > snapshot()) {

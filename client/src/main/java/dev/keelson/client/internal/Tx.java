@@ -81,7 +81,7 @@ final class Tx extends Run implements OpenTransaction {
 
   @Override
   public long create(byte[] value, long near) {
-    try (var _ = viewLock.acquire()) {
+    try (var guard = viewLock.acquire()) {
       WriteSet.checkSize(value);
       return add(placement().near(near, value.length), value);
     }
@@ -89,7 +89,7 @@ final class Tx extends Run implements OpenTransaction {
 
   @Override
   public long createApart(byte[] value) {
-    try (var _ = viewLock.acquire()) {
+    try (var guard = viewLock.acquire()) {
       WriteSet.checkSize(value);
       return add(placement().apart(value.length), value);
     }
@@ -105,7 +105,7 @@ final class Tx extends Run implements OpenTransaction {
 
   @Override
   public void put(long id, byte[] value) {
-    try (var _ = viewLock.acquire()) {
+    try (var guard = viewLock.acquire()) {
       readExisting(id);
       writes.put(id, Write.Kind.PUT, value);
     }
@@ -113,7 +113,7 @@ final class Tx extends Run implements OpenTransaction {
 
   @Override
   public void overwrite(long id, byte[] value) {
-    try (var _ = viewLock.acquire()) {
+    try (var guard = viewLock.acquire()) {
       Write earlier = writes.get(id);
       if (!isObject(id) || !inspect(id).exists()) {
         readExisting(id); // Finding it absent is a read.
@@ -128,7 +128,7 @@ final class Tx extends Run implements OpenTransaction {
 
   @Override
   public void delete(long id) {
-    try (var _ = viewLock.acquire()) {
+    try (var guard = viewLock.acquire()) {
       readExisting(id);
       writes.put(id, Write.Kind.DELETE, NO_VALUE);
     }
@@ -151,7 +151,7 @@ final class Tx extends Run implements OpenTransaction {
   @Override
   public long commit() {
     client.bodies.checkOutside("commit");
-    try (var _ = viewLock.acquire()) {
+    try (var guard = viewLock.acquire()) {
       checkOpen();
       endBy(fetcher.newDeadline());
       long number = tryCommit(null);
@@ -164,7 +164,7 @@ final class Tx extends Run implements OpenTransaction {
 
   @Override
   public boolean isDoomed() {
-    try (var _ = viewLock.acquire()) {
+    try (var guard = viewLock.acquire()) {
       checkOpen();
       try {
         return isKnownStale() || !catchUp();
@@ -176,7 +176,7 @@ final class Tx extends Run implements OpenTransaction {
 
   @Override
   public void abort() {
-    try (var _ = viewLock.acquire()) {
+    try (var guard = viewLock.acquire()) {
       end(false);
     }
   }
@@ -184,7 +184,7 @@ final class Tx extends Run implements OpenTransaction {
   /** Only the application closes one, so nothing looks at what it read after this. */
   @Override
   public void close() {
-    try (var _ = viewLock.acquire()) {
+    try (var guard = viewLock.acquire()) {
       abort();
       if (seen != null) {
         cache.giveBack(reads);
@@ -270,7 +270,7 @@ final class Tx extends Run implements OpenTransaction {
 
   /** Makes the commit depend on objects that were read elsewhere, at this snapshot or later. */
   void dependOn(PageMasks objects) {
-    try (var _ = viewLock.acquire()) {
+    try (var guard = viewLock.acquire()) {
       checkOpen();
       countReads(objects.without(reads).size());
       reads.addAll(objects);
@@ -338,7 +338,7 @@ final class Tx extends Run implements OpenTransaction {
   }
 
   private void changeRoots(String name, Consumer<Map<String, Long>> change) {
-    try (var _ = viewLock.acquire()) {
+    try (var guard = viewLock.acquire()) {
       long id = Roots.bucketOf(name);
       Map<String, Long> before = bucket(id);
       Map<String, Long> after = new TreeMap<>(before);
