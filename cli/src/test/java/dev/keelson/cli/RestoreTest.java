@@ -122,6 +122,24 @@ class RestoreTest {
   }
 
   @Test
+  void nodesThatJoinedDuringASessionCountAgainstARehearsal() throws IOException {
+    Cluster real = cluster(1);
+    Database client = connect(real.options().withTimeout(BRIEF));
+    client.write(tx -> tx.create(VALUE));
+    Path file = backup(real);
+    try (Admin admin = Admin.connect(real.options())) {
+      List<String> added = addresses(2);
+      admin.addNode(11, added.get(0), "");
+      admin.addNode(12, added.get(1), "");
+    }
+    client.read(View::commitNumber);
+    real.stop();
+    keelson("restore", file, successor(real, real.addresses).at()).succeeds();
+    assertThatThrownBy(() -> client.write(tx -> tx.create(VALUE)))
+        .isInstanceOf(UnavailableException.class);
+  }
+
+  @Test
   void aClientThatStaysUpSeesOnlyTheWholeRestore() throws Exception {
     Cluster old = cluster(1);
     Database client = connect(old.options());

@@ -98,6 +98,10 @@ public sealed interface Reply {
       List<String> revoked)
       implements Reply {}
 
+  /** Sent unasked: the nodes' addresses, which have changed since the {@link Welcome}. */
+  @Tag(29)
+  record Members(List<String> gateways) implements Reply {}
+
   /** Why a request was refused. */
   enum Reason {
     /** A leader changed or a shard did not answer. Try again soon, through the same gateway. */

@@ -317,6 +317,8 @@ final class Session {
     sendQueued();
     if (reply instanceof Reply.Redirect nearer) {
       from.nearer = nearer.address();
+    } else if (reply instanceof Reply.Members members && from.open) {
+      learn(from, members.gateways());
     }
     if (from.nearer != null && sent.isEmpty() && gateways.follow(from.nearer)) {
       drop(from, "it referred the client to " + from.nearer, false);
@@ -358,13 +360,17 @@ final class Session {
     denial = null;
     movedAtNanos = platform.nanoTime();
     counters.sessions++;
-    gateways.onOpened(from.address, welcome.gateways());
-    succession.onOpened(welcome.gateways());
+    learn(from, welcome.gateways());
     tenants.forEach(Tenant::onOpened);
     if (counters.sessions > 1) {
       postHeartbeat();
     }
     sendQueued();
+  }
+
+  private void learn(Connection from, List<String> members) {
+    gateways.onOpened(from.address, members);
+    succession.onOpened(members);
   }
 
   private void drop(Connection gone, String reason, boolean denied) {

@@ -53,6 +53,7 @@ public final class Gateway implements Feed.Listener {
   private final Revocations revocations;
   private final Period housekeeping = new Period(1_000_000);
   private final Period fading = new Period(10_000_000);
+  private List<String> announcedGateways = List.of();
   private boolean draining;
 
   public Gateway(
@@ -119,9 +120,7 @@ public final class Gateway implements Feed.Listener {
     sessions.closeAll(session -> session.open, Counter.SESSIONS_DROPPED);
   }
 
-  /**
-   * A workstation learns the nodes when its session opens, and this may be the last that it knows.
-   */
+  /** A workstation needs the current nodes to fail over, and to tell a restore from a rehearsal. */
   @Override
   public void onRearranged() {
     boolean wasDraining = draining;
@@ -130,6 +129,19 @@ public final class Gateway implements Feed.Listener {
     if (draining && !wasDraining) {
       sessions.closeAll(session -> session.open, Counter.SESSIONS_DROPPED);
     }
+    if (!gateways().equals(announcedGateways)) {
+      announcedGateways = gateways();
+      for (Session session : sessions.all().stream().filter(one -> one.open).toList()) {
+        sessions.tell(session, new Reply.Members(announcedGateways));
+      }
+    }
+  }
+
+  private List<String> gateways() {
+    return feed.ledger().topology().nodes().stream()
+        .filter(node -> !node.draining())
+        .map(Topology.Node::address)
+        .toList();
   }
 
   @Override
@@ -331,12 +343,7 @@ public final class Gateway implements Feed.Listener {
           boolean trusted =
               request.identity() == ledger.identity()
                   && ledger.descendsFrom(request.epoch(), request.number());
-          List<String> gateways =
-              ledger.topology().nodes().stream()
-                  .filter(node -> !node.draining())
-                  .map(Topology.Node::address)
-                  .toList();
-          sessions.answer(session, call, new Reply.Welcome(ledger.identity(), trusted, gateways));
+          sessions.answer(session, call, new Reply.Welcome(ledger.identity(), trusted, gateways()));
         });
   }
 
