@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -14,34 +15,96 @@ import org.jspecify.annotations.Nullable;
  * The file whose replacement commits a checkpoint or a merge: a version byte, this record, and a
  * CRC32C.
  *
- * @param runs all that hold objects, the newest of an extent first
+ * @param runs all that hold objects, the newest of an extent first, and the archives
  * @param cut where the log that the checkpoint does not cover begins
  * @param state the logic's, or null before the first checkpoint
  */
 public record CheckpointRecord(List<Place> runs, LogPosition cut, byte @Nullable [] state) {
-  /** Where a run is. Its index says the rest. */
-  public record Place(long extent, long table, long indexOffset, int blocks) {}
+  /**
+   * Where a run or an archive is in its table.
+   *
+   * @param extent an archive's is the first of its region
+   * @param indexOffset where its blocks end, and its index or directory begins
+   * @param newest its highest commit number
+   */
+  public record Place(
+      Kind kind,
+      long extent,
+      long table,
+      long offset,
+      long indexOffset,
+      int indexBytes,
+      int blocks,
+      long newest) {
+    long end() {
+      return indexOffset + indexBytes;
+    }
+
+    long bytes() {
+      return end() - offset;
+    }
+
+    boolean mayHoldValues() {
+      return kind == Kind.VALUES || kind == Kind.FORMAT_3;
+    }
+  }
+
+  /** What is at a place. */
+  public enum Kind {
+    /** A run as data folder format 3 wrote it. */
+    FORMAT_3,
+    VALUES,
+    /** A run in which every object is deleted. */
+    DELETIONS,
+    ARCHIVE
+  }
+
+  /** The runs of a {@link DeletionArchive}. */
+  public record Directory(List<Place> runs) {
+    static final Codec<Directory> CODEC = Codec.of(Directory.class);
+  }
+
+  /** The record of data folder format 3, which left more to a run's index. */
+  public record Format3(List<Format3Place> runs, LogPosition cut, byte @Nullable [] state) {}
+
+  /** Where a run of format 3 is. */
+  public record Format3Place(long extent, long table, long indexOffset, int blocks) {
+    /** Reads the index for the rest. */
+    private Place complete(Tables tables) throws IOException {
+      RunIndex index = RunIndex.read(tables.get(table), with(0, 0));
+      return with(index.offset(0), index.newest());
+    }
+
+    private Place with(long offset, long newest) {
+      int indexBytes = blocks * RunIndex.BLOCK_BYTES + Table.CHECKSUM_BYTES;
+      return new Place(
+          Kind.FORMAT_3, extent, table, offset, indexOffset, indexBytes, blocks, newest);
+    }
+  }
 
   static final CheckpointRecord NONE = new CheckpointRecord(List.of(), LogPosition.START, null);
 
-  private static final byte VERSION = 2;
+  private static final byte VERSION = 3;
+  private static final byte FORMAT_3_VERSION = 2;
   private static final Codec<CheckpointRecord> CODEC = Codec.of(CheckpointRecord.class);
 
-  static CheckpointRecord read(Path file) throws IOException {
+  static CheckpointRecord read(Path file, Tables tables) throws IOException {
     if (!Files.exists(file)) {
       throw UnusableFolderException.damaged(file, "it is missing");
     }
     byte[] bytes = Files.readAllBytes(file);
     int end = bytes.length - Integer.BYTES;
-    if (end < 1 || bytes[0] != VERSION || ByteBuffer.wrap(bytes).getInt(end) != crc(bytes, end)) {
+    if (end < 1 || (bytes[0] != VERSION && bytes[0] != FORMAT_3_VERSION) || ByteBuffer.wrap(bytes).getInt(end) != crc(bytes, end)) {
       throw UnusableFolderException.damaged(file, "its checksum is wrong");
+    } else if (bytes[0] == VERSION) {
+      return CODEC.decode(bytes, 1, end - 1);
     }
-    return CODEC.decode(bytes, 1, end - 1);
-  }
-
-  /** The heap that the runs' indexes take. */
-  long indexBytes() {
-    return runs.stream().mapToLong(Place::blocks).sum() * Run.INDEX_ENTRY_BYTES;
+    Format3 old = Codec.of(Format3.class).decode(bytes, 1, end - 1);
+    List<Place> runs = new ArrayList<>();
+    for (Format3Place run : old.runs()) {
+      runs.add(run.complete(tables));
+    }
+    return new CheckpointRecord(runs, old.cut(), old.state());
   }
 
   void write(Path file) throws IOException {

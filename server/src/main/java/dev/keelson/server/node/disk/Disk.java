@@ -71,6 +71,9 @@ public final class Disk implements Closeable {
   private volatile List<Measure> storeGauges = List.of();
   private volatile long joinedDatabase;
 
+  /** How much had been logged when the last stored checkpoint began. */
+  private volatile long storedLogBytes;
+
   private Disk(
       Settings settings,
       DataFolder folder,
@@ -82,9 +85,9 @@ public final class Disk implements Closeable {
     this.folder = folder;
     this.store = store;
     device = Files.getFileStore(folder.path());
-    space = measureSpace();
     recoveredLog = new RecoveredLog(folder.log(), store.last().cut());
     log = new WriteAheadLog(folder.log(), recoveredLog, settings.layout(), onDurable, halt);
+    space = measureSpace();
     checkpointing = new Worker("keelson-checkpoint", this::storeCheckpoints, halt);
     merging = new Worker("keelson-merge", this::merge, halt);
     watching = new Worker("keelson-disk-watch", this::watch, halt);
@@ -113,7 +116,7 @@ public final class Disk implements Closeable {
     DataFolder folder = claim(settings, List.of());
     ObjectStore store = null;
     try {
-      store = ObjectStore.open(folder.store(), Runtime.getRuntime().maxMemory());
+      store = ObjectStore.open(folder.store(), StoreLimits.ofThisProcess());
       return new Disk(settings, folder, store, onDurable, halt);
     } catch (IOException | RuntimeException e) {
       if (store != null) {
@@ -169,7 +172,7 @@ public final class Disk implements Closeable {
   }
 
   public boolean isFull() {
-    return space.isFull();
+    return space.isFull() || store.isCrowded();
   }
 
   public long storedBytes(int shard) {
@@ -233,7 +236,9 @@ public final class Disk implements Closeable {
       next.endOfStep().get();
       Job job = next.job();
       long start = System.nanoTime();
+      long loggedBytes = log.totals().bytes();
       store.store(job.checkpoint(), job.cut().get());
+      storedLogBytes = loggedBytes;
       log.discardBefore(job.cut().get());
       checkpoints.incrementAndGet();
       checkpointNanos.addAndGet(System.nanoTime() - start);
@@ -250,23 +255,29 @@ public final class Disk implements Closeable {
   }
 
   private Space measureSpace() throws IOException {
-    return Space.measure(folder, store, device, settings.limitBytes());
+    return Space.measure(folder, store, device, settings.limitBytes(), log.totals().bytes() - storedLogBytes);
   }
 
   private void watch() throws IOException, InterruptedException {
     for (boolean wasFull = false; ; Thread.sleep(WATCH_PERIOD)) {
       Space now = measureSpace();
       space = now;
-      if (now.isFull() && !wasFull) {
+      boolean full = isFull();
+      if (full && !wasFull && !now.isFull()) {
+        LOG.warn(
+            "Node {} refuses new writes: its heap is too small for this much data. Delete some,"
+                + " add a node, or give it more memory",
+            settings.node());
+      } else if (full && !wasFull) {
         LOG.warn(
             "Node {} refuses new writes: its data takes {} MiB, and its disk has {} MiB free",
             settings.node(),
             now.usedBytes() >> 20,
             now.freeBytes() >> 20);
-      } else if (wasFull && !now.isFull()) {
+      } else if (wasFull && !full) {
         LOG.info("Node {} has room for new writes again", settings.node());
       }
-      wasFull = now.isFull();
+      wasFull = full;
       storeGauges = store.gauges();
       if (joinedDatabase != 0) {
         FullDisk.outlast("the folder's marker", () -> folder.belongTo(joinedDatabase));

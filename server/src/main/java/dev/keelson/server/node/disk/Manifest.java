@@ -2,6 +2,7 @@ package dev.keelson.server.node.disk;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.node.disk.CheckpointRecord.Place;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -9,19 +10,32 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The runs that make up the store at one moment: a stack for each extent, newest first. */
+/**
+ * The runs that make up the store at one moment: a stack for each extent, newest first, and below
+ * the stacks a {@link DeletionArchive} for some regions.
+ */
 final class Manifest {
-  static final Manifest EMPTY = new Manifest(new TreeMap<>());
+  static final Manifest EMPTY = new Manifest(new TreeMap<>(), new TreeMap<>());
 
   private final NavigableMap<Long, List<Run>> stacks;
+  private final NavigableMap<Long, DeletionArchive> archives;
   private final Map<Integer, Long> shardBytes = new HashMap<>();
 
-  private Manifest(NavigableMap<Long, List<Run>> stacks) {
+  private Manifest(
+      NavigableMap<Long, List<Run>> stacks, NavigableMap<Long, DeletionArchive> archives) {
     this.stacks = stacks;
-    runs().forEach(run -> shardBytes.merge(shardOf(run.extent()), run.bytes(), Long::sum));
+    this.archives = archives;
+    places().forEach(place -> shardBytes.merge(shardOf(place.extent()), place.bytes(), Long::sum));
+  }
+
+  static int shardOf(long extent) {
+    return Ids.shard(Run.firstIdOf(extent));
   }
 
   /** In order of extent. */
@@ -33,6 +47,22 @@ final class Manifest {
     return stacks().stream().flatMap(List::stream);
   }
 
+  Collection<DeletionArchive> archives() {
+    return archives.values();
+  }
+
+  @Nullable DeletionArchive archiveOf(long extent) {
+    return archives.isEmpty() ? null : archives.get(DeletionArchive.regionOf(extent));
+  }
+
+  Stream<Place> places() {
+    return Stream.concat(runs().map(Run::place), archives().stream().map(DeletionArchive::place));
+  }
+
+  Stream<Table> tables() {
+    return Stream.concat(runs().map(Run::table), archives().stream().map(DeletionArchive::table));
+  }
+
   long bytes() {
     return shardBytes.values().stream().mapToLong(Long::longValue).sum();
   }
@@ -41,13 +71,26 @@ final class Manifest {
     return shardBytes.getOrDefault(shard, 0L);
   }
 
-  void scan(long fromId, long toId, long since, ObjectVisitor visitor) {
+  /**
+   * Visits, in order, the objects from one id up to but not including another.
+   *
+   * @param wanted tells the runs and archives that hold something of interest. The others are read
+   *     only as far as they hide something.
+   */
+  void scan(long fromId, long toId, long since, Predicate<Place> wanted, ObjectVisitor visitor) {
     if (fromId >= toId) {
       return;
     }
-    for (List<Run> stack :
-        stacks.subMap(Run.extentOf(fromId), Run.extentOf(toId - 1) + 1).values()) {
-      if (!Overlay.scan(stack, fromId, toId, since, visitor)) {
+    long last = Run.extentOf(toId - 1);
+    for (long extent = Run.extentOf(fromId);
+        extent <= last;
+        extent = extent == last ? last + 1 : nextExtent(extent + 1, wanted)) {
+      List<Run> stack = stacks.getOrDefault(extent, List.of());
+      if (wantedArchive(extent, wanted) instanceof DeletionArchive archive) {
+        stack = concat(stack, List.of(archive.run(extent)));
+      }
+      stack = downToLast(wanted, stack);
+      if (!stack.isEmpty() && !Overlay.scan(stack, fromId, toId, since, visitor)) {
         return;
       }
     }
@@ -55,44 +98,104 @@ final class Manifest {
 
   boolean isAtHand(long page, long since) {
     long id = Ids.of(page, 0);
-    return Overlay.isAtHand(stacks.getOrDefault(Run.extentOf(id), List.of()), id, since);
+    long extent = Run.extentOf(id);
+    Predicate<Place> wanted = place -> place.newest() > since;
+    List<Run> stack = stacks.getOrDefault(extent, List.of());
+    if (wantedArchive(extent, wanted) instanceof DeletionArchive archive) {
+      if (!(archive.cachedRun(extent) instanceof Run archived)) {
+        return false;
+      }
+      stack = concat(stack, List.of(archived));
+    }
+    return Overlay.isAtHand(downToLast(wanted, stack), id, since);
   }
 
   /** Puts runs on top of their stacks, the last one first. */
   Manifest with(List<Run> newestFirst) {
     NavigableMap<Long, List<Run>> next = new TreeMap<>(stacks);
     for (Run run : newestFirst.reversed()) {
-      next.merge(
-          run.extent(),
-          List.of(run),
-          (older, newer) -> Stream.concat(newer.stream(), older.stream()).toList());
+      next.merge(run.extent(), List.of(run), (older, newer) -> concat(newer, older));
     }
-    return new Manifest(next);
+    return new Manifest(next, archives);
   }
 
   Manifest without(List<Integer> shards) {
-    NavigableMap<Long, List<Run>> next = new TreeMap<>(stacks);
-    next.keySet().removeIf(extent -> shards.contains(shardOf(extent)));
-    return new Manifest(next);
+    NavigableMap<Long, List<Run>> nextStacks = new TreeMap<>(stacks);
+    NavigableMap<Long, DeletionArchive> nextArchives = new TreeMap<>(archives);
+    nextStacks.keySet().removeIf(extent -> shards.contains(shardOf(extent)));
+    nextArchives.keySet().removeIf(region -> shards.contains(shardOf(region)));
+    return new Manifest(nextStacks, nextArchives);
   }
 
-  /** Puts each merged run in the place of those that it was made from, if they are here. */
-  Manifest replacing(List<List<Run>> sources, List<Run> merged) {
+  /** Puts what each merge made in the place of the runs that it was made from, if they are here. */
+  Manifest replacing(List<Merge> merges, List<List<Run>> made) {
     NavigableMap<Long, List<Run>> next = new TreeMap<>(stacks);
-    for (int i = 0; i < merged.size(); i++) {
-      Run run = merged.get(i);
-      List<Run> stack = new ArrayList<>(next.getOrDefault(run.extent(), List.of()));
-      int at = Collections.indexOfSubList(stack, sources.get(i));
-      if (at >= 0) {
-        stack.removeAll(sources.get(i));
-        stack.add(at, run);
-        next.put(run.extent(), List.copyOf(stack));
+    for (int i = 0; i < merges.size(); i++) {
+      replace(next, merges.get(i).runs(), made.get(i));
+    }
+    return new Manifest(next, archives);
+  }
+
+  /**
+   * Puts a region's new archive in the place of its old one and of these runs. Nothing changes if
+   * their shard has been dropped meanwhile.
+   */
+  Manifest archiving(List<List<Run>> sources, DeletionArchive archive) {
+    NavigableMap<Long, List<Run>> nextStacks = new TreeMap<>(stacks);
+    for (List<Run> runs : sources) {
+      if (!replace(nextStacks, runs, List.of())) {
+        return this;
       }
     }
-    return new Manifest(next);
+    NavigableMap<Long, DeletionArchive> nextArchives = new TreeMap<>(archives);
+    nextArchives.put(archive.place().extent(), archive);
+    return new Manifest(nextStacks, nextArchives);
   }
 
-  private static int shardOf(long extent) {
-    return Ids.shard(Run.firstIdOf(extent));
+  Manifest withArchives(List<DeletionArchive> added) {
+    NavigableMap<Long, DeletionArchive> next = new TreeMap<>(archives);
+    added.forEach(archive -> next.put(archive.place().extent(), archive));
+    return new Manifest(stacks, next);
+  }
+
+  private @Nullable DeletionArchive wantedArchive(long extent, Predicate<Place> wanted) {
+    DeletionArchive archive = archiveOf(extent);
+    return archive != null && archive.has(extent) && wanted.test(archive.place()) ? archive : null;
+  }
+
+  /** The first extent from this one upwards that holds something, or {@link Long#MAX_VALUE}. */
+  private long nextExtent(long from, Predicate<Place> wanted) {
+    long next = Objects.requireNonNullElse(stacks.ceilingKey(from), Long.MAX_VALUE);
+    for (DeletionArchive archive :
+        archives.subMap(DeletionArchive.regionOf(from), next).values()) {
+      if (wanted.test(archive.place()) && archive.nextExtent(from) < next) {
+        return archive.nextExtent(from);
+      }
+    }
+    return next;
+  }
+
+  private static List<Run> downToLast(Predicate<Place> wanted, List<Run> stack) {
+    int end = stack.size();
+    while (end > 0 && !wanted.test(stack.get(end - 1).place())) {
+      end--;
+    }
+    return stack.subList(0, end);
+  }
+
+  private static boolean replace(Map<Long, List<Run>> stacks, List<Run> old, List<Run> made) {
+    long extent = old.getFirst().extent();
+    List<Run> stack = new ArrayList<>(stacks.getOrDefault(extent, List.of()));
+    int at = Collections.indexOfSubList(stack, old);
+    if (at >= 0) {
+      stack.subList(at, at + old.size()).clear();
+      stack.addAll(at, made);
+      stacks.compute(extent, (_, _) -> stack.isEmpty() ? null : List.copyOf(stack));
+    }
+    return at >= 0;
+  }
+
+  private static List<Run> concat(List<Run> newer, List<Run> older) {
+    return Stream.concat(newer.stream(), older.stream()).toList();
   }
 }

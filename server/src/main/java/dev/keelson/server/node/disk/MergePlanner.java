@@ -6,7 +6,9 @@ import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,7 @@ import java.util.Set;
  *
  * <p>Waste is tolerated in proportion to the free room, since it saves rewriting. There are two
  * kinds: versions that newer runs hide, and the parts of tables whose runs have been merged away.
+ * Once the disk has been full, nearly all of it is cleared, so that deleting makes room.
  */
 final class MergePlanner {
   /** A tier is kept to this many runs, since a page may have to be read from each. */
@@ -36,21 +39,31 @@ final class MergePlanner {
 
   private static final double MAX_WASTE = 1;
 
+  /** Gathering keeps the number of files in proportion to the data, however light the load. */
+  static final int MAX_SMALL_TABLES = 64;
+
+  private static final long SMALL_TABLE_BYTES = TABLE_BYTES / 4;
+  private static final int MAX_GATHERED_TABLES = 4096;
+
+  /** The share of a table that must be waste for {@link #reclaim} to rewrite it. */
+  private static final double RECLAIMED_WASTE = 0.02;
+
   private final Space space;
   private final double waste;
   private final Set<Run> used = new HashSet<>();
   private final List<List<Run>> tiers = new ArrayList<>();
+  private final Map<Table, List<Run>> tables;
 
-  /** What each tier would take once merged. Most tiers stay as they are from plan to plan. */
-  private final Map<List<Run>, Long> mergedBytes;
+  /** By tier, what a merge would drop of each run. Most tiers stay the same from plan to plan. */
+  private final Map<List<Run>, long[]> wastedBytes;
 
   /** Takes over, and updates, what earlier plans worked out. */
   MergePlanner(
       Manifest manifest,
       Collection<Manifest> pictures,
       Space space,
-      Map<List<Run>, Long> mergedBytes) {
-    this.mergedBytes = mergedBytes;
+      Map<List<Run>, long[]> wastedBytes) {
+    this.wastedBytes = wastedBytes;
     this.space = space;
     waste = Math.clamp(space.roomBytes() / (2.0 * manifest.bytes() + 1), MIN_WASTE, MAX_WASTE);
     Set<Run> tops = new HashSet<>();
@@ -67,7 +80,8 @@ final class MergePlanner {
         }
       }
     }
-    mergedBytes.keySet().retainAll(new HashSet<>(tiers));
+    tables = used.stream().collect(groupingBy(Run::table));
+    wastedBytes.keySet().retainAll(new HashSet<>(tiers));
   }
 
   /** How many runs too many the deepest tier has. */
@@ -82,18 +96,41 @@ final class MergePlanner {
   }
 
   /** A merge that is due and fits the disk, or nothing. Extents take turns, after this one. */
-  List<List<Run>> next(long lastExtent) {
-    List<List<Run>> merge = clearTable();
+  List<Merge> next(long lastExtent) {
+    List<Merge> merge = clearTable();
     double bloat = dueBloat();
     if (merge.isEmpty()) {
       merge = mergeTiersAfter(lastExtent, bloat);
     }
-    return merge.isEmpty() && lastExtent >= 0 ? mergeTiersAfter(-1, bloat) : merge;
+    if (merge.isEmpty() && lastExtent >= 0) {
+      merge = mergeTiersAfter(-1, bloat);
+    }
+    return merge.isEmpty() ? gatherSmallTables() : merge;
+  }
+
+  /**
+   * Rewrites the table with the largest share of waste, or nothing. That never needs more room than
+   * the table takes, however large its extents are.
+   */
+  List<Merge> reclaim() {
+    Map<Table, Long> left = new HashMap<>();
+    tables.forEach((table, runs) -> left.put(table, bytesOf(runs)));
+    for (List<Run> tier : tiers) {
+      long[] wasted = wastedBytes(tier);
+      for (int i = 0; i < wasted.length; i++) {
+        left.merge(tier.get(i).table(), -wasted[i], Long::sum);
+      }
+    }
+    return left.entrySet().stream()
+        .filter(table -> table.getValue() <= table.getKey().bytes() * (1 - RECLAIMED_WASTE))
+        .filter(table -> table.getValue() <= space.freeBytes())
+        .min(comparingDouble(table -> (double) table.getValue() / table.getKey().bytes()))
+        .map(table -> rewrite(Set.of(table.getKey())))
+        .orElse(List.of());
   }
 
   /** Copies what is left of the emptiest table, so that it can be deleted. */
-  private List<List<Run>> clearTable() {
-    Map<Table, List<Run>> tables = used.stream().collect(groupingBy(Run::table));
+  private List<Merge> clearTable() {
     if (tables.keySet().stream().mapToLong(Table::bytes).sum() <= bytesOf(used) * (1 + waste)) {
       return List.of();
     }
@@ -101,9 +138,46 @@ final class MergePlanner {
         tables.values().stream()
             .min(comparingDouble(runs -> (double) bytesOf(runs) / runs.getFirst().table().bytes()))
             .orElseThrow();
-    return fits(bytesOf(left))
-        ? left.stream().sorted(comparingLong(Run::extent)).map(List::of).toList()
-        : List.of();
+    return fits(bytesOf(left)) ? rewrite(Set.of(left.getFirst().table())) : List.of();
+  }
+
+  /** Copies the smallest tables into one, if there are too many small ones. */
+  private List<Merge> gatherSmallTables() {
+    List<Table> small =
+        tables.keySet().stream()
+            .filter(table -> table.bytes() < SMALL_TABLE_BYTES)
+            .sorted(comparingLong(Table::bytes))
+            .toList();
+    if (small.size() <= MAX_SMALL_TABLES) {
+      return List.of();
+    }
+    Set<Table> gathered = new HashSet<>();
+    long bytes = 0;
+    int most = Math.min(small.size() - MAX_SMALL_TABLES / 2, MAX_GATHERED_TABLES);
+    for (Table table : small.subList(0, most)) {
+      bytes += table.bytes();
+      if (bytes <= TABLE_BYTES && fits(bytes)) {
+        gathered.add(table);
+      }
+    }
+    return gathered.size() > 1 ? rewrite(gathered) : List.of();
+  }
+
+  /** Copies each run of these tables, without what its tier hides of it. */
+  private List<Merge> rewrite(Set<Table> sources) {
+    Map<Run, List<Run>> above = new HashMap<>();
+    for (List<Run> tier : tiers) {
+      for (int i = 1; i < tier.size(); i++) {
+        if (sources.contains(tier.get(i).table())) {
+          above.put(tier.get(i), tier.subList(0, i));
+        }
+      }
+    }
+    return used.stream()
+        .filter(run -> sources.contains(run.table()))
+        .sorted(comparingLong(Run::extent))
+        .map(run -> new Merge(List.of(run), above.getOrDefault(run, List.of())))
+        .toList();
   }
 
   /**
@@ -123,20 +197,20 @@ final class MergePlanner {
     return Math.clamp(worst, 1 + waste, 1 + MAX_WASTE);
   }
 
-  private List<List<Run>> mergeTiersAfter(long lastExtent, double bloat) {
+  private List<Merge> mergeTiersAfter(long lastExtent, double bloat) {
     long mostBytes = Math.min(TABLE_BYTES, space.roomBytes() / 4);
-    List<List<Run>> merge = new ArrayList<>();
+    List<Merge> merge = new ArrayList<>();
     long bytes = 0;
     long extent = lastExtent;
     for (List<Run> tier : tiers) {
       List<Run> due =
-          tier.size() > 1 && tier.getFirst().extent() > extent ? dueIn(tier, bloat) : List.of();
+          tier.getFirst().extent() > extent ? dueIn(tier, bloat) : List.of();
       if (!due.isEmpty()) {
         bytes += mergedBytes(due);
         if (bytes > mostBytes && !merge.isEmpty()) {
           break;
         }
-        merge.add(due);
+        merge.add(new Merge(due, List.of()));
         extent = tier.getFirst().extent();
       }
     }
@@ -181,6 +255,10 @@ final class MergePlanner {
   }
 
   private long mergedBytes(List<Run> runs) {
-    return mergedBytes.computeIfAbsent(runs, _ -> bytesOf(runs) - Overlay.hiddenBytes(runs));
+    return bytesOf(runs) - Arrays.stream(wastedBytes(runs)).sum();
+  }
+
+  private long[] wastedBytes(List<Run> runs) {
+    return wastedBytes.computeIfAbsent(runs, Overlay::wastedBytes);
   }
 }

@@ -3,15 +3,19 @@ package dev.keelson.server.node.disk;
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.node.disk.CheckpointRecord.Kind;
 import dev.keelson.server.node.disk.CheckpointRecord.Place;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -44,12 +48,13 @@ final class ObjectStore implements Closeable {
 
   private final Path folder;
   private final Tables tables;
-  private final IndexRoom indexRoom;
+  private final StoreLimits limits;
+  private final ClockCache indexes;
   private final Set<StoreSnapshot> pictures = ConcurrentHashMap.newKeySet();
   private final Semaphore changes = new Semaphore(0);
   private final AtomicLong checkpointedBytes = new AtomicLong();
   private final AtomicLong mergedBytes = new AtomicLong();
-  private volatile CheckpointRecord last;
+  private volatile CheckpointRecord last = CheckpointRecord.NONE;
   private volatile Manifest manifest = Manifest.EMPTY;
 
   /** The table of the checkpoint under way, which no manifest has yet, or 0. */
@@ -64,14 +69,17 @@ final class ObjectStore implements Closeable {
 
   // The merging thread's.
   private final TableWriter mergeWriter;
-  private final Map<List<Run>, Long> tierBytes = new HashMap<>();
+  private final Map<List<Run>, long[]> wastedBytes = new HashMap<>();
   private long mergedExtent = -1;
 
-  private ObjectStore(Path folder, long heapBytes) throws IOException {
+  /** Whether the disk has been full, and there may still be waste to clear. */
+  private boolean reclaiming;
+
+  private ObjectStore(Path folder, StoreLimits limits) {
     this.folder = folder;
-    indexRoom = new IndexRoom(heapBytes);
-    last = CheckpointRecord.read(recordIn(folder));
-    tables = new Tables(folder);
+    this.limits = limits;
+    indexes = new ClockCache(limits.indexBytes());
+    tables = new Tables(folder, limits.openTables());
     checkpointWriter = new TableWriter(tables);
     mergeWriter = new TableWriter(tables);
   }
@@ -81,8 +89,8 @@ final class ObjectStore implements Closeable {
     CheckpointRecord.NONE.write(recordIn(folder));
   }
 
-  static ObjectStore open(Path folder, long heapBytes) throws IOException {
-    ObjectStore store = new ObjectStore(folder, heapBytes);
+  static ObjectStore open(Path folder, StoreLimits limits) throws IOException {
+    ObjectStore store = new ObjectStore(folder, limits);
     try {
       store.recover();
       return store;
@@ -116,10 +124,10 @@ final class ObjectStore implements Closeable {
     List<Place> places = new ArrayList<>();
     FullDisk.outlast(
         "a checkpoint",
-        () -> places.addAll(checkpointWriter.write(table, checkpoint.contents(), rateLimiter)));
+        () -> places.addAll(checkpointWriter.write(table, List.of(checkpoint.contents()), rateLimiter).getFirst()));
     List<Run> runs = load(places);
     FullDisk.outlast("a checkpoint", () -> commit(checkpoint.droppedShards(), runs, cut, state));
-    indexRoom.check(last.indexBytes());
+    warm(runs);
     storedNanos = System.nanoTime();
     changes.release();
   }
@@ -130,20 +138,10 @@ final class ObjectStore implements Closeable {
       tables.retire(table);
     }
     tables.trimSpares(Math.clamp(gauge.measure().roomBytes() / 8, 0, MAX_SPARE_BYTES));
-    MergePlanner planner = planner(gauge.measure());
-    List<List<Run>> sources = planner.next(mergedExtent);
-    if (sources.isEmpty()) {
-      lag = 0;
-      return false;
-    }
-    lag = planner.lag();
-    List<Place> places;
     try {
-      places =
-          mergeWriter.write(
-              tables.newNumber(),
-              visitor -> sources.forEach(runs -> Overlay.scan(runs, visitor)),
-              new IoRateLimiter(planner.haste()));
+      return archive() || merge(gauge.measure());
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     } catch (IOException e) {
       if (!FullDisk.isCauseOf(e)) {
         throw e;
@@ -151,10 +149,6 @@ final class ObjectStore implements Closeable {
       lag = 0;
       return false; // Something else took the room. The next plan allows for that.
     }
-    List<Run> merged = load(places);
-    FullDisk.outlast("a merge", () -> commit(sources, merged));
-    mergedExtent = places.getLast().extent();
-    return true;
   }
 
   /** Waits until a merge may be due. */
@@ -166,6 +160,16 @@ final class ObjectStore implements Closeable {
   /** What the tables take on disk, but for those being written. */
   long bytes() {
     return tables.bytes();
+  }
+
+  /** The room that clearing waste may need at once. */
+  long largestTableBytes() {
+    return tables.all().stream().mapToLong(Table::bytes).max().orElse(0);
+  }
+
+  /** Whether the manifest has outgrown its share of the heap. */
+  boolean isCrowded() {
+    return last.runs().size() > limits.runs();
   }
 
   /** With the replaced versions that are still there. */
@@ -183,26 +187,68 @@ final class ObjectStore implements Closeable {
     return List.of(
         new Measure("store_bytes", bytes()),
         new Measure("store_tables", tables.all().size()),
-        new Measure("store_index_bytes", last.indexBytes()),
+        new Measure("store_open_tables", tables.openFiles()),
+        new Measure("store_runs", last.runs().size()),
+        new Measure("store_index_bytes", indexes.weight()),
         new Measure("store_merge_lag", lag));
   }
 
   /** No read, checkpoint or merge may be running. */
   @Override
-  public void close() throws IOException {
+  public void close() {
     tables.close();
   }
 
   private void recover() throws IOException {
     DurableFiles.sync(folder); // The record's new name, if only the process crashed.
-    indexRoom.check(last.indexBytes());
-    manifest = Manifest.EMPTY.with(load(last.runs()));
-    tables.deleteUnopened();
+    last = CheckpointRecord.read(recordIn(folder), tables);
+    List<DeletionArchive> archives = new ArrayList<>();
+    for (Place place : last.runs()) {
+      if (place.kind() == Kind.ARCHIVE) {
+        archives.add(new DeletionArchive(tables.get(place.table()), place, indexes));
+      }
+    }
+    List<Run> runs = load(last.runs().stream().filter(run -> run.kind() != Kind.ARCHIVE).toList());
+    manifest = Manifest.EMPTY.with(runs).withArchives(archives);
+    warm(runs);
+    tables.deleteUnknown();
+  }
+
+  private boolean merge(Space space) throws IOException, InterruptedException {
+    MergePlanner planner = planner(space);
+    List<Merge> due = planner.next(mergedExtent);
+    reclaiming |= space.isFull();
+    List<Merge> merges = due.isEmpty() && reclaiming ? planner.reclaim() : due;
+    if (merges.isEmpty()) {
+      reclaiming = false;
+      lag = 0;
+      return false;
+    }
+    lag = planner.lag();
+    List<List<Run>> made = new ArrayList<>();
+    IoRateLimiter rateLimiter = new IoRateLimiter(planner.haste());
+    for (List<Place> places : mergeWriter.write(tables.newNumber(), merges, rateLimiter)) {
+      made.add(load(places));
+    }
+    FullDisk.outlast("a merge", () -> commit(merges, made));
+    warm(made.stream().flatMap(List::stream).toList());
+    mergedExtent = merges.getLast().runs().getFirst().extent();
+    return true;
+  }
+
+  private boolean archive() throws IOException, InterruptedException {
+    Optional<Archiving> due = Archiving.dueIn(manifest);
+    if (due.isPresent()) {
+      Place place = mergeWriter.writeArchive(tables.newNumber(), due.get(), new IoRateLimiter(0));
+      DeletionArchive archive = new DeletionArchive(tables.get(place.table()), place, indexes);
+      FullDisk.outlast("a merge", () -> commit(due.get(), archive));
+    }
+    return due.isPresent();
   }
 
   private synchronized MergePlanner planner(Space space) {
     return new MergePlanner(
-        manifest, pictures.stream().map(StoreSnapshot::manifest).toList(), space, tierBytes);
+        manifest, pictures.stream().map(StoreSnapshot::manifest).toList(), space, wastedBytes);
   }
 
   private synchronized void commit(
@@ -213,15 +259,21 @@ final class ObjectStore implements Closeable {
     checkpointedBytes.addAndGet(Run.bytesOf(runs));
   }
 
-  private synchronized void commit(List<List<Run>> sources, List<Run> merged) throws IOException {
-    publish(manifest.replacing(sources, merged), last.cut(), last.state());
-    pictures.forEach(picture -> picture.onMerged(sources, merged));
-    mergedBytes.addAndGet(Run.bytesOf(merged));
+  private synchronized void commit(List<Merge> merges, List<List<Run>> made) throws IOException {
+    publish(manifest.replacing(merges, made), last.cut(), last.state());
+    pictures.forEach(picture -> picture.onMerged(merges, made));
+    mergedBytes.addAndGet(made.stream().mapToLong(Run::bytesOf).sum());
+  }
+
+  private synchronized void commit(Archiving archiving, DeletionArchive archive)
+      throws IOException {
+    publish(manifest.archiving(archiving.stacks(), archive), last.cut(), last.state());
+    mergedBytes.addAndGet(archive.place().bytes());
   }
 
   private void publish(Manifest next, LogPosition cut, byte @Nullable [] state) throws IOException {
     CheckpointRecord record =
-        new CheckpointRecord(next.runs().map(Run::place).toList(), cut, state);
+        new CheckpointRecord(next.places().toList(), cut, state);
     record.write(recordIn(folder));
     last = record;
     manifest = next;
@@ -230,17 +282,42 @@ final class ObjectStore implements Closeable {
   private List<Run> load(List<Place> places) throws IOException {
     List<Run> runs = new ArrayList<>();
     for (Place place : places) {
-      runs.add(new Run(tables.get(place.table()), place));
+      Table table = tables.get(place.table());
+      table.verifyLength(place.end());
+      runs.add(new Run(table, place, indexes));
     }
     return runs;
   }
 
+  /** Reads the indexes that reads are likely to need, as far as the cache has room to spare. */
+  private void warm(List<Run> runs) throws IOException {
+    for (Run run : runs) {
+      if (!run.holdsOnlyDeletions()
+          && indexes.hasRoomFor(RunIndex.heapBytes(run.place().blocks()))) {
+        try {
+          run.index();
+        } catch (UncheckedIOException e) {
+          if (!(e.getCause() instanceof ClosedChannelException)) { // If so, it is merged already.
+            throw e.getCause();
+          }
+        }
+      }
+    }
+  }
+
+  /** Also evicts the indexes that are no longer used. */
   private synchronized Set<Table> unusedTables() {
     Set<Table> unused = new HashSet<>(tables.all());
     unused.removeIf(table -> table.number() == uncommittedTable);
-    Stream.concat(Stream.of(manifest), pictures.stream().map(StoreSnapshot::manifest))
-        .flatMap(Manifest::runs)
-        .forEach(run -> unused.remove(run.table()));
+    Set<Object> owners = new HashSet<>();
+    for (Manifest used :
+        Stream.concat(Stream.of(manifest), pictures.stream().map(StoreSnapshot::manifest))
+            .toList()) {
+      used.tables().forEach(unused::remove);
+      used.runs().forEach(owners::add);
+      owners.addAll(used.archives());
+    }
+    indexes.retainOwners(owners::contains);
     return unused;
   }
 

@@ -2,6 +2,8 @@ package dev.keelson.server.node.disk;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.node.disk.CheckpointRecord.Kind;
+import dev.keelson.server.node.disk.CheckpointRecord.Place;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -15,13 +17,14 @@ final class Overlay {
   /** As {@code since}, it passes over nothing. */
   static final long ALL_VERSIONS = -1;
 
+  private static final int OBJECT_OVERHEAD_BYTES = Long.BYTES + Integer.BYTES;
   private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
 
   private Overlay() {}
 
-  /** Visits all the objects, in order. */
-  static void scan(List<Run> newestFirst, ObjectVisitor visitor) {
-    scan(newestFirst, 0, Long.MAX_VALUE, ALL_VERSIONS, visitor);
+  /** Visits, in order, all the objects but those that the first so many runs have. */
+  static void scanBelow(List<Run> newestFirst, int hiding, ObjectVisitor visitor) {
+    scan(newestFirst, hiding, 0, Long.MAX_VALUE, ALL_VERSIONS, visitor);
   }
 
   /**
@@ -32,13 +35,18 @@ final class Overlay {
    */
   static boolean scan(
       List<Run> newestFirst, long fromId, long toId, long since, ObjectVisitor visitor) {
+    return scan(newestFirst, 0, fromId, toId, since, visitor);
+  }
+
+  private static boolean scan(
+      List<Run> newestFirst, int hiding, long fromId, long toId, long since, ObjectVisitor visitor) {
     long extent = newestFirst.getFirst().extent();
     long first = Math.max(fromId, Run.firstIdOf(extent));
     long last = Math.min(toId, Run.firstIdOf(extent + 1)) - 1;
     Cursor[] cursors = new Cursor[newestFirst.size()];
     for (int i = 0; i < cursors.length; i++) {
       cursors[i] =
-          new Cursor(newestFirst.get(i), Run.pageInExtent(first), Run.pageInExtent(last), since);
+          new Cursor(newestFirst.get(i), Run.pageInExtent(first), Run.pageInExtent(last), i < hiding ? Long.MAX_VALUE : since);
     }
     Cursor[] owners = new Cursor[Ids.SLOTS];
     for (int page; (page = nextPage(cursors)) <= Run.pageInExtent(last); ) {
@@ -66,37 +74,52 @@ final class Overlay {
     long found = 0;
     long bytes = 0;
     for (Run run : newestFirst) {
-      int first = run.firstBlockFrom(page);
+      if (!(run.cachedIndex() instanceof RunIndex index)) {
+        return false;
+      }
+      int first = index.firstBlockFrom(page);
       int end = first;
       boolean needed = false;
-      for (; end < run.blocks() && run.page(end) == page; end++) {
-        needed |= (run.mask(end) & ~found) != 0 && run.newest(end) > since;
-        found |= run.mask(end);
+      for (; end < index.blocks() && index.page(end) == page; end++) {
+        needed |= (index.mask(end) & ~found) != 0 && index.newest(end) > since;
+        found |= index.mask(end);
       }
-      if (needed) {
-        long length = run.offset(end) - run.offset(first);
-        bytes += length;
-        if (bytes > Table.READ_BYTES || !run.table().isCached(run.offset(first), length)) {
-          return false;
-        }
+      long length = needed ? index.offset(end) - index.offset(first) : 0;
+      bytes += length;
+      if (bytes > Table.READ_BYTES
+          || (length > 0 && !run.table().isCached(index.offset(first), length))) {
+        return false;
       }
     }
     return true;
   }
 
-  /** About how many of the runs' bytes are hidden, if a block's objects are of one size. */
-  static long hiddenBytes(List<Run> newestFirst) {
+  /**
+   * By run, about how many of its bytes a merge would drop: what is hidden, if a block's objects
+   * are of one size, and the blocks of deletions that format 3 wrote out.
+   */
+  static long[] wastedBytes(List<Run> newestFirst) {
+    long[] wasted = new long[newestFirst.size()];
+    if (wasted.length == 1 && newestFirst.getFirst().place().kind() != Kind.FORMAT_3) {
+      return wasted;
+    }
     long[] found = new long[Run.EXTENT_PAGES];
-    long bytes = 0;
-    for (Run run : newestFirst) {
-      for (int block = 0; block < run.blocks(); block++) {
-        long mask = run.mask(block);
-        int hidden = Long.bitCount(mask & found[run.page(block)]);
-        bytes += (long) run.length(block) * hidden / Long.bitCount(mask);
-        found[run.page(block)] |= mask;
+    for (int i = 0; i < wasted.length; i++) {
+      RunIndex index = newestFirst.get(i).indexOnce();
+      Place place = newestFirst.get(i).place();
+      long entryBytes = (place.indexBytes() - Table.CHECKSUM_BYTES) / index.blocks();
+      for (int block = 0; block < index.blocks(); block++) {
+        long mask = index.mask(block);
+        int objects = Long.bitCount(mask);
+        boolean valueless =
+            place.kind() == Kind.FORMAT_3
+                && index.length(block) == objects * OBJECT_OVERHEAD_BYTES + Table.CHECKSUM_BYTES;
+        int dropped = valueless ? objects : Long.bitCount(mask & found[index.page(block)]);
+        wasted[i] += (index.length(block) + entryBytes) * dropped / objects;
+        found[index.page(block)] |= mask;
       }
     }
-    return bytes;
+    return wasted;
   }
 
   private static int nextPage(Cursor[] cursors) {
@@ -109,7 +132,8 @@ final class Overlay {
 
   /** Goes forward through a run, and reads a block only when one of its objects is visited. */
   private static final class Cursor {
-    private final Run run;
+    private final Table table;
+    private final RunIndex index;
     private final int lastPage;
     private final long since;
     private int block;
@@ -122,10 +146,11 @@ final class Overlay {
     private int unreadBlock;
 
     Cursor(Run run, int firstPage, int lastPage, long since) {
-      this.run = run;
+      table = run.table();
+      index = firstPage == lastPage ? run.index() : run.indexOnce();
       this.lastPage = lastPage;
       this.since = since;
-      nextPageBlock = run.firstBlockFrom(firstPage);
+      nextPageBlock = index.firstBlockFrom(firstPage);
     }
 
     int nextPage() {
@@ -136,23 +161,25 @@ final class Overlay {
     long enter(int page) {
       long mask = 0;
       for (block = nextPageBlock; nextPage() == page; nextPageBlock++) {
-        mask |= run.mask(nextPageBlock);
+        mask |= index.mask(nextPageBlock);
       }
       return mask;
     }
 
     boolean visit(long id, ObjectVisitor visitor) {
-      while ((run.mask(block) & Ids.bit(id)) == 0) {
+      while ((index.mask(block) & Ids.bit(id)) == 0) {
         block++;
       }
-      if (run.newest(block) <= since) {
+      if (index.newest(block) <= since) {
         return true;
+      } else if (index.length(block) == 0) {
+        return visitor.visit(id, index.newest(block), NOTHING.array(), 0, ObjectVisitor.DELETED);
       } else if (block != verifiedBlock) {
         load();
       }
-      int start = (int) (run.offset(block) - bufferOffset);
-      long mask = run.mask(block);
-      int ends = start + run.length(block) - Table.CHECKSUM_BYTES;
+      int start = (int) (index.offset(block) - bufferOffset);
+      long mask = index.mask(block);
+      int ends = start + index.length(block) - Table.CHECKSUM_BYTES;
       int endAt = ends - Integer.BYTES * Long.bitCount(mask & -Ids.bit(id));
       int from = Long.lowestOneBit(mask) == Ids.bit(id) ? 0 : buffer.getInt(endAt - Integer.BYTES);
       long head = buffer.getLong(start + from);
@@ -170,8 +197,8 @@ final class Overlay {
         if (block >= unreadBlock) {
           readAhead();
         }
-        int start = (int) (run.offset(block) - bufferOffset);
-        run.table().verify(run.offset(block), buffer.array(), start, run.length(block));
+        int start = (int) (index.offset(block) - bufferOffset);
+        table.verify(index.offset(block), buffer.array(), start, index.length(block));
         verifiedBlock = block;
       } catch (IOException e) {
         throw new UncheckedIOException(e);
@@ -179,22 +206,22 @@ final class Overlay {
     }
 
     private void readAhead() throws IOException {
-      bufferOffset = run.offset(block);
+      bufferOffset = index.offset(block);
       unreadBlock = block + 1;
       while (pageAt(unreadBlock) <= lastPage
-          && run.newest(unreadBlock) > since
-          && run.offset(unreadBlock + 1) - bufferOffset <= Table.READ_BYTES) {
+          && index.newest(unreadBlock) > since
+          && index.offset(unreadBlock + 1) - bufferOffset <= Table.READ_BYTES) {
         unreadBlock++;
       }
-      int length = (int) (run.offset(unreadBlock) - bufferOffset);
+      int length = (int) (index.offset(unreadBlock) - bufferOffset);
       if (length > buffer.capacity()) {
         buffer = ByteBuffer.allocate(length).order(Table.ORDER);
       }
-      run.table().read(bufferOffset, buffer.array(), length);
+      table.read(bufferOffset, buffer.array(), length);
     }
 
-    private int pageAt(int index) {
-      return index < run.blocks() ? run.page(index) : Run.EXTENT_PAGES;
+    private int pageAt(int at) {
+      return at < index.blocks() ? index.page(at) : Run.EXTENT_PAGES;
     }
   }
 }

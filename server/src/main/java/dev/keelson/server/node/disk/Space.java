@@ -20,12 +20,19 @@ record Space(long usedBytes, long freeBytes, long roomBytes) {
 
   private static final long MAX_RESERVE_BYTES = 2L << 30;
 
-  /** The store has thousands of files, so it is asked for their size. */
-  static Space measure(DataFolder folder, ObjectStore store, FileStore disk, long limitBytes)
+  /**
+   * Keeps a reserve for the log and the checkpoints, and for rewriting the largest table, without
+   * which deleting could not make room.
+   *
+   * @param unstoredBytes what has been logged and has yet to be checkpointed
+   */
+  static Space measure(DataFolder folder, ObjectStore store, FileStore disk, long limitBytes, long unstoredBytes)
       throws IOException {
+    // The store has thousands of files, so it is asked for their size.
     long used = sizeOf(folder.path(), folder.store()) + store.bytes();
     long free = disk.getUsableSpace();
-    long reserve = Math.min(MAX_RESERVE_BYTES, disk.getTotalSpace() / 10);
+    long total = disk.getTotalSpace();
+    long reserve = Math.min(MAX_RESERVE_BYTES, total / 10) + Math.min(store.largestTableBytes(), total / 4) + unstoredBytes;
     return new Space(used, free, Math.min(free - reserve, limitBytes - used));
   }
 

@@ -2,10 +2,12 @@ package dev.keelson.server.node.disk;
 
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.node.disk.CheckpointRecord.Place;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The store as one checkpoint left it. Merges change the runs that it is made of, but never what it
@@ -24,8 +26,8 @@ final class StoreSnapshot implements StoredObjects {
     return manifest;
   }
 
-  synchronized void onMerged(List<List<Run>> sources, List<Run> merged) {
-    manifest = manifest.replacing(sources, merged);
+  synchronized void onMerged(List<Merge> merges, List<List<Run>> made) {
+    manifest = manifest.replacing(merges, made);
   }
 
   @Override
@@ -35,6 +37,16 @@ final class StoreSnapshot implements StoredObjects {
 
   @Override
   public void scanNewer(long fromId, long toId, long since, ObjectVisitor visitor) {
+    scan(fromId, toId, since, place -> place.newest() > since, visitor);
+  }
+
+  @Override
+  public void scanLive(long fromId, long toId, ObjectVisitor visitor) {
+    scan(fromId, toId, Overlay.ALL_VERSIONS, Place::mayHoldValues, visitor);
+  }
+
+  private void scan(
+      long fromId, long toId, long since, Predicate<Place> wanted, ObjectVisitor visitor) {
     long[] nextId = {fromId};
     while (true) {
       Manifest tried = manifest;
@@ -43,6 +55,7 @@ final class StoreSnapshot implements StoredObjects {
             nextId[0],
             toId,
             since,
+            wanted,
             (id, number, bytes, offset, length) -> {
               nextId[0] = id + 1;
               return visitor.visit(id, number, bytes, offset, length);

@@ -2,10 +2,12 @@ package dev.keelson.server.node.disk;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +19,8 @@ import java.util.zip.CRC32C;
  *
  * <p>It is read with system calls, since a thread that waits for a mapped page holds up the
  * collector, and so the whole node. The mapping serves only to ask what the page cache holds.
+ *
+ * <p>Only so many tables are open at once. A read opens its table again if it has to.
  */
 final class Table implements Closeable {
   static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
@@ -27,20 +31,16 @@ final class Table implements Closeable {
 
   private final long number;
   private final Path path;
-  private final FileChannel file;
   private final long bytes;
-  private final Arena mapping = Arena.ofShared();
-  private final MemorySegment mapped;
+  private final ClockCache.Slot<OpenTable> handle;
+  private volatile boolean closed;
 
-  Table(Path path, long number) throws IOException {
+  Table(Path path, long number, ClockCache openTables) throws IOException {
     this.number = number;
     this.path = path;
-    if (!Files.exists(path)) {
-      throw UnusableFolderException.damaged(path, "it is missing");
-    }
-    file = FileChannel.open(path);
-    bytes = file.size();
-    mapped = file.map(FileChannel.MapMode.READ_ONLY, 0, bytes, mapping);
+    checkExists();
+    bytes = Files.size(path);
+    handle = openTables.slot(this, OpenTable::release);
   }
 
   /** A section's checksum covers its place too, so bytes that belong elsewhere do not pass. */
@@ -58,10 +58,15 @@ final class Table implements Closeable {
 
   /** Whether these bytes are in the page cache, as of now. */
   boolean isCached(long offset, long length) {
-    try {
-      return mapped.asSlice(offset, length).isLoaded();
-    } catch (IllegalStateException closedMeanwhile) {
+    if (!(handle.get() instanceof OpenTable open && open.tryRetain())) {
       return false;
+    }
+    try {
+      return open.mapped(bytes).asSlice(offset, length).isLoaded();
+    } catch (IOException leftToTheRead) {
+      return false;
+    } finally {
+      open.release();
     }
   }
 
@@ -69,11 +74,26 @@ final class Table implements Closeable {
   void read(long offset, byte[] into, int length) throws IOException {
     for (int done = 0; done < length; ) {
       ByteBuffer part = ByteBuffer.wrap(into, done, Math.min(READ_BYTES, length - done));
-      int read = file.read(part, offset + done);
+      int read = read(part, offset + done);
       if (read < 0) {
         throw UnusableFolderException.damaged(path, "it is cut short");
       }
       done += read;
+    }
+  }
+
+  /** Reads and checks a section. The length includes its checksum. */
+  byte[] readSection(long offset, int length) throws IOException {
+    byte[] section = new byte[length];
+    read(offset, section, length);
+    verify(offset, section, 0, length);
+    return section;
+  }
+
+  /** Checks that the file reaches this far. */
+  void verifyLength(long least) throws IOException {
+    if (bytes < least) {
+      throw UnusableFolderException.damaged(path, "it is cut short");
     }
   }
 
@@ -87,11 +107,52 @@ final class Table implements Closeable {
     }
   }
 
+  /** Makes every read fail from now on, so that the file may be reused. */
   @Override
-  public void close() throws IOException {
-    file.close();
-    if (mapping.scope().isAlive()) {
-      mapping.close();
+  public synchronized void close() {
+    closed = true;
+    handle.clear();
+  }
+
+  private int read(ByteBuffer into, long offset) throws IOException {
+    for (int position = into.position(); ; into.position(position)) {
+      OpenTable open = handle.get() instanceof OpenTable kept && kept.tryRetain() ? kept : open();
+      try {
+        int read = open.file().read(into, offset);
+        checkNotClosed(); // Or else the bytes may be those of the file's next use.
+        return read;
+      } catch (ClosedChannelException e) {
+        if (closed || Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+      } finally {
+        open.release();
+      }
+    }
+  }
+
+  /** The caller must release it. */
+  private synchronized OpenTable open() throws IOException {
+    checkNotClosed();
+    if (handle.get() instanceof OpenTable kept && kept.tryRetain()) {
+      return kept;
+    }
+    checkExists();
+    OpenTable open = new OpenTable(FileChannel.open(path));
+    var _ = open.tryRetain();
+    handle.put(open, 1);
+    return open;
+  }
+
+  private void checkNotClosed() throws ClosedChannelException {
+    if (closed) {
+      throw new ClosedChannelException();
+    }
+  }
+
+  private void checkExists() throws IOException {
+    if (!Files.exists(path)) {
+      throw UnusableFolderException.damaged(path, "it is missing");
     }
   }
 }

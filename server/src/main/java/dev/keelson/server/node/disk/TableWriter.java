@@ -7,6 +7,8 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.node.disk.CheckpointRecord.Directory;
+import dev.keelson.server.node.disk.CheckpointRecord.Kind;
 import dev.keelson.server.node.disk.CheckpointRecord.Place;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,7 +25,9 @@ final class TableWriter {
   /** A table is synced in steps of this size, so that the log's syncs never queue behind much. */
   private static final int STEP_BYTES = 1 << 20;
 
-  private record IndexEntry(long offset, long mask, long newest, char page) {}
+  private interface Filling<T> {
+    T fill(Draft draft);
+  }
 
   private final Tables tables;
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(STEP_BYTES).order(Table.ORDER);
@@ -32,25 +36,40 @@ final class TableWriter {
     this.tables = tables;
   }
 
+  /** Returns the runs that each part became. Ids ascend within a part. */
+  List<List<Place>> write(
+      long number, List<? extends Checkpoint.Contents> parts, IoRateLimiter rateLimiter)
+      throws IOException {
+    return writeTable(number, rateLimiter, draft -> parts.stream().map(draft::add).toList());
+  }
+
+  Place writeArchive(long number, Archiving archiving, IoRateLimiter rateLimiter)
+      throws IOException {
+    return writeTable(
+        number,
+        rateLimiter,
+        draft -> draft.addDirectory(archiving.region(), draft.add(archiving::forEach)));
+  }
+
   /** Leaves a whole and durable table, or none if there are no objects or it fails. */
-  List<Place> write(long number, Checkpoint.Contents contents, IoRateLimiter rateLimiter)
+  private <T> T writeTable(long number, IoRateLimiter rateLimiter, Filling<T> filling)
       throws IOException {
     Path path = tables.prepare(number);
-    List<Place> written = List.of();
+    boolean keep = false;
     try (FileChannel file = FileChannel.open(path, CREATE, WRITE)) {
       Draft draft = new Draft(number, file, rateLimiter);
-      contents.forEach(draft);
-      List<Place> places = draft.finish();
+      T result = filling.fill(draft);
+      long bytes = draft.finish();
       DurableFiles.syncFolderOf(path);
-      written = places;
+      keep = bytes > 0;
+      return result;
     } catch (UncheckedIOException e) {
       throw e.getCause();
     } finally {
-      if (written.isEmpty()) {
+      if (!keep) {
         Files.deleteIfExists(path);
       }
     }
-    return written;
   }
 
   private final class Draft implements ObjectVisitor {
@@ -63,12 +82,15 @@ final class TableWriter {
     private boolean lastWasLarge;
 
     // The run under way: an entry for each finished block.
-    private final List<IndexEntry> index = new ArrayList<>();
+    private final List<RunIndex.Block> index = new ArrayList<>();
+    private long runOffset;
+    private boolean hasValues;
 
-    // The block under way.
+    // The block under way. A bare one holds the deletions of one commit, and has no bytes.
     private final int[] ends = new int[Ids.SLOTS];
     private long mask;
     private long newest;
+    private boolean isBare;
 
     // The section under way, and where its bytes that the checksum lacks begin in the buffer.
     private final CRC32C crc = new CRC32C();
@@ -82,6 +104,22 @@ final class TableWriter {
       buffer.clear();
     }
 
+    List<Place> add(Checkpoint.Contents part) {
+      part.forEach(this);
+      endRun();
+      lastId = -1;
+      List<Place> added = List.copyOf(places);
+      places.clear();
+      return added;
+    }
+
+    Place addDirectory(long region, List<Place> runs) {
+      long offset = position();
+      int bytes = addSection(Directory.CODEC.encode(new Directory(runs)));
+      long newestRun = runs.stream().mapToLong(Place::newest).max().orElseThrow();
+      return new Place(Kind.ARCHIVE, region, table, 0, offset, bytes, 0, newestRun);
+    }
+
     @Override
     public boolean visit(long id, long number, byte[] bytes, int offset, int length) {
       if (id <= lastId) {
@@ -90,15 +128,21 @@ final class TableWriter {
       boolean large = length > Limits.SMALL_OBJECT_BYTES;
       if (Run.extentOf(id) != Run.extentOf(lastId)) {
         endRun();
-      } else if (Ids.page(id) != Ids.page(lastId) || large || lastWasLarge) {
+      } else if (Ids.page(id) != Ids.page(lastId)
+          || large
+          || lastWasLarge
+          || (isBare && (length != DELETED || number != newest))) {
         endBlock();
       }
-      room(Long.BYTES).putLong(number << 1 | (length == DELETED ? 1 : 0));
-      for (int done = 0, part; done < length; done += part) {
-        part = Math.min(length - done, room(1).remaining());
-        buffer.put(bytes, offset + done, part);
+      if (mask == 0) {
+        isBare = length == DELETED;
       }
-      ends[Long.bitCount(mask)] = (int) (position() - sectionOffset);
+      if (!isBare) {
+        room(Long.BYTES).putLong(number << 1 | (length == DELETED ? 1 : 0));
+        put(bytes, offset, length);
+        ends[Long.bitCount(mask)] = (int) (position() - sectionOffset);
+        hasValues = true;
+      }
       mask |= Ids.bit(id);
       newest = Math.max(newest, number);
       lastId = id;
@@ -106,21 +150,25 @@ final class TableWriter {
       return true;
     }
 
-    List<Place> finish() throws IOException {
-      endRun();
+    /** Returns the table's length. */
+    long finish() throws IOException {
       flush();
       file.truncate(flushedBytes).force(false);
-      return places;
+      return flushedBytes;
     }
 
     private void endBlock() {
-      for (int object = 0; object < Long.bitCount(mask); object++) {
-        room(Integer.BYTES).putInt(ends[object]);
+      long offset = sectionOffset;
+      if (!isBare) {
+        for (int object = 0; object < Long.bitCount(mask); object++) {
+          room(Integer.BYTES).putInt(ends[object]);
+        }
+        endSection();
       }
-      index.add(new IndexEntry(sectionOffset, mask, newest, (char) Run.pageInExtent(lastId)));
+      index.add(
+          new RunIndex.Block(Run.pageInExtent(lastId), (int) (position() - offset), mask, newest));
       newest = 0;
       mask = 0;
-      endSection();
     }
 
     private void endRun() {
@@ -128,16 +176,35 @@ final class TableWriter {
         return;
       }
       endBlock();
-      places.add(new Place(Run.extentOf(lastId), table, sectionOffset, index.size()));
-      for (IndexEntry entry : index) {
-        room(Run.INDEX_ENTRY_BYTES)
-            .putLong(entry.offset)
-            .putLong(entry.mask)
-            .putLong(entry.newest)
-            .putChar(entry.page);
-      }
+      long indexOffset = position();
+      int indexBytes = addSection(RunIndex.encode(index));
+      places.add(
+          new Place(
+              hasValues ? Kind.VALUES : Kind.DELETIONS,
+              Run.extentOf(lastId),
+              table,
+              runOffset,
+              indexOffset,
+              indexBytes,
+              index.size(),
+              index.stream().mapToLong(RunIndex.Block::newest).max().orElseThrow()));
       index.clear();
+      hasValues = false;
+      runOffset = position();
+    }
+
+    /** Returns the section's length. */
+    private int addSection(byte[] bytes) {
+      put(bytes, 0, bytes.length);
       endSection();
+      return bytes.length + Table.CHECKSUM_BYTES;
+    }
+
+    private void put(byte[] bytes, int offset, int length) {
+      for (int done = 0, part; done < length; done += part) {
+        part = Math.min(length - done, room(1).remaining());
+        buffer.put(bytes, offset + done, part);
+      }
     }
 
     private void endSection() {

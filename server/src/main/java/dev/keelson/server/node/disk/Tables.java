@@ -17,16 +17,23 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class Tables implements Closeable {
   private static final String PREFIX = "table-";
+  private static final int MAX_SPARES = 256;
 
   private record Spare(Path path, long bytes) {}
 
   private final Path folder;
-  private final Map<Long, Table> open = new ConcurrentHashMap<>();
+  private final Map<Long, Table> known = new ConcurrentHashMap<>();
   private final Deque<Spare> spares = new ConcurrentLinkedDeque<>();
   private final AtomicLong lastNumber = new AtomicLong();
+  private final ClockCache handles;
 
-  Tables(Path folder) {
+  Tables(Path folder, int mostOpen) {
     this.folder = folder;
+    handles = new ClockCache(mostOpen);
+  }
+
+  long openFiles() {
+    return handles.weight();
   }
 
   long newNumber() {
@@ -41,19 +48,19 @@ final class Tables implements Closeable {
     return pathOf(number);
   }
 
-  /** Opens a table that has been written, unless it is open. */
+  /** A table that has been written. */
   Table get(long number) throws IOException {
-    Table table = open.get(number);
+    Table table = known.get(number);
     if (table == null) {
-      table = new Table(pathOf(number), number);
-      open.put(number, table);
+      table = new Table(pathOf(number), number, handles);
+      known.put(number, table);
       lastNumber.accumulateAndGet(number, Math::max);
     }
     return table;
   }
 
   Collection<Table> all() {
-    return open.values();
+    return known.values();
   }
 
   long bytes() {
@@ -62,9 +69,13 @@ final class Tables implements Closeable {
 
   /** Closes a table, which ends the reads of it, and keeps its file as a spare. */
   void retire(Table table) throws IOException {
-    open.remove(table.number());
+    known.remove(table.number());
     table.close();
-    spares.add(new Spare(pathOf(table.number()), table.bytes()));
+    if (spares.size() < MAX_SPARES) {
+      spares.add(new Spare(pathOf(table.number()), table.bytes()));
+    } else {
+      Files.delete(pathOf(table.number()));
+    }
   }
 
   void trimSpares(long mostBytes) throws IOException {
@@ -74,21 +85,19 @@ final class Tables implements Closeable {
   }
 
   /** Deletes what an earlier run left behind. */
-  void deleteUnopened() throws IOException {
+  void deleteUnknown() throws IOException {
     for (Path file : DurableFiles.list(folder)) {
       String name = String.valueOf(file.getFileName());
       if (name.matches(PREFIX + "\\d{1,18}")
-          && !open.containsKey(Long.parseLong(name.substring(PREFIX.length())))) {
+          && !known.containsKey(Long.parseLong(name.substring(PREFIX.length())))) {
         Files.delete(file);
       }
     }
   }
 
   @Override
-  public void close() throws IOException {
-    for (Table table : all()) {
-      table.close();
-    }
+  public void close() {
+    all().forEach(Table::close);
   }
 
   private long spareBytes() {

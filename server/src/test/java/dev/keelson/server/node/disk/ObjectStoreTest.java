@@ -3,12 +3,14 @@ package dev.keelson.server.node.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.node.disk.CheckpointRecord.Place;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +36,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,9 +45,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ObjectStoreTest {
   private static final long END = Ids.firstOf(Ids.MAX_SHARDS);
   private static final long EXTENT = Run.firstIdOf(1);
-  private static final long HEAP_BYTES = 1 << 30;
+
+  /** So small that reads keep evicting indexes and closing tables. */
+  private static final StoreLimits LIMITS = new StoreLimits(8 << 10, 1000, 4);
+
   private static final Space ROOMY = new Space(0, 1L << 40, 1L << 40);
   private static final Space FULL = new Space(0, 1L << 30, -1);
+  private static final Space NEARLY_FULL = new Space(0, 1L << 30, 0);
   private static final LogPosition CUT = new LogPosition(3, 8192, 17);
 
   /** An object's version; a null value is a deletion. */
@@ -55,7 +64,7 @@ class ObjectStoreTest {
   @BeforeEach
   void create() throws IOException {
     ObjectStore.create(folder);
-    store = ObjectStore.open(folder, HEAP_BYTES);
+    store = ObjectStore.open(folder, LIMITS);
   }
 
   @AfterEach
@@ -181,7 +190,8 @@ class ObjectStoreTest {
   void askingWhatIsAtHandIsSafeWhileTheTableCloses() throws Exception {
     Path file = Files.write(folder.resolve("closing"), new byte[1 << 18]);
     for (int round = 0; round < 300; round++) {
-      Table table = new Table(file, 1);
+      Table table = new Table(file, 1, new ClockCache(1));
+      table.read(0, new byte[1], 1);
       CountDownLatch asking = new CountDownLatch(1);
       CompletableFuture<Void> asker =
           CompletableFuture.runAsync(
@@ -197,17 +207,151 @@ class ObjectStoreTest {
   }
 
   @Test
-  void anIndexThatOutgrowsTheHeapStopsTheStoreAndLosesNothing() throws Exception {
+  void indexesTakeAFixedMemoryHoweverManyPagesThereAre() throws Exception {
     NavigableMap<Long, Row> rows = new TreeMap<>();
-    LongStream.range(1, 100).forEach(page -> rows.put(Ids.of(page, 0), new Row(1, "a")));
-    store.close();
-    store = ObjectStore.open(folder, 3000);
-    assertThatThrownBy(() -> store.store(checkpoint("", List.of(), rows), CUT))
-        .hasMessageContainingAll("index", "heap", "-Xmx1g");
-    assertThatThrownBy(() -> ObjectStore.open(folder, 3000))
-        .hasMessageContainingAll("index", "heap", "-Xmx1g");
+    LongStream.range(1, 20_000).forEach(page -> rows.put(Ids.of(page * 40, 0), new Row(1, "a")));
+    store.store(checkpoint("", List.of(), rows), CUT);
     reopen();
-    assertShows(store.picture(), rows);
+    StoredObjects picture = store.picture();
+    rows.forEach((id, row) -> assertThat(scan(picture, id, id + 1)).isEqualTo(Map.of(id, row)));
+    assertThat(gauge("store_index_bytes")).isBetween(1L, LIMITS.indexBytes());
+  }
+
+  @Test
+  void objectsThatWereCreatedApartAndDeletedTakeNextToNothing() throws Exception {
+    for (int round = 1; round <= 20; round++) {
+      for (String value : Arrays.asList("a", null)) {
+        Map<Long, Row> rows = new HashMap<>();
+        for (long page = round * 5000L; page < (round + 1) * 5000L; page++) {
+          rows.put(Ids.of(page, 0), new Row(2L * round + (value == null ? 1 : 0), value));
+        }
+        store.store(checkpoint("", List.of(), rows), CUT);
+      }
+    }
+    mergeAll(NEARLY_FULL);
+    assertThat(usedBytes()).isLessThan(2000);
+    assertThat(gauge("store_index_bytes")).isZero();
+    StoredObjects picture = store.picture();
+    picture.scanLive(0, END, (_, _, _, _, _) -> fail("visited a deleted object"));
+    assertThat(scan(picture, 0, END))
+        .hasSize(100_000)
+        .allSatisfy((id, row) -> assertThat(row.number).isEqualTo(Ids.page(id) / 5000 * 2 + 1));
+  }
+
+  @Test
+  void extentsInWhichAllIsDeletedLeaveMemoryAndKeepEveryDeletion() throws Exception {
+    NavigableMap<Long, Row> model = new TreeMap<>();
+    Map<StoredObjects, NavigableMap<Long, Row>> pictures = new LinkedHashMap<>();
+    for (int round = 1; round <= 24; round++) {
+      List<Integer> dropped = round == 15 ? List.of(1) : List.of();
+      dropped.forEach(_ -> model.tailMap(Ids.firstOf(1)).clear());
+      Map<Long, Row> changes = new HashMap<>();
+      for (int i = 0; i < 300; i++) {
+        long id =
+            Ids.firstOf(random.nextInt(2))
+                + random.nextInt(3700, 4500) * EXTENT
+                + random.nextInt(100);
+        changes.put(id, new Row(round, i == 0 ? "alive" : null));
+      }
+      store.store(checkpoint("", dropped, changes), CUT);
+      model.putAll(changes);
+      pictures.put(store.picture(), new TreeMap<>(model));
+      mergeAll(round % 3 == 0 ? FULL : ROOMY);
+      assertThat(store.last().runs().stream().map(Place::extent).distinct())
+          .hasSizeLessThan(Archiving.DUE_STACKS + 30);
+      if (round % 4 == 0) {
+        pictures.forEach(this::assertShows);
+        pictures.clear();
+        reopen();
+      }
+    }
+    StoredObjects picture = store.picture();
+    model.forEach((id, row) -> assertThat(scan(picture, id, id + 1)).isEqualTo(Map.of(id, row)));
+    Map<Long, Row> newer = new TreeMap<>();
+    picture.scanNewer(0, END, 17, into(newer));
+    Map<Long, Row> live = new TreeMap<>();
+    picture.scanLive(0, END, into(live));
+    assertThat(model).containsAllEntriesOf(newer).containsAllEntriesOf(live);
+    model.forEach(
+        (id, row) -> {
+          assertThat(row.number <= 17 || newer.containsKey(id)).isTrue();
+          assertThat(row.value == null || live.containsKey(id)).isTrue();
+        });
+  }
+
+  @Test
+  void aManifestPastItsShareOfTheHeapIsCrowdedUntilObjectsAreDeleted() throws Exception {
+    for (String value : Arrays.asList("a", null)) {
+      Map<Long, Row> rows = new HashMap<>();
+      LongStream.rangeClosed(0, LIMITS.runs())
+          .forEach(extent -> rows.put(extent * EXTENT, new Row(value == null ? 2 : 1, value)));
+      store.store(checkpoint("", List.of(), rows), CUT);
+      mergeAll(ROOMY);
+      assertThat(store.isCrowded()).isEqualTo(value != null);
+    }
+  }
+
+  @Test
+  void aLightScatteredLoadLeavesFewFiles() throws Exception {
+    NavigableMap<Long, Row> model = new TreeMap<>();
+    for (int round = 1; round <= 300; round++) {
+      Map<Long, Row> change = Map.of(random.nextInt(150) * EXTENT + round, new Row(round, "a"));
+      model.putAll(change);
+      store.store(checkpoint("", List.of(), change), CUT);
+      mergeAll(ROOMY);
+      assertThat(gauge("store_tables")).isLessThanOrEqualTo(64);
+    }
+    assertShows(store.picture(), model);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void fewTablesAreOpenOrMappedHoweverManyThereAre() throws Exception {
+    NavigableMap<Long, Row> model = new TreeMap<>();
+    for (int round = 1; round <= 40; round++) {
+      model.put(round * EXTENT, new Row(round, "a"));
+      store.store(checkpoint("", List.of(), model.tailMap(round * EXTENT)), CUT);
+    }
+    reopen();
+    assertShows(store.picture(), model);
+    StoredObjects picture = store.picture();
+    for (long id : model.keySet()) {
+      scan(picture, id, id + 1);
+      assertThat(picture.isAtHand(Ids.page(id), 0)).isTrue();
+    }
+    String prefix = folder.toRealPath().resolve("table-").toString();
+    assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
+        .filteredOn(line -> line.contains(prefix))
+        .hasSizeBetween(1, 4);
+    List<String> open = new ArrayList<>();
+    for (Path descriptor : DurableFiles.list(Path.of("/proc/self/fd"))) {
+      open.add(descriptor.toFile().getCanonicalPath());
+    }
+    assertThat(open).filteredOn(file -> file.startsWith(prefix)).hasSizeBetween(1, 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10})
+  void deletingALittleMakesRoomOnAFullDiskThoughNoWholeExtentFits(int extents) throws Exception {
+    NavigableMap<Long, Row> model = ship(1, extents, 1);
+    List<Long> ids = List.copyOf(model.keySet());
+    for (int part = 0; part < 8; part++) {
+      long from = ids.get(ids.size() * part / 8);
+      long last = ids.get(ids.size() * (part + 1) / 8 - 1);
+      store.store(checkpoint("", List.of(), model.subMap(from, last + 1)), CUT);
+    }
+    long loaded = usedBytes();
+    long disk = loaded + loaded / 7;
+    Map<Long, Row> deletions = new HashMap<>();
+    ids.stream().filter(id -> id % 16 == 5).forEach(id -> deletions.put(id, new Row(2, null)));
+    model.putAll(deletions);
+    store.store(checkpoint("", List.of(), deletions), CUT);
+    while (store.merge(
+        () -> new Space(usedBytes(), disk - usedBytes(), loaded - 1 - usedBytes()))) {
+      assertThat(usedBytes()).isLessThanOrEqualTo(disk);
+    }
+    assertThat(usedBytes()).isLessThan(loaded * 95 / 100);
+    assertShows(store.picture(), model);
   }
 
   @Test
@@ -297,7 +441,7 @@ class ObjectStoreTest {
       store.store(checkpoint("", List.of(), ship(round, 1, 1)), CUT);
     }
     long oneCopy = usedBytes() / 3;
-    assertThat(store.merge(() -> new Space(usedBytes(), oneCopy, -1))).isFalse();
+    assertThat(store.merge(() -> new Space(usedBytes(), oneCopy, 0))).isFalse();
     mergeAll(new Space(usedBytes(), 3 * oneCopy, -1));
     assertThat(usedBytes()).isEqualTo(oneCopy);
   }
@@ -317,12 +461,12 @@ class ObjectStoreTest {
   }
 
   @Test
-  void aBusyExtentIsRewrittenNoMoreOftenOnAFullDisk() throws Exception {
+  void aBusyExtentIsRewrittenNoMoreOftenOnANearlyFullDisk() throws Exception {
     store.store(checkpoint("", List.of(), ship(1, 40, 1)), CUT);
     long loaded = counter("store_checkpointed_bytes");
     for (int round = 2; round < 30; round++) {
       store.store(checkpoint("", List.of(), ship(round, 1, 0.15)), CUT);
-      mergeAll(FULL);
+      mergeAll(NEARLY_FULL);
     }
     assertThat(counter("store_merged_bytes"))
         .isBetween(1L, counter("store_checkpointed_bytes") - loaded);
@@ -493,7 +637,15 @@ class ObjectStoreTest {
   }
 
   private long counter(String name) {
-    return store.counters().stream()
+    return measure(store.counters(), name);
+  }
+
+  private long gauge(String name) {
+    return measure(store.gauges(), name);
+  }
+
+  private static long measure(List<Measure> measures, String name) {
+    return measures.stream()
         .filter(measure -> measure.name().equals(name))
         .mapToLong(Measure::value)
         .sum();
@@ -509,7 +661,7 @@ class ObjectStoreTest {
 
   private void reopen() throws IOException {
     store.close();
-    store = ObjectStore.open(folder, HEAP_BYTES);
+    store = ObjectStore.open(folder, LIMITS);
   }
 
   private static void flip(Path file, int at) throws IOException {

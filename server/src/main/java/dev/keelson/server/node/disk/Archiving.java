@@ -1,0 +1,51 @@
+package dev.keelson.server.node.disk;
+
+import static java.util.Comparator.comparingInt;
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.keelson.server.host.ObjectVisitor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The work of moving a region's stacks that hold only deletions into its {@link DeletionArchive}.
+ * Pictures keep the runs and the archive that they had, which are small.
+ */
+record Archiving(long region, List<List<Run>> stacks, @Nullable DeletionArchive old) {
+  /** An archive is rewritten whole, so this many stacks gather first. */
+  static final int DUE_STACKS = 256;
+
+  /** The work for the region with the most such stacks, if the store has enough of them. */
+  static Optional<Archiving> dueIn(Manifest manifest) {
+    List<List<Run>> dead =
+        manifest.stacks().stream()
+            .filter(stack -> stack.stream().allMatch(Run::holdsOnlyDeletions))
+            .toList();
+    if (dead.size() < DUE_STACKS) {
+      return Optional.empty();
+    }
+    return dead.stream()
+        .collect(groupingBy(stack -> DeletionArchive.regionOf(stack.getFirst().extent())))
+        .entrySet()
+        .stream()
+        .max(comparingInt(group -> group.getValue().size()))
+        .map(most -> new Archiving(most.getKey(), most.getValue(), manifest.archiveOf(most.getKey())));
+  }
+
+  /** Visits what the new archive holds, in order. */
+  void forEach(ObjectVisitor visitor) {
+    TreeMap<Long, List<Run>> all = new TreeMap<>();
+    stacks.forEach(stack -> all.put(stack.getFirst().extent(), new ArrayList<>(stack)));
+    if (old instanceof DeletionArchive archive) {
+      LongStream.range(region, region + DeletionArchive.REGION_EXTENTS)
+          .filter(archive::has)
+          .forEach(
+              extent -> all.computeIfAbsent(extent, _ -> new ArrayList<>()).add(archive.run(extent)));
+    }
+    all.values().forEach(stack -> Overlay.scanBelow(stack, 0, visitor));
+  }
+}

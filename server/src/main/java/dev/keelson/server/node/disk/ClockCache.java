@@ -1,0 +1,112 @@
+package dev.keelson.server.node.disk;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the total weight of values that their owners can load again, by CLOCK eviction. An owner
+ * holds its own {@link Slot}, so a hit takes neither a lock nor a lookup. Any thread may use it.
+ */
+final class ClockCache {
+  /** Holds one value, or none. */
+  final class Slot<V> {
+    private final Object owner;
+    private final Consumer<V> onEviction;
+    private volatile @Nullable V value;
+    private long weight;
+
+    /** Only a hint, so races on it do no harm. */
+    private boolean used;
+
+    private Slot(Object owner, Consumer<V> onEviction) {
+      this.owner = owner;
+      this.onEviction = onEviction;
+    }
+
+    @Nullable V get() {
+      if (!used) {
+        used = true;
+      }
+      return value;
+    }
+
+    /** The value, without counting as a use. */
+    @Nullable V peek() {
+      return value;
+    }
+
+    /** Keeps a value, and evicts others until it fits or is the only one. */
+    void put(V next, long nextWeight) {
+      List<Runnable> evictions = new ArrayList<>();
+      synchronized (ClockCache.this) {
+        evict(evictions);
+        while (total + nextWeight > capacity && !oldestFirst.isEmpty()) {
+          Slot<?> oldest = oldestFirst.getFirst();
+          if (oldest.used) {
+            oldest.used = false;
+            oldestFirst.addLast(oldest);
+          } else {
+            oldest.evict(evictions);
+          }
+        }
+        value = next;
+        weight = nextWeight;
+        total += nextWeight;
+        oldestFirst.add(this);
+      }
+      evictions.forEach(Runnable::run);
+    }
+
+    void clear() {
+      List<Runnable> evictions = new ArrayList<>();
+      synchronized (ClockCache.this) {
+        evict(evictions);
+      }
+      evictions.forEach(Runnable::run);
+    }
+
+    /** Leaves the callback for the caller to run outside the lock. */
+    private void evict(List<Runnable> evictions) {
+      V evicted = value;
+      if (evicted != null) {
+        value = null;
+        total -= weight;
+        oldestFirst.remove(this);
+        evictions.add(() -> onEviction.accept(evicted));
+      }
+    }
+  }
+
+  private final long capacity;
+  private final LinkedHashSet<Slot<?>> oldestFirst = new LinkedHashSet<>();
+  private long total;
+
+  ClockCache(long capacity) {
+    this.capacity = capacity;
+  }
+
+  <V> Slot<V> slot(Object owner, Consumer<V> onEviction) {
+    return new Slot<>(owner, onEviction);
+  }
+
+  synchronized long weight() {
+    return total;
+  }
+
+  synchronized boolean hasRoomFor(long weight) {
+    return total + weight <= capacity;
+  }
+
+  /** Evicts the values of all other owners. */
+  void retainOwners(Predicate<Object> wanted) {
+    List<Slot<?>> slots;
+    synchronized (this) {
+      slots = List.copyOf(oldestFirst);
+    }
+    slots.stream().filter(slot -> !wanted.test(slot.owner)).forEach(Slot::clear);
+  }
+}

@@ -1,0 +1,162 @@
+package dev.keelson.server.node.disk;
+
+import dev.keelson.protocol.Input;
+import dev.keelson.protocol.Output;
+import dev.keelson.server.node.disk.CheckpointRecord.Kind;
+import dev.keelson.server.node.disk.CheckpointRecord.Place;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Where the blocks of a {@link Run} are, and which objects each holds. It never changes.
+ *
+ * <p>On disk it is a series of entries, each of five variable-length numbers: the step from the
+ * last block's page, the length, the slot mask, the step from the last block's highest commit
+ * number, and how many blocks in a row are so described. So pages that were deleted together take
+ * one entry. In data folder format 3 each block had its offset (8 bytes), mask (8), highest commit
+ * number (8) and page (2).
+ */
+final class RunIndex {
+  /** What a block takes in memory, and took on disk in format 3. */
+  static final int BLOCK_BYTES = 3 * Long.BYTES + Character.BYTES;
+
+  private static final int OVERHEAD_BYTES = 192;
+
+  /** A block, as the writer describes it. */
+  record Block(int page, int length, long mask, long newest) {}
+
+  private record Entry(int pageStep, int length, long mask, long newestStep) {
+    static Entry of(List<Block> blocks, int at) {
+      Block block = blocks.get(at);
+      Block last = at == 0 ? new Block(0, 0, 0, 0) : blocks.get(at - 1);
+      return new Entry(
+          block.page - last.page, block.length, block.mask, block.newest - last.newest);
+    }
+  }
+
+  /** One longer than the others, to end the last block. */
+  private final long[] offsets;
+
+  private final long[] masks;
+  private final long[] newest;
+  private final char[] pages;
+
+  private RunIndex(int blocks) {
+    offsets = new long[blocks + 1];
+    masks = new long[blocks];
+    newest = new long[blocks];
+    pages = new char[blocks];
+  }
+
+  static RunIndex read(Table table, Place place) throws IOException {
+    byte[] bytes = table.readSection(place.indexOffset(), place.indexBytes());
+    RunIndex index = new RunIndex(place.blocks());
+    if (place.kind() == Kind.FORMAT_3) {
+      index.decodeFormat3(ByteBuffer.wrap(bytes).order(Table.ORDER), place.indexOffset());
+    } else {
+      index.decode(new Input(bytes, 0, bytes.length), place.offset());
+    }
+    return index;
+  }
+
+  static byte[] encode(List<Block> blocks) {
+    Output out = new Output();
+    for (int from = 0, to = 0; from < blocks.size(); from = to) {
+      Entry entry = Entry.of(blocks, to++);
+      while (to < blocks.size() && Entry.of(blocks, to).equals(entry)) {
+        to++;
+      }
+      out.writeVarLong(entry.pageStep);
+      out.writeVarLong(entry.length);
+      out.writeVarLong(zigzag(entry.mask));
+      out.writeVarLong(zigzag(entry.newestStep));
+      out.writeVarLong(to - from);
+    }
+    return out.toArray();
+  }
+
+  static long heapBytes(int blocks) {
+    return OVERHEAD_BYTES + (long) blocks * BLOCK_BYTES;
+  }
+
+  int blocks() {
+    return pages.length;
+  }
+
+  long offset(int block) {
+    return offsets[block];
+  }
+
+  /** It is 0 if all the block's objects were deleted by one commit, its newest. */
+  int length(int block) {
+    return (int) (offsets[block + 1] - offsets[block]);
+  }
+
+  long mask(int block) {
+    return masks[block];
+  }
+
+  /** The highest commit number in the block, so that checking a cached page needs no read. */
+  long newest(int block) {
+    return newest[block];
+  }
+
+  long newest() {
+    return Arrays.stream(newest).max().orElse(0);
+  }
+
+  /** Counted from the start of the extent. */
+  int page(int block) {
+    return pages[block];
+  }
+
+  /** The first block of this page or of a later one, or else the number of blocks. */
+  int firstBlockFrom(int page) {
+    int block = Arrays.binarySearch(pages, (char) page);
+    while (block > 0 && pages[block - 1] == page) {
+      block--;
+    }
+    return block < 0 ? ~block : block;
+  }
+
+  private void decode(Input in, long firstOffset) {
+    offsets[0] = firstOffset;
+    long page = 0;
+    long number = 0;
+    for (int block = 0; block < blocks(); ) {
+      long pageStep = in.readVarLong();
+      long length = in.readVarLong();
+      long mask = unzigzag(in.readVarLong());
+      long newestStep = unzigzag(in.readVarLong());
+      for (long end = block + in.readVarLong(); block < end; block++) {
+        page += pageStep;
+        number += newestStep;
+        offsets[block + 1] = offsets[block] + length;
+        masks[block] = mask;
+        newest[block] = number;
+        pages[block] = (char) page;
+      }
+    }
+  }
+
+  private void decodeFormat3(ByteBuffer in, long endOffset) {
+    for (int block = 0; block < blocks(); block++) {
+      offsets[block] = in.getLong();
+      masks[block] = in.getLong();
+      newest[block] = in.getLong();
+      pages[block] = in.getChar();
+    }
+    offsets[blocks()] = endOffset;
+  }
+
+  /** Makes numbers near zero short, such as the mask of a full page. */
+  private static long zigzag(long value) {
+    return (value << 1) ^ (value >> 63);
+  }
+
+  private static long unzigzag(long value) {
+    return (value >>> 1) ^ -(value & 1);
+  }
+}
