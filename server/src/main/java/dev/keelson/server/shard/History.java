@@ -198,8 +198,10 @@ final class History {
   /**
    * Drops generations past the caps on time and bytes, oldest first. Pinned ones are spared as far
    * as there is room, in the order of the pins, and the rest of them go like any other.
+   *
+   * @param mostMicros lowers the cap on time
    */
-  void collect(List<Long> pins) {
+  void collect(List<Long> pins, long mostMicros) {
     Tuning tuning = context.tuning();
     List<Span> unpinned =
         new ArrayList<>(spans.subList(0, spans.size() - (current.stored == null ? 2 : 1)));
@@ -217,7 +219,7 @@ final class History {
     long excessBytes =
         bytes() - Math.min(pinnedBytes + tuning.historyBytes(), 2 * tuning.historyBytes());
     for (Span span : unpinned) {
-      if (excessBytes > 0 || context.now() - span.closedMicros > tuning.historyMicros()) {
+      if (excessBytes > 0 || context.now() - span.closedMicros > Math.min(mostMicros, tuning.historyMicros())) {
         excessBytes -= drop(span);
       }
     }

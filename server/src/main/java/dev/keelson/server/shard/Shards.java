@@ -3,6 +3,7 @@ package dev.keelson.server.shard;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.Write;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.ledger.Decision;
@@ -39,6 +40,12 @@ public final class Shards implements Feed.Listener {
   /** A pin that has not been heard of for this long is probably of a snapshot that was closed. */
   private static final long PIN_RENEWED_MICROS = 3_500_000;
 
+  /** Deleted data leaves a full disk this soon: after a checkpoint, once no history shows it. */
+  private static final long FULL_DISK_CHECKPOINT_MICROS = 1_000_000;
+
+  /** Long enough for the pin of a snapshot that is in use to arrive. */
+  private static final long FULL_DISK_HISTORY_MICROS = 5_000_000;
+
   /** What to store, and what to tell the shards once it is stored. */
   public record Cut(
       ShardsImage image,
@@ -63,6 +70,7 @@ public final class Shards implements Feed.Listener {
   private final Set<Integer> abandoned = new TreeSet<>();
   private final Period collecting = new Period(100_000);
   private boolean hasSeenPresent;
+  private long cutMicros;
 
   /** Picks up from a checkpoint and the writes staged after it. The feed must be restored. */
   public Shards(
@@ -166,7 +174,7 @@ public final class Shards implements Feed.Listener {
   public void tick() {
     if (collecting.isDue(context.now())) {
       pins.values().removeIf(lapse -> lapse < context.now());
-      history.collect(pinsByPriority());
+      history.collect(pinsByPriority(), context.host().diskIsFull() ? FULL_DISK_HISTORY_MICROS : Long.MAX_VALUE);
       long backlogIds = replicas.values().stream().mapToLong(Replica::backlogIds).sum();
       replicas.values().forEach(replica -> replica.boundBacklog(backlogIds));
       staging.expire(
@@ -180,6 +188,10 @@ public final class Shards implements Feed.Listener {
   /** Whether something waits for a checkpoint. */
   public boolean needsCheckpoint() {
     if (!leaving.isEmpty() || !abandoned.isEmpty()) {
+      return true;
+    } else if (history.unsavedBytes() > 0
+        && context.now() - cutMicros > FULL_DISK_CHECKPOINT_MICROS
+        && context.host().diskIsFull()) {
       return true;
     }
     for (Replica replica : replicas.values()) {
@@ -201,6 +213,7 @@ public final class Shards implements Feed.Listener {
 
   /** Ends the current generation for a checkpoint. */
   public Cut cut() {
+    cutMicros = context.now();
     List<ReplicaImage> images = replicas.values().stream().map(Replica::image).toList();
     List<Runnable> afterwards = replicas.values().stream().map(Replica::afterCheckpoint).toList();
     Map<Integer, Long> applied =
@@ -298,7 +311,7 @@ public final class Shards implements Feed.Listener {
     Status status;
     if (replica == null || stage.identity() != feed.identity()) {
       status = Status.NOT_READY;
-    } else if (context.host().diskIsFull()) {
+    } else if (context.host().diskIsFull() && !onlyDeletes(staged)) {
       status = Status.DISK_FULL;
     } else if (staging.bytes() > context.tuning().stagedBytes()
         || !hasRoom(2)
@@ -316,6 +329,12 @@ public final class Shards implements Feed.Listener {
       context.count(Counter.STAGES_DECLINED);
       context.send(from, result);
     }
+  }
+
+  /** Such writes pass on a full disk, so that users can make room. Roots may go with their objects. */
+  private static boolean onlyDeletes(Staged staged) {
+    return staged.writes().stream()
+        .allMatch(write -> write.kind() == Write.Kind.DELETE || Ids.page(write.id()) == Ids.ROOT_PAGE);
   }
 
   /** Whether less than this many checkpoints' worth is waiting to be stored. */

@@ -42,7 +42,7 @@ class HistoryTest {
   void aPinKeepsOnlyItsOwnGenerationAndTheRestAreCollected() {
     writeVersions(1, 20);
     host.now += 1000;
-    history.collect(List.of(7L));
+    history.collect(List.of(7L), Long.MAX_VALUE);
     assertThat(read(7).bytes()).containsExactly(7);
     assertThat(history.at(0, 2)).isNull();
     assertThat(history.at(0, 13)).isNull();
@@ -50,7 +50,7 @@ class HistoryTest {
         .containsExactly(true, false, true, true, false);
 
     History.Picture inUse = history.at(0, 7);
-    history.collect(List.of());
+    history.collect(List.of(), Long.MAX_VALUE);
     assertThat(history.at(0, 7)).isNull();
     assertThat(pictures.get(1).released).isFalse();
     inUse.close();
@@ -64,7 +64,7 @@ class HistoryTest {
       history.add(ID, number, false, new byte[240 << 10]);
       store(history.cut(Map.of(0, number)));
     }
-    history.collect(LongStream.rangeClosed(1, 11).boxed().toList());
+    history.collect(LongStream.rangeClosed(1, 11).boxed().toList(), Long.MAX_VALUE);
     assertThat(history.bytes()).isLessThanOrEqualTo(2 << 20);
     for (long kept : new long[] {1, 5, 11}) {
       assertThat(read(kept).number()).isEqualTo(kept);
@@ -82,7 +82,7 @@ class HistoryTest {
     assertThat(read(9).number()).isEqualTo(8);
 
     host.now += 1000;
-    history.collect(List.of(2L));
+    history.collect(List.of(2L), Long.MAX_VALUE);
     assertThat(read(2).number()).isEqualTo(2);
     assertThat(history.at(0, 9)).isNull();
   }

@@ -40,6 +40,8 @@ class LayoutsTest {
         "data-folder-" + DataFolder.FORMAT,
         WalRecord.class,
         CheckpointRecord.class,
+        CheckpointRecord.Directory.class,
+        CheckpointRecord.Format3.class,
         NodeImage.class,
         Batch.class,
         Feed.Image.class);

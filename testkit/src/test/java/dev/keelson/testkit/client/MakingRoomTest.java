@@ -1,0 +1,72 @@
+package dev.keelson.testkit.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.Database;
+import dev.keelson.client.OverloadedException;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.node.Node;
+import dev.keelson.server.node.NodeConfig;
+import dev.keelson.server.wire.Topology;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class MakingRoomTest {
+  private static final byte[] VALUE = new byte[100_000];
+
+  @TempDir Path folder;
+
+  @Test
+  void deletingIsAllowedOnAFullDiskAndMakesRoomForNewWrites() throws IOException {
+    NodeConfig config = NodeConfig.of(1, freeAddress(), folder).withDiskLimitBytes(32 << 20);
+    Node.found(config, List.of(new Topology.Node(1, config.advertise(), "", false)), 1, 1);
+    ClientOptions options = ClientOptions.of(config.advertise()).withCacheBytes(0);
+    try (Node _ = Node.start(config, Tuning.forHeap(64 << 20));
+        Database db = Database.connect(options);
+        Database impatient = Database.connect(options.withTimeout(Duration.ofSeconds(4)))) {
+      long first = db.update(tx -> tx.create(VALUE));
+      db.write(tx -> tx.setRoot("first", first));
+      List<Long> ids = new ArrayList<>();
+      assertThatThrownBy(
+              () -> {
+                while (ids.size() < 5000) {
+                  ids.add(impatient.update(tx -> tx.create(VALUE)));
+                }
+              })
+          .isInstanceOf(OverloadedException.class)
+          .hasMessageContaining("out of disk space");
+
+      db.write(
+          tx -> {
+            tx.removeRoot("first");
+            tx.delete(first);
+            for (int i = 0; i < ids.size(); i += 2) {
+              tx.delete(ids.get(i));
+            }
+          });
+
+      for (int i = 0; i < 50; i++) {
+        db.update(tx -> tx.create(VALUE));
+      }
+      byte[] kept = db.read(view -> view.get(ids.get(1)));
+      assertThat(kept).isEqualTo(VALUE);
+    }
+  }
+
+  private static String freeAddress() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return "127.0.0.1:" + socket.getLocalPort();
+    }
+  }
+}
