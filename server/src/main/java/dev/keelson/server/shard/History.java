@@ -219,7 +219,8 @@ final class History {
     long excessBytes =
         bytes() - Math.min(pinnedBytes + tuning.historyBytes(), 2 * tuning.historyBytes());
     for (Span span : unpinned) {
-      if (excessBytes > 0 || context.now() - span.closedMicros > Math.min(mostMicros, tuning.historyMicros())) {
+      if (excessBytes > 0
+          || context.now() - span.closedMicros > Math.min(mostMicros, tuning.historyMicros())) {
         excessBytes -= drop(span);
       }
     }

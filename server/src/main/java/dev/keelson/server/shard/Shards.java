@@ -174,7 +174,9 @@ public final class Shards implements Feed.Listener {
   public void tick() {
     if (collecting.isDue(context.now())) {
       pins.values().removeIf(lapse -> lapse < context.now());
-      history.collect(pinsByPriority(), context.host().diskIsFull() ? FULL_DISK_HISTORY_MICROS : Long.MAX_VALUE);
+      history.collect(
+          pinsByPriority(),
+          context.host().diskIsFull() ? FULL_DISK_HISTORY_MICROS : Long.MAX_VALUE);
       long backlogIds = replicas.values().stream().mapToLong(Replica::backlogIds).sum();
       replicas.values().forEach(replica -> replica.boundBacklog(backlogIds));
       staging.expire(
@@ -331,10 +333,13 @@ public final class Shards implements Feed.Listener {
     }
   }
 
-  /** Such writes pass on a full disk, so that users can make room. Roots may go with their objects. */
+  /**
+   * Such writes pass on a full disk, so that users can make room. Roots may go with their objects.
+   */
   private static boolean onlyDeletes(Staged staged) {
     return staged.writes().stream()
-        .allMatch(write -> write.kind() == Write.Kind.DELETE || Ids.page(write.id()) == Ids.ROOT_PAGE);
+        .allMatch(
+            write -> write.kind() == Write.Kind.DELETE || Ids.page(write.id()) == Ids.ROOT_PAGE);
   }
 
   /** Whether less than this many checkpoints' worth is waiting to be stored. */

@@ -33,7 +33,9 @@ record Archiving(long region, List<List<Run>> stacks, @Nullable DeletionArchive 
         .entrySet()
         .stream()
         .max(comparingInt(group -> group.getValue().size()))
-        .map(most -> new Archiving(most.getKey(), most.getValue(), manifest.archiveOf(most.getKey())));
+        .map(
+            most ->
+                new Archiving(most.getKey(), most.getValue(), manifest.archiveOf(most.getKey())));
   }
 
   /** Visits what the new archive holds, in order. */
@@ -44,7 +46,8 @@ record Archiving(long region, List<List<Run>> stacks, @Nullable DeletionArchive 
       LongStream.range(region, region + DeletionArchive.REGION_EXTENTS)
           .filter(archive::has)
           .forEach(
-              extent -> all.computeIfAbsent(extent, _ -> new ArrayList<>()).add(archive.run(extent)));
+              extent ->
+                  all.computeIfAbsent(extent, _ -> new ArrayList<>()).add(archive.run(extent)));
     }
     all.values().forEach(stack -> Overlay.scanBelow(stack, 0, visitor));
   }

@@ -94,7 +94,9 @@ public record CheckpointRecord(List<Place> runs, LogPosition cut, byte @Nullable
     }
     byte[] bytes = Files.readAllBytes(file);
     int end = bytes.length - Integer.BYTES;
-    if (end < 1 || (bytes[0] != VERSION && bytes[0] != FORMAT_3_VERSION) || ByteBuffer.wrap(bytes).getInt(end) != crc(bytes, end)) {
+    if (end < 1
+        || (bytes[0] != VERSION && bytes[0] != FORMAT_3_VERSION)
+        || ByteBuffer.wrap(bytes).getInt(end) != crc(bytes, end)) {
       throw UnusableFolderException.damaged(file, "its checksum is wrong");
     } else if (bytes[0] == VERSION) {
       return CODEC.decode(bytes, 1, end - 1);

@@ -255,7 +255,8 @@ public final class Disk implements Closeable {
   }
 
   private Space measureSpace() throws IOException {
-    return Space.measure(folder, store, device, settings.limitBytes(), log.totals().bytes() - storedLogBytes);
+    return Space.measure(
+        folder, store, device, settings.limitBytes(), log.totals().bytes() - storedLogBytes);
   }
 
   private void watch() throws IOException, InterruptedException {

@@ -166,8 +166,7 @@ final class Manifest {
   /** The first extent from this one upwards that holds something, or {@link Long#MAX_VALUE}. */
   private long nextExtent(long from, Predicate<Place> wanted) {
     long next = Objects.requireNonNullElse(stacks.ceilingKey(from), Long.MAX_VALUE);
-    for (DeletionArchive archive :
-        archives.subMap(DeletionArchive.regionOf(from), next).values()) {
+    for (DeletionArchive archive : archives.subMap(DeletionArchive.regionOf(from), next).values()) {
       if (wanted.test(archive.place()) && archive.nextExtent(from) < next) {
         return archive.nextExtent(from);
       }

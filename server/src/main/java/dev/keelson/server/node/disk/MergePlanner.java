@@ -203,8 +203,7 @@ final class MergePlanner {
     long bytes = 0;
     long extent = lastExtent;
     for (List<Run> tier : tiers) {
-      List<Run> due =
-          tier.getFirst().extent() > extent ? dueIn(tier, bloat) : List.of();
+      List<Run> due = tier.getFirst().extent() > extent ? dueIn(tier, bloat) : List.of();
       if (!due.isEmpty()) {
         bytes += mergedBytes(due);
         if (bytes > mostBytes && !merge.isEmpty()) {

@@ -124,7 +124,11 @@ final class ObjectStore implements Closeable {
     List<Place> places = new ArrayList<>();
     FullDisk.outlast(
         "a checkpoint",
-        () -> places.addAll(checkpointWriter.write(table, List.of(checkpoint.contents()), rateLimiter).getFirst()));
+        () ->
+            places.addAll(
+                checkpointWriter
+                    .write(table, List.of(checkpoint.contents()), rateLimiter)
+                    .getFirst()));
     List<Run> runs = load(places);
     FullDisk.outlast("a checkpoint", () -> commit(checkpoint.droppedShards(), runs, cut, state));
     warm(runs);
@@ -272,8 +276,7 @@ final class ObjectStore implements Closeable {
   }
 
   private void publish(Manifest next, LogPosition cut, byte @Nullable [] state) throws IOException {
-    CheckpointRecord record =
-        new CheckpointRecord(next.places().toList(), cut, state);
+    CheckpointRecord record = new CheckpointRecord(next.places().toList(), cut, state);
     record.write(recordIn(folder));
     last = record;
     manifest = next;

@@ -38,6 +38,7 @@ final class OpenTable {
     }
   }
 
+  @SuppressWarnings("MustBeClosedChecker") // It is closed with the file.
   synchronized MemorySegment mapped(long bytes) throws IOException {
     if (mapped.byteSize() == 0) {
       mapping = Arena.ofShared();

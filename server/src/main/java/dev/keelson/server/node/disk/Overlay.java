@@ -39,14 +39,23 @@ final class Overlay {
   }
 
   private static boolean scan(
-      List<Run> newestFirst, int hiding, long fromId, long toId, long since, ObjectVisitor visitor) {
+      List<Run> newestFirst,
+      int hiding,
+      long fromId,
+      long toId,
+      long since,
+      ObjectVisitor visitor) {
     long extent = newestFirst.getFirst().extent();
     long first = Math.max(fromId, Run.firstIdOf(extent));
     long last = Math.min(toId, Run.firstIdOf(extent + 1)) - 1;
     Cursor[] cursors = new Cursor[newestFirst.size()];
     for (int i = 0; i < cursors.length; i++) {
       cursors[i] =
-          new Cursor(newestFirst.get(i), Run.pageInExtent(first), Run.pageInExtent(last), i < hiding ? Long.MAX_VALUE : since);
+          new Cursor(
+              newestFirst.get(i),
+              Run.pageInExtent(first),
+              Run.pageInExtent(last),
+              i < hiding ? Long.MAX_VALUE : since);
     }
     Cursor[] owners = new Cursor[Ids.SLOTS];
     for (int page; (page = nextPage(cursors)) <= Run.pageInExtent(last); ) {
@@ -107,7 +116,7 @@ final class Overlay {
     for (int i = 0; i < wasted.length; i++) {
       RunIndex index = newestFirst.get(i).indexOnce();
       Place place = newestFirst.get(i).place();
-      long entryBytes = (place.indexBytes() - Table.CHECKSUM_BYTES) / index.blocks();
+      long entryBytes = ((long) place.indexBytes() - Table.CHECKSUM_BYTES) / index.blocks();
       for (int block = 0; block < index.blocks(); block++) {
         long mask = index.mask(block);
         int objects = Long.bitCount(mask);

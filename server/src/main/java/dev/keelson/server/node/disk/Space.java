@@ -26,13 +26,17 @@ record Space(long usedBytes, long freeBytes, long roomBytes) {
    *
    * @param unstoredBytes what has been logged and has yet to be checkpointed
    */
-  static Space measure(DataFolder folder, ObjectStore store, FileStore disk, long limitBytes, long unstoredBytes)
+  static Space measure(
+      DataFolder folder, ObjectStore store, FileStore disk, long limitBytes, long unstoredBytes)
       throws IOException {
     // The store has thousands of files, so it is asked for their size.
     long used = sizeOf(folder.path(), folder.store()) + store.bytes();
     long free = disk.getUsableSpace();
     long total = disk.getTotalSpace();
-    long reserve = Math.min(MAX_RESERVE_BYTES, total / 10) + Math.min(store.largestTableBytes(), total / 4) + unstoredBytes;
+    long reserve =
+        Math.min(MAX_RESERVE_BYTES, total / 10)
+            + Math.min(store.largestTableBytes(), total / 4)
+            + unstoredBytes;
     return new Space(used, free, Math.min(free - reserve, limitBytes - used));
   }
 
