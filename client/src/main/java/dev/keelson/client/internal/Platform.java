@@ -25,6 +25,11 @@ public interface Platform {
   /** Starts a thread, which may block on signals. */
   void start(String name, Runnable task);
 
+  /** Like {@link #start}, for a task that calls the application and so may never yield. */
+  default void startPreemptible(String name, Runnable task) {
+    start(name, task);
+  }
+
   /** What tells the calling thread from the client's other threads. */
   default Object currentThread() {
     return Thread.currentThread();

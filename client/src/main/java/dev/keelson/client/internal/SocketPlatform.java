@@ -28,6 +28,9 @@ final class SocketPlatform implements Platform {
   /** A workstation's few links are read by platform threads, which the kernel wakes directly. */
   private static final Semaphore OWN_THREADS = new Semaphore(8);
 
+  /** On virtual threads, a few listeners that compute would starve the others and the timers. */
+  private static final Semaphore LISTENER_THREADS = new Semaphore(256);
+
   private final @Nullable ClientTls tls;
 
   /** Sets this client apart from one in another process that started at the same instant. */
@@ -57,19 +60,7 @@ final class SocketPlatform implements Platform {
   public Link connect(String address, Hello.Client hello, Listener listener) {
     SocketLink link =
         new SocketLink(address, tls == null ? null : tls.forLink(listener), hello, listener);
-    if (OWN_THREADS.tryAcquire()) {
-      Runnable reader =
-          () -> {
-            try {
-              link.run();
-            } finally {
-              OWN_THREADS.release();
-            }
-          };
-      Thread.ofPlatform().name(READER).daemon().start(reader);
-    } else {
-      start(READER, link::run);
-    }
+    startWithin(OWN_THREADS, READER, link::run);
     return link;
   }
 
@@ -85,6 +76,28 @@ final class SocketPlatform implements Platform {
   @Override
   public void start(String name, Runnable task) {
     Thread.ofVirtual().name(name).start(task);
+  }
+
+  @Override
+  public void startPreemptible(String name, Runnable task) {
+    startWithin(LISTENER_THREADS, name, task);
+  }
+
+  /** Starts a platform thread if there is a permit for one, and otherwise a virtual thread. */
+  private void startWithin(Semaphore permits, String name, Runnable task) {
+    if (!permits.tryAcquire()) {
+      start(name, task);
+      return;
+    }
+    Runnable releasing =
+        () -> {
+          try {
+            task.run();
+          } finally {
+            permits.release();
+          }
+        };
+    Thread.ofPlatform().name(name).daemon().start(releasing);
   }
 
   @Override

@@ -91,7 +91,7 @@ final class Watcher {
   private void startRound() {
     if (!running && !stopped && suspects != null) {
       running = true;
-      session.platform.start("keelson-watch", this::round);
+      session.platform.startPreemptible("keelson-watch", this::round);
     }
   }
 

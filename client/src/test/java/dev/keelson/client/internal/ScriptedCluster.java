@@ -140,6 +140,11 @@ final class ScriptedCluster implements Platform, AutoCloseable {
   }
 
   @Override
+  public void startPreemptible(String name, Runnable task) {
+    real.startPreemptible(name, task);
+  }
+
+  @Override
   public Signal newSignal() {
     return real.newSignal();
   }

@@ -13,6 +13,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,32 @@ class WatchesTest extends ScriptedTest {
     assertThat(told.take()).isEqualTo(10);
     gate.release(2);
     assertThat(told.take()).isEqualTo(3);
+  }
+
+  @Test
+  void listenersThatComputeOnEveryCoreHoldUpNoOther() throws InterruptedException {
+    int busy = Math.min(Runtime.getRuntime().availableProcessors(), 48);
+    AtomicBoolean done = new AtomicBoolean();
+    try {
+      for (int i = 0; i < busy; i++) {
+        watch(
+            X,
+            _ -> {
+              while (!done.get()) {
+                Thread.onSpinWait();
+              }
+            });
+      }
+      watch(Y, _ -> {});
+      change(1, X);
+      for (int i = 0; i < busy; i++) {
+        assertThat(told.poll(20, SECONDS)).isEqualTo(1);
+      }
+      change(2, Y);
+      assertThat(told.poll(10, SECONDS)).isEqualTo(2);
+    } finally {
+      done.set(true);
+    }
   }
 
   @Test
