@@ -124,7 +124,8 @@ final class Caller {
     return switch (refused.reason()) {
       case UNAVAILABLE -> new UnavailableException(message);
       case OVERLOADED -> new OverloadedException(message);
-      case TOO_OLD, OUT_OF_REACH -> new SnapshotTooOldException(message);
+      case TOO_OLD -> new SnapshotTooOldException(message);
+      case OUT_OF_REACH -> new OutOfReachException(message);
       case LOCKED, LOCK_LOST -> new LockedException(message);
       case LIMIT -> new LimitExceededException(message);
       case DENIED -> new AccessDeniedException(message);

@@ -138,10 +138,7 @@ public final class Client implements Database {
         cache -> {
           fetcher.sync(cache, fetcher.newDeadline());
           PinnedView view = new PinnedView(session, fetcher, cache, timeoutNanos);
-          try (var held = session.lock()) {
-            session.postHeartbeat();
-          }
-          session.flush();
+          view.announcePin();
           return view;
         });
   }

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal;
 
+import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.Cache.Ask;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
@@ -13,6 +14,7 @@ import dev.keelson.protocol.Version;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -164,11 +166,13 @@ final class Fetcher {
         });
   }
 
-  /** Tells of at least those of these objects that changed after one number and up to another. */
+  /**
+   * Tells of at least those of these objects that changed after this number and up to where the
+   * cache stands. Each round asks at the newest number, so a long check needs no old versions.
+   */
   void changes(
       Cache cache,
       long since,
-      long through,
       PageMasks objects,
       Supplier<Deadline> deadlines,
       Consumer<Version> told) {
@@ -182,8 +186,40 @@ final class Fetcher {
                 : wholePage(page.id, page, since));
       }
     }
-    fetchAll(
-        cache, through, asks, Batching.CHECKS, deadlines, image -> image.versions().forEach(told));
+    int round = Batching.CHECKS.queries * Batching.CHECKS.calls;
+    Consumer<PageImage> tell = image -> image.versions().forEach(told);
+    for (int from = 0; from < asks.size(); from += round) {
+      List<Ask> some = asks.subList(from, Math.min(from + round, asks.size()));
+      persist(
+          () -> fetchAll(cache, cache.through(), some, Batching.CHECKS, deadlines, tell),
+          deadlines,
+          () -> {
+            sync(cache, deadlines.get());
+            return true;
+          });
+    }
+  }
+
+  /**
+   * Repeats a fetch whose versions were not found, until they prove to be gone or the time is up.
+   *
+   * @param moveOn tries to give the fetch a later snapshot, and tells whether it did
+   */
+  void persist(Runnable fetch, Supplier<Deadline> deadlines, BooleanSupplier moveOn) {
+    Caller caller = null;
+    while (true) {
+      try {
+        fetch.run();
+        return;
+      } catch (SnapshotTooOldException | OutOfReachException e) {
+        if (!moveOn.getAsBoolean() && e instanceof SnapshotTooOldException) {
+          throw e;
+        }
+        caller = caller == null ? new Caller(session, deadlines.get()) : caller;
+        caller.pauseAfter(
+            new Reply.Refused(Reply.Reason.UNAVAILABLE, String.valueOf(e.getMessage())));
+      }
+    }
   }
 
   private void move(

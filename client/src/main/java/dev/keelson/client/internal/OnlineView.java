@@ -103,6 +103,28 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
 
   /** Points the cursor at an object of the page at hand, the slow way. */
   final void load(long id, Need need) {
+    persist(() -> tryToLoad(id, need));
+  }
+
+  /** Fetches at the snapshot, also while the replicas that have its versions are silent. */
+  final void persist(Runnable fetch) {
+    fetcher.persist(fetch, fetcher::newDeadline, this::escape);
+  }
+
+  /** Tries to leave a snapshot whose versions were not found, and tells whether it did. */
+  boolean escape() {
+    return false;
+  }
+
+  /** Tells the servers of the view's pin without waiting for the next heartbeat. */
+  final void announcePin() {
+    try (var held = session.lock()) {
+      session.postHeartbeat();
+    }
+    session.flush();
+  }
+
+  private void tryToLoad(long id, Need need) {
     Fetcher.Found found = fetcher.load(cache, snapshot, id, need == Need.VALUE);
     page = found.page();
     if (page != null && found.waited()) {
@@ -154,6 +176,10 @@ abstract class OnlineView extends BaseView implements Cache.Reader {
 
   void prefetch(PageMasks wanted) {
     checkOpen();
+    persist(() -> tryToPrefetch(wanted));
+  }
+
+  private void tryToPrefetch(PageMasks wanted) {
     PageMasks lacking = fetcher.prefetch(cache, snapshot, wanted);
     if (lacking.pageCount() > 0) {
       misses += lacking.size();

@@ -5,6 +5,8 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A view whose snapshot never moves. */
 final class PinnedView extends OnlineView implements Snapshot {
@@ -38,12 +40,10 @@ final class PinnedView extends OnlineView implements Snapshot {
   @Override
   public void scan(Visitor visitor) {
     checkOpen();
-    Exchange next = scanFrom(Ids.of(Ids.FIRST_FREE_PAGE, 0));
-    while (next != null) {
-      Reply reply = new Caller(session, timeoutNanos).finish(next);
-      Reply.Scanned scanned = Caller.expect(reply, Reply.Scanned.class);
-      next = scanned.nextId() == 0 ? null : scanFrom(scanned.nextId());
-      for (Version version : scanned.versions()) {
+    Scan scan = new Scan();
+    while (scan.hasMore) {
+      persist(scan::awaitNext);
+      for (Version version : scan.versions) {
         visitor.visit(version.id(), version.bytes());
       }
     }
@@ -54,7 +54,26 @@ final class PinnedView extends OnlineView implements Snapshot {
     endReading();
   }
 
-  private Exchange scanFrom(long id) {
-    return session.submit(cache, new Request.Scan(snapshot(), id), null);
+  /** Goes through the database, and asks for each stretch while the one before is being visited. */
+  private final class Scan {
+    List<Version> versions = List.of();
+    boolean hasMore = true;
+    private long nextId = Ids.of(Ids.FIRST_FREE_PAGE, 0);
+    private @Nullable Exchange ahead;
+
+    void awaitNext() {
+      Exchange exchange = ahead == null ? ask() : ahead;
+      ahead = null;
+      Reply reply = new Caller(session, timeoutNanos).finish(exchange);
+      Reply.Scanned scanned = Caller.expect(reply, Reply.Scanned.class);
+      versions = scanned.versions();
+      nextId = scanned.nextId();
+      hasMore = nextId != 0;
+      ahead = hasMore ? ask() : null;
+    }
+
+    private Exchange ask() {
+      return session.submit(cache, new Request.Scan(snapshot(), nextId), null);
+    }
   }
 }

@@ -46,6 +46,9 @@ class Run extends OnlineView {
   private int pageIndex;
   private int pagesAtLastCheck;
   private boolean numberShown;
+  private boolean mayRunAgain = true;
+  private boolean interrupted;
+  private volatile boolean pinned;
 
   Run(Session session, Fetcher fetcher, Cache cache, long present) {
     super(session, fetcher, cache);
@@ -84,18 +87,24 @@ class Run extends OnlineView {
 
   @Override
   public boolean needsPin(long nowNanos) {
-    return nowNanos - beganNanos >= PIN_AFTER_NANOS;
+    return pinned || nowNanos - beganNanos >= PIN_AFTER_NANOS;
+  }
+
+  /**
+   * Makes this the body's last run. If the one before lost its snapshot, this one is pinned now.
+   */
+  final void beLastAfter(Run earlier) {
+    mayRunAgain = false;
+    if (earlier.interrupted) {
+      pinned = true;
+      announcePin();
+    }
   }
 
   @Override
   final void prefetch(PageMasks wanted) {
     long start = session.platform.nanoTime();
-    try {
-      super.prefetch(wanted);
-    } catch (SnapshotTooOldException e) {
-      escape(e);
-      super.prefetch(wanted);
-    }
+    super.prefetch(wanted);
     waitedNanos += session.platform.nanoTime() - start;
   }
 
@@ -182,7 +191,7 @@ class Run extends OnlineView {
       long pageId = reads.page(i);
       long slots = reads.mask(i) | slotsThatMustExist(pageId);
       Page cached = slots == 0 ? null : cache.page(pageId);
-      if (slots != 0 && (cached == null || cached.verified() < target)) {
+      if (slots != 0 && (cached == null || cached.verified() < target) && !wasEmpty(pageId)) {
         unknown.addAt(unknown.indexOf(pageId), slots);
       }
       if (cached != null && cached.newest() > snapshot()) {
@@ -193,7 +202,7 @@ class Run extends OnlineView {
       if (!mayAsk) {
         return false;
       }
-      fetcher.changes(cache, snapshot(), target, unknown, this::deadline, this::onNewer);
+      fetcher.changes(cache, snapshot(), unknown, this::deadline, this::onNewer);
     }
     if (!isKnownStale()) {
       moveTo(target);
@@ -202,7 +211,12 @@ class Run extends OnlineView {
   }
 
   /** Whether a read had to throw because the run is doomed. */
-  boolean wasInterrupted() {
+  final boolean wasInterrupted() {
+    return interrupted;
+  }
+
+  /** Whether the page was given to this run empty, so that nobody else can have written in it. */
+  boolean wasEmpty(long pageId) {
     return false;
   }
 
@@ -229,8 +243,21 @@ class Run extends OnlineView {
   }
 
   /** What to throw when the snapshot's versions are gone and it cannot advance. */
-  KeelsonException stuck(SnapshotTooOldException cause) {
-    return cause;
+  KeelsonException stuck() {
+    return new SnapshotTooOldException("This run's snapshot is gone, so its body will run again");
+  }
+
+  @Override
+  final boolean escape() {
+    boolean mayMove = !numberShown || gainsByAdvancing();
+    onSynced(fetcher.sync(cache, deadline()));
+    if (mayMove && advance(true)) {
+      return true;
+    } else if (!mayRunAgain) {
+      return false;
+    }
+    interrupted = true;
+    throw stuck();
   }
 
   private void locateSlowly(long id, Need need, boolean first) {
@@ -251,12 +278,7 @@ class Run extends OnlineView {
     if (isCached(id, need)) {
       countHit(id);
     } else {
-      try {
-        load(id, need);
-      } catch (SnapshotTooOldException e) {
-        escape(e);
-        load(id, need);
-      }
+      load(id, need);
     }
     if (hot && at.length <= Limits.SMALL_OBJECT_BYTES) {
       cache.noteHotRead(id, clock);
@@ -269,12 +291,6 @@ class Run extends OnlineView {
     int pages = reads.pageCount();
     if (urgent || pages <= CHEAP_CHECK_PAGES || pages >= 2 * pagesAtLastCheck) {
       advance(urgent);
-    }
-  }
-
-  private void escape(SnapshotTooOldException cause) {
-    if ((numberShown && !gainsByAdvancing()) || !catchUp()) {
-      throw stuck(cause);
     }
   }
 

@@ -54,10 +54,16 @@ final class Runner {
       Cache cache, Function<View, T> body, Deadline deadline) {
     long present =
         asksFirst(reads) ? client.fetcher.sync(cache, cache.favourite(), deadline) : Run.NOT_SYNCED;
-    for (boolean first = true; ; first = false) {
+    Run earlier = null;
+    while (true) {
       Run run = new Run(session, client.fetcher, cache, present);
+      boolean first = earlier == null;
+      if (earlier != null) {
+        run.beLastAfter(earlier);
+      }
+      earlier = run;
       Returned<T> returned = run(run, body, deadline);
-      if (returned == null) {
+      if (returned == null || run.wasInterrupted()) {
         present = retry(run);
         continue;
       }

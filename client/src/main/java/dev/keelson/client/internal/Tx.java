@@ -6,7 +6,6 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.OpenTransaction;
-import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
@@ -41,7 +40,6 @@ final class Tx extends Run implements OpenTransaction {
   private long refreshedNanos;
   private @Nullable Placement placement;
   private int readCount;
-  private boolean interrupted;
   private boolean over;
 
   /** Null unless conflicts are explained, and once the transaction is closed. */
@@ -216,11 +214,6 @@ final class Tx extends Run implements OpenTransaction {
     }
   }
 
-  @Override
-  boolean wasInterrupted() {
-    return interrupted;
-  }
-
   /** Whether it met another writer of something that it writes, and not just a stale cache. */
   boolean lostARaceToWrite() {
     return refreshed && conflicts.stream().anyMatch(newer -> writes.get(newer.id()) != null);
@@ -239,6 +232,7 @@ final class Tx extends Run implements OpenTransaction {
     return refreshed;
   }
 
+  @Override
   boolean wasEmpty(long page) {
     return placement != null && placement.wasEmpty(page);
   }
@@ -309,8 +303,7 @@ final class Tx extends Run implements OpenTransaction {
   }
 
   @Override
-  KeelsonException stuck(SnapshotTooOldException cause) {
-    interrupted = true;
+  KeelsonException stuck() {
     return conflict();
   }
 

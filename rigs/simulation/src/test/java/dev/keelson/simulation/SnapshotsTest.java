@@ -1,0 +1,151 @@
+package dev.keelson.simulation;
+
+import static dev.keelson.simulation.world.World.MILLIS;
+import static dev.keelson.simulation.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.Database;
+import dev.keelson.client.OpenTransaction;
+import dev.keelson.client.Snapshot;
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Network;
+import dev.keelson.simulation.world.Tap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A snapshot is called too old only once no replica has it. */
+class SnapshotsTest {
+  private final Scene scene = new Scene();
+  private final Machine gateway = scene.leader();
+  private final Machine keeper = scene.followers().getFirst();
+  private final Machine third = scene.followers().getLast();
+  private final User writer = scene.connect(gateway);
+  private final long x = writer.create(1)[0];
+  private final User reader = scene.connect(gateway);
+  private Class<?> lostToKeeper = Void.class;
+
+  SnapshotsTest() {
+    scene.cluster.network().cut(reader.workstation.site(), keeper.id(), Network.Cut.STALLS);
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            return !(to == keeper.id() && lostToKeeper.isInstance(message))
+                || (message instanceof PeerMessage.Pins && from != gateway.id());
+          }
+        });
+  }
+
+  @Test
+  void aSnapshotWaitsForTheOneReplicaThatStillHasIt() {
+    Snapshot snapshot = reader.call(Database::snapshot);
+    loseOldVersionsOn(third, gateway);
+    lostToKeeper = PeerMessage.Read.class;
+    Supplier<Byte> value = reader.start(_ -> snapshot.get(x)[0]);
+    Supplier<List<Byte>> scanned = reader.start(_ -> scan(snapshot));
+    scene.world.run(8 * SECONDS);
+    lostToKeeper = Void.class;
+    assertThat(value.get()).isZero();
+    assertThat(scanned.get()).containsExactly((byte) 0);
+  }
+
+  @Test
+  void aTransactionMovesOnRatherThanWaitForASilentReplica() {
+    OpenTransaction tx = reader.call(Database::begin);
+    loseOldVersionsOn(third, gateway);
+    lostToKeeper = PeerMessage.Read.class;
+    assertThat(reader.<Byte>call(_ -> tx.get(x)[0])).isPositive();
+  }
+
+  @Test
+  void aSnapshotThatNoReplicaHasIsTooOld() {
+    Snapshot snapshot = reader.call(Database::snapshot);
+    loseOldVersionsOn(third, gateway, keeper);
+    assertThatThrownBy(() -> reader.call(_ -> snapshot.get(x)))
+        .isInstanceOf(SnapshotTooOldException.class);
+  }
+
+  @Test
+  void aPinReachesAReplicaThatItsGatewayCannot() {
+    Snapshot snapshot = reader.call(Database::snapshot);
+    lostToKeeper = PeerMessage.Pins.class;
+    age(20);
+    lostToKeeper = Void.class;
+    loseOldVersionsOn(third, gateway);
+    assertThat(reader.<Byte>call(_ -> snapshot.get(x)[0])).isZero();
+  }
+
+  @Test
+  void aPinIsNotCrowdedOutByOtherClientsPins() {
+    List<Probe> greedy = Stream.generate(() -> scene.open(gateway)).limit(5).toList();
+    User late = scene.connect(gateway);
+    Snapshot snapshot = late.call(Database::snapshot);
+    for (int second = 0; second < 20; second++) {
+      for (int i = 0; i < greedy.size(); i++) {
+        long first = 1_000_000L * (i + 1);
+        long[] pins = LongStream.range(first, first + Limits.HEARTBEAT_ITEMS).toArray();
+        scene.ask(greedy.get(i), new Request.Heartbeat(0, new long[0], pins));
+      }
+      age(1);
+    }
+    assertThat(late.<Byte>call(_ -> snapshot.get(x)[0])).isZero();
+  }
+
+  @Test
+  void aReplicaThatFellBehindAndWasCopiedKeepsItsOlderSnapshots() {
+    Snapshot snapshot = reader.call(Database::snapshot);
+    scene.world.run(100 * MILLIS);
+    lostToKeeper = PeerMessage.Stage.class;
+    scene.cut(keeper, gateway);
+    age(7);
+    lostToKeeper = Void.class;
+    scene.cluster.network().mendAll();
+    awaitReadiness();
+    age(3);
+    assertThat(keeper.measure("versions_copied") + keeper.measure("versions_repaired"))
+        .isPositive();
+
+    loseOldVersionsOn(third, gateway);
+    assertThat(reader.<Byte>call(_ -> snapshot.get(x)[0])).isZero();
+  }
+
+  private static List<Byte> scan(Snapshot snapshot) {
+    List<Byte> values = new ArrayList<>();
+    snapshot.scan((_, value) -> values.add(value[0]));
+    return values;
+  }
+
+  /** Changes the counter for so many seconds, each of which ends in a checkpoint. */
+  private void age(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      writer.increment(x);
+      scene.world.run(SECONDS);
+    }
+  }
+
+  private void loseOldVersionsOn(Machine... machines) {
+    age(3);
+    for (Machine machine : machines) {
+      machine.crash();
+      machine.start();
+      awaitReadiness();
+    }
+  }
+
+  private void awaitReadiness() {
+    scene.world.run(2 * SECONDS);
+    scene.await(
+        "readiness",
+        () -> scene.cluster.machines().stream().allMatch(m -> m.status().waiting().isEmpty()));
+  }
+}
