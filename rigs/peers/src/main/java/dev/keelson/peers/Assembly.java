@@ -1,6 +1,6 @@
 package dev.keelson.peers;
 
-import dev.keelson.bench.ship.Ship;
+import dev.keelson.bench.ship.Graph;
 import java.util.Arrays;
 
 /**
@@ -12,7 +12,7 @@ public record Assembly(int number, int version, byte[][] values) {
   /** How many of an assembly's latest writes a store lists. A copy further behind is refetched. */
   public static final int RECENT_WRITES = 32;
 
-  private static final byte[][] NO_VALUES = new byte[Ship.SLOTS][];
+  private static final byte[][] NO_VALUES = new byte[Graph.SLOTS][];
 
   /** What a client has of an assembly that it has not cached: a copy too old to bring forward. */
   static Assembly absent(int number) {

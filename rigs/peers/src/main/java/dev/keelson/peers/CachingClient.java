@@ -3,10 +3,10 @@ package dev.keelson.peers;
 import dev.keelson.bench.ship.Footprint;
 import dev.keelson.bench.ship.Ship;
 import dev.keelson.bench.store.Client;
+import dev.keelson.bench.store.Navigator;
 import dev.keelson.bench.store.StoreException;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A workstation with a cache of assemblies in front of a peer. It has the advantage of knowing a
- * transaction's footprint beforehand, so one request brings all that it will read up to date.
+ * transaction's footprint beforehand, so one request brings all that it will read up to date. On a
+ * linked ship it has not: see {@link Exploration}.
  */
 public final class CachingClient implements Client {
   /** A peer's side of an attempt. Each method returns false after a conflict. */
@@ -42,13 +43,7 @@ public final class CachingClient implements Client {
   private final Ship ship;
   private final AssemblyCache cache;
   private final AssemblyCache common;
-  private final LongAdder hits = new LongAdder();
-  private final LongAdder misses = new LongAdder();
-  private final LongAdder requests = new LongAdder();
-  private final LongAdder bytesSent = new LongAdder();
-  private final LongAdder bytesReceived = new LongAdder();
-  private final LongAdder planFetches = new LongAdder();
-  private final LongAdder fetchWaits = new LongAdder();
+  private final Meter meter = new Meter();
 
   CachingClient(Backend backend, Ship ship, AssemblyCache cache, AssemblyCache common) {
     this.backend = backend;
@@ -71,6 +66,16 @@ public final class CachingClient implements Client {
   }
 
   @Override
+  public void navigate(boolean updates, Consumer<Navigator> body) {
+    new Exploration((Exploration.Backend) backend, cache, ship, meter).transact(body);
+  }
+
+  @Override
+  public boolean everyWalkIsConsistent() {
+    return false;
+  }
+
+  @Override
   public void warm(Footprint footprint) {
     retry(common, footprint, (picture, _) -> backend.refresh(picture)).copyTo(cache);
   }
@@ -82,14 +87,7 @@ public final class CachingClient implements Client {
 
   @Override
   public Stats stats() {
-    return new Stats(
-        hits.sum(),
-        misses.sum(),
-        requests.sum(),
-        bytesSent.sum(),
-        bytesReceived.sum(),
-        planFetches.sum(),
-        fetchWaits.sum());
+    return meter.stats();
   }
 
   @Override
@@ -106,7 +104,9 @@ public final class CachingClient implements Client {
       }
       var picture = new Picture(from, footprint, ship);
       boolean committed = attempt.test(picture, failed);
-      count(footprint, picture);
+      meter.read(footprint.objects(), picture.misses);
+      meter.refreshed(picture);
+      meter.wrote(picture);
       if (committed) {
         return picture;
       }
@@ -114,18 +114,5 @@ public final class CachingClient implements Client {
     }
     throw StoreException.refused(
         "A transaction still conflicted after " + TIMEOUT.toSeconds() + " s");
-  }
-
-  /** Counts payload only: ids, versions and values, without the peer's framing. */
-  private void count(Footprint footprint, Picture picture) {
-    int steps = picture.writes().isEmpty() ? 1 : 2;
-    hits.add(footprint.objects() - picture.misses);
-    misses.add(picture.misses);
-    requests.add(steps);
-    fetchWaits.add(picture.fetchedBytes > 0 ? 1 : 0);
-    planFetches.add(picture.planFetches);
-    bytesReceived.add(picture.fetchedBytes);
-    bytesSent.add(2L * Integer.BYTES * picture.numbers().length * steps);
-    picture.writes().values().forEach(value -> bytesSent.add(Long.BYTES + value.length));
   }
 }

@@ -1,9 +1,11 @@
 package dev.keelson.peers;
 
 import dev.keelson.bench.ship.Footprint;
+import dev.keelson.bench.ship.Graph;
 import dev.keelson.bench.ship.Ship;
 import dev.keelson.bench.store.Client;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -18,7 +20,8 @@ public final class Picture implements Client.Writer {
   private final long[] masks;
   private final Assembly[] cached;
   private final Assembly[] current;
-  private final NavigableMap<Long, byte[]> writes = new TreeMap<>();
+  private final NavigableMap<Long, byte[]> writes;
+  private final Graph graph;
   private int lastRead;
 
   /** What was fetched: objects that the attempt reads, deck plans, and bytes. */
@@ -29,8 +32,27 @@ public final class Picture implements Client.Writer {
   private final int plans;
 
   Picture(AssemblyCache cache, Footprint footprint, Ship ship) {
+    this(cache, ship, cache.get(distinctAssemblies(footprint)));
+    for (int visit = 0; visit < footprint.visits(); visit++) {
+      masks[indexOf(footprint.assembly(visit))] |= footprint.mask(visit);
+    }
+  }
+
+  /** Starts from these copies, in ascending order, of which no slots have been read yet. */
+  Picture(AssemblyCache cache, Ship ship, Assembly[] copies) {
     this.cache = cache;
     plans = ship.plans();
+    graph = new Graph(ship);
+    writes =
+        new TreeMap<>(Comparator.comparingInt(graph::assemblyOf).thenComparingInt(graph::slotOf));
+    numbers = new int[copies.length];
+    Arrays.setAll(numbers, i -> copies[i].number());
+    masks = new long[copies.length];
+    cached = copies;
+    current = copies.clone();
+  }
+
+  private static int[] distinctAssemblies(Footprint footprint) {
     int[] visited = new int[footprint.visits()];
     Arrays.setAll(visited, footprint::assembly);
     Arrays.sort(visited);
@@ -40,20 +62,22 @@ public final class Picture implements Client.Writer {
         visited[distinct++] = number;
       }
     }
-    numbers = Arrays.copyOf(visited, distinct);
-    masks = new long[distinct];
-    for (int visit = 0; visit < footprint.visits(); visit++) {
-      masks[indexOf(footprint.assembly(visit))] |= footprint.mask(visit);
-    }
-    cached = cache.get(numbers);
-    current = cached.clone();
+    return Arrays.copyOf(visited, distinct);
+  }
+
+  Assembly[] assemblies() {
+    return current;
+  }
+
+  public Graph graph() {
+    return graph;
   }
 
   public int[] numbers() {
     return numbers;
   }
 
-  /** The slots read of each assembly. */
+  /** The slots read of each assembly. Bit {@code slot % 64} stands for a slot. */
   public long[] masks() {
     return masks;
   }
@@ -68,7 +92,7 @@ public final class Picture implements Client.Writer {
     return Arrays.binarySearch(numbers, assembly);
   }
 
-  /** The new values, by object number. */
+  /** The new values, by object number, in the order of assemblies. An empty one deletes. */
   public NavigableMap<Long, byte[]> writes() {
     return writes;
   }
@@ -87,7 +111,7 @@ public final class Picture implements Client.Writer {
     int index = indexOf(assembly);
     Map<Long, byte[]> own = writesIn(assembly);
     if (version == current[index].version() + own.size()) {
-      own.forEach((object, value) -> set(index, version, Ship.slotOf(object), value));
+      own.forEach((object, value) -> set(index, version, graph.slotOf(object), value));
     }
   }
 
@@ -101,7 +125,8 @@ public final class Picture implements Client.Writer {
   }
 
   public Map<Long, byte[]> writesIn(int assembly) {
-    return writes.subMap(Ship.object(assembly, 0), Ship.object(assembly + 1, 0));
+    return writes.subMap(
+        graph.object(assembly, 0), true, graph.object(assembly, Graph.SLOTS - 1), true);
   }
 
   /** Gives the cache what is newer here. Call only once that is known to be committed. */

@@ -79,6 +79,17 @@ public record Graph(Ship ship) {
     return head;
   }
 
+  /** What any object holds when it is loaded, in a store whose ids are the objects' numbers. */
+  public byte[] initialValue(long object) {
+    int assembly = Ship.assemblyOf(object);
+    if (!ship.isLinked(assembly)) {
+      return ship.initialValue(object);
+    }
+    return Ship.slotOf(object) != 0
+        ? initialPart(object)
+        : initialHead(assembly, slot -> object + slot, at -> Ship.object(at, 0)).toBytes();
+  }
+
   /** Points a head at its neighbours. */
   public void link(Head head, int assembly, IntToLongFunction idOfHead) {
     for (int direction = 0; direction < NEIGHBOURS; direction++) {

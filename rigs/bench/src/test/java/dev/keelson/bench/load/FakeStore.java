@@ -51,21 +51,9 @@ final class FakeStore implements Driver {
   @Override
   public void load(int from, int to) {
     for (long object : Footprint.whole(ship, from, to).toArray()) {
-      loaded.put(object, initialValue(object));
+      loaded.put(object, new Graph(ship).initialValue(object));
     }
     current.putAll(loaded);
-  }
-
-  /** An object that is loaded has its number as its id. */
-  private byte[] initialValue(long object) {
-    int assembly = Ship.assemblyOf(object);
-    if (!ship.isLinked(assembly)) {
-      return ship.initialValue(object);
-    }
-    var graph = new Graph(ship);
-    return Ship.slotOf(object) != 0
-        ? graph.initialPart(object)
-        : graph.initialHead(assembly, slot -> object + slot, at -> Ship.object(at, 0)).toBytes();
   }
 
   /** Ends the run, as a restart of the servers might. */

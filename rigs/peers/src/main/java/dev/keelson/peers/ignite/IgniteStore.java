@@ -2,6 +2,7 @@ package dev.keelson.peers.ignite;
 
 import dev.keelson.bench.run.Jvm;
 import dev.keelson.bench.run.Machine;
+import dev.keelson.bench.ship.Layout;
 import dev.keelson.bench.ship.Ship;
 import dev.keelson.bench.store.Driver;
 import dev.keelson.bench.store.Endpoint;
@@ -67,6 +68,9 @@ public final class IgniteStore implements Store {
 
   @Override
   public Driver open(Endpoint endpoint, Ship ship) {
+    if (ship.layout() != Layout.FLAT) {
+      throw new IllegalArgumentException("drift and aged need --store keelson or postgres");
+    }
     return new IgniteDriver(endpoint, ship);
   }
 }

@@ -1,13 +1,17 @@
 package dev.keelson.peers.postgres;
 
+import static java.util.stream.Collectors.joining;
+
+import dev.keelson.bench.ship.Graph;
+import dev.keelson.bench.ship.Layout;
 import dev.keelson.bench.ship.Ship;
 import dev.keelson.bench.store.Client;
 import dev.keelson.bench.store.Driver;
 import dev.keelson.bench.store.Endpoint;
 import dev.keelson.bench.store.Parallel;
 import dev.keelson.bench.store.StoreException;
-import dev.keelson.peers.CachingClient;
 import dev.keelson.peers.CachingClients;
+import dev.keelson.peers.Exploration;
 import dev.keelson.peers.Picture;
 import dev.keelson.peers.ServerProcesses;
 import java.io.BufferedOutputStream;
@@ -20,23 +24,25 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.PGCopyOutputStream;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** One process's pool of connections, which its workstations share. */
-final class PostgresDriver implements Driver, CachingClient.Backend {
+final class PostgresDriver implements Driver, Exploration.Backend {
   private static final int LOADERS = 4;
   private static final byte[] COPY_HEADER =
       "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(StandardCharsets.ISO_8859_1);
 
-  private interface Work {
-    boolean on(PostgresSession session) throws SQLException;
+  private interface Work<T> {
+    T on(PostgresSession session) throws SQLException;
   }
 
   private final Endpoint endpoint;
@@ -56,15 +62,21 @@ final class PostgresDriver implements Driver, CachingClient.Backend {
 
   @Override
   public void load(int from, int to) {
-    execute(ServerProcesses.resource(PostgresDriver.class, "schema.sql"));
+    int slots = ship.layout() == Layout.FLAT ? Ship.SLOTS : Graph.SLOTS;
+    String all = IntStream.range(0, slots).mapToObj(Integer::toString).collect(joining(","));
+    execute(ServerProcesses.resource(PostgresDriver.class, "schema.sql").replace("ALL_SLOTS", all));
+    int[] order = new Graph(ship).storageOrder(from, to);
     execute("insert into assembly select generate_series(%d, %d)".formatted(from, to - 1));
     Parallel.run(
         LOADERS,
         LOADERS,
         part ->
             copy(
-                from + Parallel.share(to - from, part, LOADERS),
-                from + Parallel.share(to - from, part + 1, LOADERS)));
+                from,
+                Arrays.copyOfRange(
+                    order,
+                    Ship.SLOTS * Parallel.share(to - from, part, LOADERS),
+                    Ship.SLOTS * Parallel.share(to - from, part + 1, LOADERS))));
     // A page filled to its fill factor is pruned after every update, here and on both standbys.
     execute("alter table assembly reset (fillfactor); alter table object reset (fillfactor)");
     execute("vacuum (freeze, analyze) assembly, object");
@@ -86,7 +98,7 @@ final class PostgresDriver implements Driver, CachingClient.Backend {
 
   @Override
   public boolean update(Picture picture, Runnable body, @Nullable Picture failed) {
-    Work work;
+    Work<Boolean> work;
     if (failed != null) {
       work = session -> session.updateLocked(picture, body, failed::writesTo);
     } else if (picture.readsOnlyPlans()) {
@@ -94,8 +106,22 @@ final class PostgresDriver implements Driver, CachingClient.Backend {
     } else {
       refresh(picture);
       body.run();
-      work = session -> session.commit(picture);
+      return commit(picture);
     }
+    return write(picture, work);
+  }
+
+  @Override
+  public byte[] fetchHead(int assembly) {
+    return withSession(session -> session.head(assembly), false);
+  }
+
+  @Override
+  public boolean commit(Picture picture) {
+    return write(picture, session -> session.commit(picture));
+  }
+
+  private boolean write(Picture picture, Work<Boolean> work) {
     boolean committed = withSession(work, true);
     picture.keep();
     return committed;
@@ -111,12 +137,12 @@ final class PostgresDriver implements Driver, CachingClient.Backend {
     idle.forEach(PostgresSession::close);
   }
 
-  private boolean withSession(Work work, boolean writes) {
+  private <T> T withSession(Work<T> work, boolean writes) {
     permits.acquireUninterruptibly();
     PostgresSession session = idle.pollFirst();
     try {
       session = session != null ? session : new PostgresSession(open());
-      boolean outcome = work.on(session);
+      T outcome = work.on(session);
       idle.addFirst(session);
       return outcome;
     } catch (SQLException e) {
@@ -129,7 +155,8 @@ final class PostgresDriver implements Driver, CachingClient.Backend {
     }
   }
 
-  private void copy(int from, int to) throws SQLException, IOException {
+  /** Stores objects in this order. They are counted from the first of an assembly. */
+  private void copy(int first, int[] objects) throws SQLException, IOException {
     try (Connection connection = open();
         var out =
             new DataOutputStream(
@@ -138,9 +165,11 @@ final class PostgresDriver implements Driver, CachingClient.Backend {
                         connection.unwrap(PGConnection.class),
                         "copy object from stdin (format binary)")))) {
       out.write(COPY_HEADER);
-      for (int assembly = from; assembly < to; assembly++) {
-        for (int slot = 0; slot < ship.objectsIn(assembly); slot++) {
-          byte[] value = ship.initialValue(Ship.object(assembly, slot));
+      for (int object : objects) {
+        int assembly = first + Ship.assemblyOf(object);
+        int slot = Ship.slotOf(object);
+        if (slot < ship.objectsIn(assembly)) {
+          byte[] value = new Graph(ship).initialValue(Ship.object(assembly, slot));
           out.writeShort(3);
           out.writeInt(Integer.BYTES);
           out.writeInt(assembly);

@@ -1,6 +1,5 @@
 package dev.keelson.peers.postgres;
 
-import dev.keelson.bench.ship.Ship;
 import dev.keelson.peers.Picture;
 import java.sql.Array;
 import java.sql.Connection;
@@ -25,7 +24,10 @@ final class PostgresSession {
 
   private static final String COMMIT = "select commit_writes(?, ?, ?, ?, ?, ?, ?)";
 
+  private static final String HEAD = "select data from object where assembly = ? and slot = 0";
+
   private final Connection connection;
+  private final PreparedStatement head;
   private final PreparedStatement refresh;
   private final PreparedStatement commit;
   private final PreparedStatement beginLocked;
@@ -33,10 +35,18 @@ final class PostgresSession {
 
   PostgresSession(Connection connection) throws SQLException {
     this.connection = connection;
+    head = connection.prepareStatement(HEAD);
     refresh = connection.prepareStatement(REFRESH);
     commit = connection.prepareStatement(COMMIT);
     beginLocked = connection.prepareStatement("begin; select lock_all(?, ?); " + REFRESH);
     commitLocked = connection.prepareStatement(COMMIT + "; commit");
+  }
+
+  /** Empty if there is no such assembly. */
+  byte[] head(int assembly) throws SQLException {
+    try (ResultSet rows = query(head, 0, List.of(assembly))) {
+      return rows.next() ? rows.getBytes(1) : new byte[0];
+    }
   }
 
   boolean refresh(Picture picture) throws SQLException {
@@ -83,8 +93,8 @@ final class PostgresSession {
     short[] slots = new short[assemblies.length];
     int next = 0;
     for (long object : picture.writes().keySet()) {
-      assemblies[next] = Ship.assemblyOf(object);
-      slots[next++] = (short) Ship.slotOf(object);
+      assemblies[next] = picture.graph().assemblyOf(object);
+      slots[next++] = (short) picture.graph().slotOf(object);
     }
     byte[][] values = picture.writes().values().toArray(byte[][]::new);
     boolean[] writing = writing(picture, picture::writesTo);

@@ -15,12 +15,10 @@ create table object (
 ) with (fillfactor = 65, toast_tuple_target = 8160);
 
 -- The slots written in the last `behind` writes, or all if those are no longer listed. Inlined.
+-- The driver fills in the list of all slots.
 create function changed(recent smallint[], behind int) returns smallint[]
 language sql immutable as $$
-  select case when behind <= 32 then recent[1:behind] else
-    '{0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,20,21,22,23,24,25,26,27,28,29,30,31,32,
-      33,34,35,36,37,38,39,40,41,42,43,44,45,46,47,48,49,50,51,52,53,54,55,56,57,58,59,60,61,62,
-      63}'::smallint[] end
+  select case when behind <= 32 then recent[1:behind] else '{ALL_SLOTS}'::smallint[] end
 $$;
 
 -- Locks assemblies until commit, in the order given, which is ascending.
@@ -33,6 +31,7 @@ $$;
 
 -- Locks the assemblies read, checks that no object read has changed, and
 -- writes. Returns the written assemblies' ids and new versions in turn, or null after a conflict.
+-- An empty value deletes its object.
 -- At READ COMMITTED each statement takes its snapshot after the locks are held.
 create function commit_writes(
   ids int[], versions int[], masks bigint[], writing boolean[],
@@ -40,6 +39,7 @@ create function commit_writes(
 ) returns int[] language plpgsql as $$
 declare
   result int[];
+  updated int;
 begin
   perform lock_all(ids, writing);
 
@@ -48,14 +48,23 @@ begin
     and a.version <> versions[array_position(ids, a.id)]
     and exists (
       select from unnest(changed(a.recent, a.version - versions[array_position(ids, a.id)])) as slot
-      where (masks[array_position(ids, a.id)] >> slot) & 1 = 1);
+      where (masks[array_position(ids, a.id)] >> (slot & 63)) & 1 = 1);
   if found then
     return null;
   end if;
 
   update object o set data = w.data
   from unnest(write_assemblies, write_slots, write_data) as w (assembly, slot, data)
-  where o.assembly = w.assembly and o.slot = w.slot;
+  where o.assembly = w.assembly and o.slot = w.slot and w.data <> '';
+
+  get diagnostics updated = row_count;
+  if updated < cardinality(write_slots) then
+    merge into object o
+    using unnest(write_assemblies, write_slots, write_data) as w (assembly, slot, data)
+    on o.assembly = w.assembly and o.slot = w.slot
+    when matched and w.data = '' then delete
+    when not matched then insert values (w.assembly, w.slot, w.data);
+  end if;
 
   -- The writes are sorted, so each assembly's slots are one stretch of the array.
   with raised as (
