@@ -52,7 +52,7 @@ record Scalar(
     add(
         BigInteger.class,
         node -> node.isIntegralNumber() ? node.bigIntegerValue() : null,
-        BigIntegerNode::valueOf);
+        n -> n.bitLength() < Long.SIZE ? new LongNode(n.longValue()) : new BigIntegerNode(n));
     add(
         Blob.class,
         node -> node instanceof BinaryNode binary ? Blob.of(binary.binaryValue()) : null,

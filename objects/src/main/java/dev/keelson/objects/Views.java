@@ -100,9 +100,6 @@ final class Views {
   }
 
   private static Object scalar(JsonNode node) {
-    if (node.isIntegralNumber()) {
-      return node.canConvertToLong() ? (Object) node.longValue() : node.bigIntegerValue();
-    }
     return node.isBigDecimal() ? node.decimalValue() : node;
   }
 }
