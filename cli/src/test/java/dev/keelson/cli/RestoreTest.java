@@ -115,10 +115,23 @@ class RestoreTest {
       clients.add(connect(real.options().withTimeout(Duration.ofSeconds(5))));
       clients.getLast().write(tx -> tx.create(VALUE, home));
     }
+    real.nodes.get(1).close();
+    assertThatThrownBy(() -> connect(real.options().withTimeout(Duration.ofSeconds(8))))
+        .as("a new client, while the one real node that is up has no quorum")
+        .isInstanceOf(UnavailableException.class);
     real.stop();
     assertThatThrownBy(() -> clients.getFirst().write(tx -> tx.create(VALUE)))
         .isInstanceOf(KeelsonException.class);
     assertThat(observer.<Long>read(View::commitNumber)).isEqualTo(restored);
+  }
+
+  @Test
+  void addressesAtWhichNothingListensDoNotKeepANewClientOut() throws IOException {
+    Cluster real = cluster(1);
+    List<String> dead = addresses(2);
+    ClientOptions options = ClientOptions.of(dead.get(0), real.addresses.getFirst(), dead.get(1));
+    assertThat(connect(options.withCredentials(real.folder.admin())).<Long>read(View::commitNumber))
+        .isZero();
   }
 
   @Test

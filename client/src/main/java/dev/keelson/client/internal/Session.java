@@ -278,8 +278,18 @@ final class Session {
   private void connect() {
     try (var _ = lock()) {
       if (!closed) {
-        connection = new Connection(gateways.next());
+        String address = gateways.next();
+        connection = new Connection(address);
         liveness.onConnecting();
+        if (succession.wantsIdentities()) {
+          Consumer<Reply> identify =
+              reply -> {
+                if (reply instanceof Reply.Status answer) {
+                  succession.onIdentified(address, answer.status().identity());
+                }
+              };
+          send(new Exchange(new Request.Admin.Status(), null, identify, null));
+        }
         Request open = new Request.Open(cache.identity(), cache.epoch(), cache.through(), operator);
         send(new Exchange(open, null, null, null));
         flushLater();

@@ -47,11 +47,26 @@ final class Succession {
     if (identity == own) {
       return null;
     }
+    if (members.isEmpty() && answers.isEmpty()) {
+      tried.clear(); // Those nodes were not asked whose they are.
+    }
     tried.add(address);
     answers.put(address, identity);
     return members.isEmpty()
         ? objectionAtStart(own, identity, listed)
         : objectionToMoving(identity, commitNumber);
+  }
+
+  /** Whether to ask each node for its identity, which one without a quorum can still tell. */
+  boolean wantsIdentities() {
+    return members.isEmpty() && !answers.isEmpty();
+  }
+
+  /** Notes a node's identity, which is 0 while its disk is empty. */
+  void onIdentified(String address, long identity) {
+    if (identity != 0) {
+      answers.put(address, identity);
+    }
   }
 
   /** Notes a connection that ended with no session. */

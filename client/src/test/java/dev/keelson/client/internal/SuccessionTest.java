@@ -53,6 +53,7 @@ final class SuccessionTest {
 
   @Test
   void aNewClientTakesTheOnlyDatabaseThatAnswersUnlessItsCacheFileHasAnother() {
+    assertThat(succession.objection(NONE, "c:1", OTHER, List.of("c:1"), 5)).isNotNull();
     succession.onFailed("a:1");
     succession.onFailed("b:1");
     assertThat(succession.objection(OWN, "c:1", OTHER, List.of("c:1"), 5)).contains("cache file");
