@@ -20,7 +20,7 @@ That is about 65 MB/s on one stream, so 1.5 TB would take over six hours, and th
 shards side by side is the next step.
 
 The header keeps each shard's next page, not only the objects. Otherwise the id of a deleted object at the end of a shard could be
-handed out again, and a dangling reference would come to name a stranger.
+handed out again, and a dangling reference would come to name a stranger. That proved not to be enough: see [references.md](references.md).
 
 ## An interrupted restore
 
