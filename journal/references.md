@@ -33,7 +33,7 @@ So page numbers leap at random wherever histories can part, and only ever rise, 
 | A restore | 2²⁶ to 2²⁹ further | none against the original, until that has gone 2²⁶ further; n in 230 million for two restores |
 | A leader's first allocation in a shard | 2¹⁶ to 2²⁰ further | for rolled-back disks, n in 500,000 |
 
-The chances are computed, not measured. A shard lasts for about 28 chained restores or 15,000 terms that allocate in it, at the least; then another opens.
+The chances are computed, not measured. From the highest start a shard lasts for about 28 chained restores, or 15,000 terms that allocate in it; then another opens.
 An original uses up its 2²⁶ in about 120 such terms, after which it overlaps a restore only by the same kind of chance. Ids that two of the
 release's databases had both given out stay ambiguous.
 
