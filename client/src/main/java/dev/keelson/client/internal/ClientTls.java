@@ -173,7 +173,12 @@ final class ClientTls {
             }
           };
       SocketLink link =
-          new SocketLink(address, new Handshake(null), new Hello.Client(""), listener);
+          new SocketLink(
+              address,
+              new Handshake(null),
+              new Hello.Client(""),
+              listener,
+              Thread::startVirtualThread);
       link.send(new Call(1, new Request.Admin.RevokedNodes()));
       Thread.startVirtualThread(link::run);
       outcome.thenAccept(this::count);

@@ -20,6 +20,7 @@ import java.security.cert.CertificateException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -56,6 +57,7 @@ final class SocketLink implements Platform.Link {
   private final @Nullable Security security;
   private final Hello.Client hello;
   private final Platform.Listener listener;
+  private final Executor writers;
   private volatile Socket socket = new Socket();
 
   /** Belongs to whoever is writing. */
@@ -69,11 +71,16 @@ final class SocketLink implements Platform.Link {
   private volatile long bytesReceived;
 
   SocketLink(
-      String address, @Nullable Security security, Hello.Client hello, Platform.Listener listener) {
+      String address,
+      @Nullable Security security,
+      Hello.Client hello,
+      Platform.Listener listener,
+      Executor writers) {
     this.address = address;
     this.security = security;
     this.hello = hello;
     this.listener = listener;
+    this.writers = writers;
   }
 
   static InetSocketAddress parse(String address) {
@@ -116,7 +123,7 @@ final class SocketLink implements Platform.Link {
     }
     // An interrupt would close the socket under everyone else.
     if (encoded.size() > CHUNK_BYTES || Thread.currentThread().isInterrupted()) {
-      Thread.startVirtualThread(() -> write(stream));
+      writers.execute(() -> write(stream));
     } else {
       write(stream);
     }
@@ -267,7 +274,7 @@ final class SocketLink implements Platform.Link {
         return;
       }
     }
-    Thread.startVirtualThread(this::flush);
+    writers.execute(this::flush);
   }
 
   /** Tells a rejected certificate from a node that died during the handshake. */

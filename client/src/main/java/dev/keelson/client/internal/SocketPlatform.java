@@ -12,9 +12,10 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The real world: sockets, the system clock and mostly virtual threads, so that one JVM can hold
- * thousands of clients. Timers run on virtual threads too. If the application starves a reader it
- * starves them as well, and the gateway is not blamed for it.
+ * The real world: sockets, the system clock and threads. The first few clients in a process read,
+ * write and keep time on platform threads, which the application cannot starve. Further ones use
+ * virtual threads, so that one JVM can hold thousands. If such a reader is starved its timers are
+ * too, and the gateway is not blamed for it.
  */
 final class SocketPlatform implements Platform {
   private static final SecureRandom SEEDS = new SecureRandom();
@@ -35,6 +36,9 @@ final class SocketPlatform implements Platform {
 
   /** Sets this client apart from one in another process that started at the same instant. */
   private final long salt = SEEDS.nextLong();
+
+  /** Whether the latest link is read by a platform thread. */
+  private volatile boolean hasOwnThread;
 
   SocketPlatform(ClientOptions options) {
     options.addresses().forEach(SocketLink::parse);
@@ -59,14 +63,21 @@ final class SocketPlatform implements Platform {
   @Override
   public Link connect(String address, Hello.Client hello, Listener listener) {
     SocketLink link =
-        new SocketLink(address, tls == null ? null : tls.forLink(listener), hello, listener);
-    startWithin(OWN_THREADS, READER, link::run);
+        new SocketLink(
+            address,
+            tls == null ? null : tls.forLink(listener),
+            hello,
+            listener,
+            task -> schedule(0, task));
+    hasOwnThread = startWithin(OWN_THREADS, READER, link::run);
     return link;
   }
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    if (delayNanos <= 0) {
+    if (hasOwnThread) {
+      OwnThreads.schedule(delayNanos, task);
+    } else if (delayNanos <= 0) {
       Thread.startVirtualThread(task); // A flush, which a full socket may hold up.
     } else {
       TIMERS.schedule(delayNanos, task);
@@ -83,11 +94,11 @@ final class SocketPlatform implements Platform {
     startWithin(LISTENER_THREADS, name, task);
   }
 
-  /** Starts a platform thread if there is a permit for one, and otherwise a virtual thread. */
-  private void startWithin(Semaphore permits, String name, Runnable task) {
+  /** Starts a platform thread if there is a permit, or else a virtual one and returns false. */
+  private boolean startWithin(Semaphore permits, String name, Runnable task) {
     if (!permits.tryAcquire()) {
       start(name, task);
-      return;
+      return false;
     }
     Runnable releasing =
         () -> {
@@ -98,6 +109,7 @@ final class SocketPlatform implements Platform {
           }
         };
     Thread.ofPlatform().name(name).daemon().start(releasing);
+    return true;
   }
 
   @Override

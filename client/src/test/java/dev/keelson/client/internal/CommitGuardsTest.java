@@ -37,7 +37,8 @@ class CommitGuardsTest extends ScriptedTest {
 
   @Test
   void aCommitThatWasNeverSentIsNotInDoubt() {
-    Database impatient = cluster.connect(ScriptedCluster.options().withTimeout(Duration.ofSeconds(1)));
+    Database impatient =
+        cluster.connect(ScriptedCluster.options().withTimeout(Duration.ofSeconds(1)));
     increment(impatient, X);
     OpenTransaction tx = impatient.begin();
     tx.put(X, bytes(9));

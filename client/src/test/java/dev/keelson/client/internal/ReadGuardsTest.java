@@ -35,7 +35,8 @@ class ReadGuardsTest extends ScriptedTest {
     cluster.once(
         Request.Fetch.class,
         fetch -> {
-          fetch.answer(new Reply.Pages(List.of(new PageImage(Ids.page(Y), others, true, List.of()))));
+          fetch.answer(
+              new Reply.Pages(List.of(new PageImage(Ids.page(Y), others, true, List.of()))));
           fetch.connection.cut();
         });
     try (Snapshot snapshot = db.snapshot()) {
@@ -170,6 +171,7 @@ class ReadGuardsTest extends ScriptedTest {
     set(40, X);
     cluster.cutAll();
     Client client = (Client) db;
-    ScriptedCluster.awaitTrue(() -> client.session.cache().identity() == 8 && client.session.isOpen());
+    ScriptedCluster.awaitTrue(
+        () -> client.session.cache().identity() == 8 && client.session.isOpen());
   }
 }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.client.Checkout;
 import dev.keelson.client.LockedException;
 import dev.keelson.protocol.Limits;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CheckoutTest extends ClusterTest {
@@ -41,6 +43,32 @@ class CheckoutTest extends ClusterTest {
     assertThat(second.isHeld()).isTrue();
     ann.close();
     assertThat(bob.lockHolder(x)).isEmpty();
+  }
+
+  @Test
+  void aHolderKeepsItsLockWhileNoVirtualThreadCanRun() throws InterruptedException {
+    Checkout checkout = ann.lock(counter());
+    List<Thread> hogs =
+        IntStream.range(0, Runtime.getRuntime().availableProcessors())
+            .mapToObj(_ -> Thread.startVirtualThread(() -> Hog.run()))
+            .toList();
+    for (Thread hog : hogs) {
+      hog.join();
+    }
+    assertThat(checkout.isHeld()).isTrue();
+  }
+
+  /** A virtual thread that initializes a class, or waits for that, keeps its carrier. */
+  private static final class Hog {
+    static {
+      try {
+        Thread.sleep(Limits.LOCK_LEASE_MILLIS + 1500);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
+
+    static void run() {}
   }
 
   @Test
