@@ -1,0 +1,321 @@
+package dev.keelson.server.guards;
+
+import static dev.keelson.server.guards.Client.delete;
+import static dev.keelson.server.guards.Client.put;
+import static dev.keelson.server.guards.Client.text;
+import static dev.keelson.server.guards.Cluster.IDENTITY;
+import static dev.keelson.server.guards.Cluster.STRANGER;
+import static dev.keelson.server.support.ScriptedNetwork.ANY;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Version;
+import dev.keelson.protocol.Write;
+import dev.keelson.server.core.NodeCore;
+import dev.keelson.server.support.ScriptedNode;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.Append;
+import dev.keelson.server.wire.PeerMessage.Decide;
+import dev.keelson.server.wire.PeerMessage.Exactly;
+import dev.keelson.server.wire.PeerMessage.PagesAt;
+import dev.keelson.server.wire.PeerMessage.Present;
+import dev.keelson.server.wire.PeerMessage.Read;
+import dev.keelson.server.wire.PeerMessage.ReadResult;
+import dev.keelson.server.wire.PeerMessage.Report;
+import dev.keelson.server.wire.PeerMessage.Stage;
+import dev.keelson.server.wire.PeerMessage.Status;
+import dev.keelson.server.wire.PeerMessage.Unstage;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** When the replica on node 3 counts towards a majority, and what it serves. */
+class ReplicaGuardsTest {
+  private final Cluster cluster = new Cluster();
+  private final long a = cluster.a;
+  private final long b = cluster.b;
+  private final long created = cluster.created;
+  private final ScriptedNode<NodeCore> three = cluster.node(3);
+  private final Client writer = cluster.connect(2);
+
+  @Test
+  void doesNothingForAnotherDatabase() {
+    assertThat(cluster.stage(3, IDENTITY + 1)).isEqualTo(Status.NOT_READY);
+    var query = new PagesAt(created, List.of(cluster.wholePage(0)));
+    assertThat(cluster.read(3, IDENTITY + 1, query).status()).isEqualTo(Status.NOT_READY);
+
+    Decide request = cluster.stageOnly(writer, writer.transaction(put(a, "1")));
+    cluster.deliver(STRANGER, 3, new Unstage(IDENTITY + 1, request.commit().stageKey(), 0));
+    assertThat(cluster.measure(3, "staged_bytes")).isPositive();
+  }
+
+  @Test
+  void takesNoWritesOnAFullDisk() {
+    three.diskFull = true;
+    assertThat(cluster.probe(3)).isEqualTo(Status.DISK_FULL);
+  }
+
+  @Test
+  void doesNotServeACommitThatItsFeedHasNotBrought() {
+    cluster.hold(Append.class, 1, 3);
+    long number = writer.commit(put(a, "1"));
+    assertThat(cluster.replica(3, number)).isEqualTo("NOT_READY");
+  }
+
+  @Test
+  void neverSkipsADecisionWhoseWritesItMissed() {
+    var repairs = cluster.hold(Read.class, 3, ANY);
+    commitPastNodeThree(put(a, "1"));
+    long number = writer.commit(put(b, "2"));
+    assertThat(cluster.replica(3, number)).isEqualTo("NOT_READY");
+
+    repairs.release();
+    assertThat(cluster.replica(3, number)).isEqualTo("1,2");
+  }
+
+  @Test
+  void appliesADecisionOnlyOnceAllOfItsWritesAreRepaired() {
+    var repairs = cluster.hold(Read.class, 3, ANY);
+    long number = commitPastNodeThree(put(a, "1"), put(b, "1"));
+    answer(repairs, Version.value(a, number, "1".getBytes(UTF_8)));
+
+    assertThat(cluster.replica(3, number)).isEqualTo("NOT_READY");
+  }
+
+  @Test
+  void haltsIfAPeerAnswersWithAnotherVersion() {
+    var repairs = cluster.hold(Read.class, 3, ANY);
+    commitPastNodeThree(put(a, "1"));
+    assertThatIllegalStateException()
+        .isThrownBy(() -> answer(repairs, Version.value(a, created, new byte[1])));
+  }
+
+  @Test
+  void refusesSnapshotsThatNeedAVersionWhichNoPeerStillHad() {
+    var repairs = cluster.hold(Read.class, 3, ANY);
+    long first = commitPastNodeThree(put(a, "1"));
+    long second = writer.commit(put(a, "2"));
+    answer(repairs, Version.withheld(a, second));
+    assertThat(cluster.replica(3, first)).isEqualTo("TOO_OLD");
+    assertThat(cluster.replica(3, second)).isEqualTo("2,0");
+  }
+
+  @Test
+  void givesAPeerExactlyTheVersionAskedForOrNoValue() {
+    long first = writer.commit(put(a, "1"));
+    long second = writer.commit(put(a, "2"));
+    assertThat(exactly(first, second, second + 1)).isEqualTo("1,2");
+
+    cluster.forgetOldVersions();
+    assertThat(exactly(first, second)).isEqualTo("WITHHELD,2");
+  }
+
+  @Test
+  void keepsExpiredWritesWhoseDecisionItHasYetToApply() {
+    cluster.hold(Read.class, 3, ANY);
+    commitPastNodeThree(put(a, "1"));
+    writer.commit(put(b, "1"));
+    cluster.run(22_000);
+
+    assertThat(cluster.measure(3, "staged_bytes")).isPositive();
+  }
+
+  @Test
+  void neitherCountsNorServesAfterARestartUntilItHasSeenThePresent() {
+    var answers = cluster.hold(Present.class, ANY, 3);
+    three.restart();
+    cluster.run(500);
+    assertDoesNotCount();
+    assertThat(cluster.replica(3, created)).isEqualTo("NOT_READY");
+
+    answers.discard();
+    cluster.awaitReady();
+    assertThat(cluster.probe(3)).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void countsOnlyOnceWhatItMissedIsRepairedAndCheckpointed() {
+    var repairs = restartHavingMissedACommit();
+    cluster.run(500);
+    assertDoesNotCount();
+
+    three.checkpointsStalled = true;
+    repairs.release();
+    cluster.run(500);
+    assertDoesNotCount();
+
+    three.checkpointsStalled = false;
+    cluster.awaitReady();
+    assertThat(cluster.probe(3)).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void checkpointThatBeganBeforeARepairDoesNotMakeItCount() {
+    var repairs = restartHavingMissedACommit();
+    three.checkpointsStalled = true;
+    cluster.runUntil(three::isCheckpointing);
+    repairs.discard();
+    cluster.runUntil(() -> cluster.measure(3, "versions_repaired") > 0);
+    three.checkpointsStalled = false;
+    cluster.settle();
+
+    assertDoesNotCount();
+  }
+
+  @Test
+  void doesNotCountWhileItLacksAWriteThatOnlyALaterCommitReplaces() {
+    answer(restartHavingMissedACommit(), Version.withheld(a, created + 2));
+    cluster.run(2000);
+    assertDoesNotCount();
+  }
+
+  @Test
+  void copiesWhatChangedOnceTheDecisionsAreGoneAndServesNothingBefore() {
+    var ranges = restartBehindTheFloor();
+    assertDoesNotCount();
+    three.checkpointsStalled = true;
+    ranges.release();
+    cluster.run(100);
+    assertDoesNotCount();
+
+    three.checkpointsStalled = false;
+    cluster.awaitReady();
+    assertThat(replicaNow()).isEqualTo("1,DELETED");
+    assertThat(cluster.replica(3, created + 1)).isEqualTo("TOO_OLD");
+  }
+
+  @Test
+  void copyGoesOnAfterACheckpointAndARestart() {
+    var ranges = restartBehindTheFloor();
+    cluster.awaitCheckpoint(3);
+    cluster.run(300);
+    assertThat(reportedCheckpoint()).isLessThanOrEqualTo(created);
+    three.restart();
+    ranges.discard();
+    cluster.awaitReady();
+
+    assertThat(replicaNow()).isEqualTo("1,DELETED");
+  }
+
+  @Test
+  void copiedRangeDoesNotCoverACommitMadeMeanwhile() {
+    var ranges = restartBehindTheFloor();
+    cluster.connect(2).commit(put(a, "2"));
+    ranges.release();
+    cluster.awaitReady();
+
+    assertThat(replicaNow()).isEqualTo("2,DELETED");
+  }
+
+  @Test
+  void rangeAskedForBeforeAGapDoesNotEndTheCopy() {
+    var ranges = restartBehindTheFloor();
+    cluster.hold(Read.class, 3, ANY);
+    var feed = cluster.hold(Append.class, 1, 3);
+    commitPastNodeThree(put(a, "2"));
+    cluster.overflowLog();
+    cluster.awaitSettled();
+    feed.discard();
+    cluster.runUntil(() -> cluster.status(3).commitNumber() == cluster.status(1).commitNumber());
+    ranges.release();
+    cluster.run(200);
+
+    assertThat(replicaNow()).isEqualTo("NOT_READY");
+  }
+
+  @Test
+  void reportsACheckpointOnlyOnceItIsStored() {
+    three.checkpointsStalled = true;
+    long number = writer.commit(put(a, "1"));
+    cluster.run(2000);
+    assertThat(three.isCheckpointing()).isTrue();
+    assertThat(reportedCheckpoint()).isLessThan(number);
+
+    three.checkpointsStalled = false;
+    cluster.runUntil(() -> reportedCheckpoint() == number);
+  }
+
+  @Test
+  void objectsOfAShardThatLeftGoOnlyOnceNoCheckpointClaimsThem() {
+    cluster.awaitCheckpoint(3);
+    cluster.hold(e -> e.message() instanceof PeerMessage.ToLog && (e.to() == 3 || e.from() == 3));
+    three.checkpointsStalled = true;
+    cluster.announceReplicas(3, List.of(1, 2));
+    cluster.runUntil(three::isCheckpointing);
+    assertThat(three.storedIds()).contains(a);
+
+    three.checkpointsStalled = false;
+    cluster.run(100);
+    assertThat(three.storedIds()).doesNotContain(a).contains(cluster.z);
+  }
+
+  @Test
+  void shardThatLeftAndCameBackKeepsItsObjects() {
+    cluster.awaitSettled();
+    cluster.awaitCheckpoint(3);
+    cluster.hold(e -> e.message() instanceof PeerMessage.ToLog && (e.to() == 3 || e.from() == 3));
+    cluster.announceReplicas(3, List.of(1, 2));
+    cluster.announceReplicas(3, List.of(1, 2, 3));
+    cluster.run(3000);
+
+    assertThat(three.storedIds()).contains(a, b);
+  }
+
+  private long commitPastNodeThree(Write... writes) {
+    var stages = cluster.hold(Stage.class, ANY, 3);
+    long number = cluster.connect(2).commit(writes);
+    stages.discard();
+    writer.ask(Request.Sync.PLAIN);
+    return number;
+  }
+
+  /** Returns the hold on its requests for the missed write. */
+  private Cluster.Hold restartHavingMissedACommit() {
+    three.crash();
+    writer.commit(put(a, "1"));
+    var repairs = cluster.hold(Read.class, 3, ANY);
+    three.start();
+    return repairs;
+  }
+
+  /** Returns the hold on the first range of its copy, in which a is "1" and b is deleted. */
+  private Cluster.Hold restartBehindTheFloor() {
+    cluster.awaitCheckpoint(3);
+    three.crash();
+    writer.commit(delete(b));
+    writer.commit(put(a, "1"));
+    cluster.overflowLog();
+    cluster.awaitSettled();
+    var ranges = cluster.hold(ReadResult.class, ANY, 3);
+    three.start();
+    cluster.runUntil(() -> !ranges.held().isEmpty());
+    return ranges;
+  }
+
+  /** Plays the peer that node 3 asks first. */
+  private void answer(Cluster.Hold repairs, Version version) {
+    cluster.runUntil(() -> !repairs.held().isEmpty());
+    var asked = repairs.held().getFirst();
+    long call = ((Read) asked.message()).call();
+    cluster.deliver(asked.to(), 3, new ReadResult(call, Status.OK, List.of(version), 0));
+  }
+
+  private String exactly(long... numbers) {
+    long[] ids = Arrays.stream(numbers).map(_ -> a).toArray();
+    return text(cluster.read(3, IDENTITY, new Exactly(ids, numbers)).versions());
+  }
+
+  private String replicaNow() {
+    return cluster.replica(3, cluster.status(1).commitNumber());
+  }
+
+  private long reportedCheckpoint() {
+    return cluster.sent(Report.class, 3, 1).getLast().replicas().getFirst().checkpointed();
+  }
+
+  private void assertDoesNotCount() {
+    assertThat(cluster.probe(3)).isEqualTo(Status.NOT_READY);
+  }
+}

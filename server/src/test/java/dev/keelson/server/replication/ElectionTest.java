@@ -1,0 +1,217 @@
+package dev.keelson.server.replication;
+
+import static dev.keelson.server.replication.RaftGroup.IDENTITY;
+import static dev.keelson.server.support.ScriptedNetwork.ANY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.server.support.ScriptedNode;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.Append;
+import dev.keelson.server.wire.PeerMessage.AskVote;
+import dev.keelson.server.wire.PeerMessage.Vote;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Who gets a vote, and which votes make a leader. */
+class ElectionTest {
+  private RaftGroup group = RaftGroup.of(3);
+  private final long term = group.raft(1).term();
+
+  @Test
+  void survivorsElectALeaderThatHasEveryCommit() {
+    group.propose(1, "a");
+    group.node(1).crash();
+    group.elect(2);
+    group.propose(2, "b");
+
+    assertThat(group.text(3)).isEqualTo("ab");
+  }
+
+  @Test
+  void voterGivesOneVoteInATermEvenAcrossARestart() {
+    loseLeader();
+    assertThat(grants(2, ask(term + 1, 99, term))).isTrue();
+    assertThat(grants(1, ask(term + 1, 99, term))).isFalse();
+    group.node(3).restart();
+    assertThat(grants(1, ask(term + 1, 99, term))).isFalse();
+  }
+
+  @Test
+  void voteLeavesOnlyOnceItsTermIsDurable() {
+    loseLeader();
+    group.node(3).logStalled = true;
+    assertThat(group.deliver(2, 3, ask(term + 1, 99, term))).isEmpty();
+    group.node(3).logStalled = false;
+    group.settle();
+    assertThat(group.sent(Vote.class, 3, 2)).singleElement().matches(Vote::granted);
+  }
+
+  @Test
+  void voterRefusesALogThatIsShorterOrEndsInAnOlderTerm() {
+    loseLeader();
+    long last = group.raft(3).lastIndex();
+    assertThat(grants(2, ask(term + 1, last - 1, term))).isFalse();
+    assertThat(grants(2, ask(term + 1, last + 9, term - 1))).isFalse();
+    assertThat(grants(2, ask(term + 1, last, term))).isTrue();
+  }
+
+  @Test
+  void voterThatHearsItsLeaderRefuses() {
+    assertThat(grants(2, ask(term + 1, 99, term))).isFalse();
+  }
+
+  @Test
+  void nodeThatWasCutOffDoesNotDisturbTheLeader() {
+    group.nominate(ANY);
+    var cut = group.isolate(3);
+    group.run(3000);
+    cut.release();
+    group.run(500);
+
+    assertThat(group.raft(3).leader()).isEqualTo(1);
+    assertThat(group.raft(3).term()).isEqualTo(term);
+  }
+
+  @Test
+  void leaderWithoutAQuorumStepsDown() {
+    group.isolate(1);
+    group.run(1500);
+    assertThat(group.raft(1).leader()).isZero();
+  }
+
+  @Test
+  void candidateAsksOnlyOnceItsTermIsDurable() {
+    group.node(1).crash();
+    group.node(2).logStalled = true;
+    group.nominate(2);
+    group.run(2000);
+
+    assertThat(group.sent(AskVote.class, 2, 3)).isNotEmpty().allMatch(AskVote::preVote);
+  }
+
+  @Test
+  void minorityElectsNobody() {
+    group = RaftGroup.of(4);
+    group.node(1).crash();
+    group.node(4).crash();
+    assertNeverElected(2);
+  }
+
+  @Test
+  void refusalsAndVotesOfAnotherBallotOrOfALearnerDoNotCount() {
+    group = RaftGroup.of(3, 1);
+    group.node(1).crash();
+    group.node(3).crash();
+    group.nominate(2);
+    group.runUntil(() -> !group.sent(AskVote.class, 2, 3).isEmpty());
+    AskVote ask = group.sent(AskVote.class, 2, 3).getLast();
+
+    group.deliver(3, 2, new Vote(IDENTITY, ask.term(), ask.ballot() + 1, true, 5, false));
+    group.deliver(4, 2, new Vote(IDENTITY, ask.term(), ask.ballot(), true, 5, false));
+    group.deliver(3, 2, new Vote(IDENTITY, ask.term() - 1, ask.ballot(), false, 5, false));
+    assertThat(group.sent(AskVote.class, 2, 3)).allMatch(AskVote::preVote);
+    group.deliver(3, 2, new Vote(IDENTITY, ask.term(), ask.ballot(), true, 5, false));
+    assertThat(group.sent(AskVote.class, 2, 3).getLast().preVote()).isFalse();
+  }
+
+  @Test
+  void restartedVoterDoesNotMakeAMajority() {
+    group.node(1).crash();
+    group.node(3).restart();
+    assertNeverElected(2);
+  }
+
+  @Test
+  void restartedCandidateCannotWinWithAMajority() {
+    group = RaftGroup.of(5);
+    group.node(1).crash();
+    group.node(2).restart();
+    assertNeverElected(2);
+  }
+
+  @Test
+  void groupReformsOnceEveryVoterIsBack() {
+    group.propose(1, "a");
+    group.nodes().forEach(ScriptedNode::crash);
+    group.node(1).start();
+    group.node(2).start();
+    assertNeverElected(2);
+
+    group.node(3).start();
+    group.elect(2);
+    assertThat(group.text(2)).isEqualTo("a");
+  }
+
+  @Test
+  void reformingNeedsTheIncarnationsThatGrantedThePreVote() {
+    group.nodes().forEach(ScriptedNode::restart);
+    group.nominate(2);
+    var request = group.hold(e -> e.to() == 3 && e.message() instanceof AskVote a && !a.preVote());
+    group.runUntil(() -> !request.held().isEmpty());
+    group.node(3).restart();
+    request.release();
+
+    assertThat(group.sent(Vote.class, 3, 2)).hasSize(2).allMatch(Vote::granted);
+    assertThat(group.raft(2).leader()).isZero();
+  }
+
+  @Test
+  void termsDoNotRepeatWhenEveryDiskIsRolledBack() {
+    var logs = group.nodes().stream().map(node -> List.copyOf(node.log())).toList();
+    group.raft(1).abdicate();
+    group.elect(2);
+    long lostTerm = group.raft(2).term();
+    for (var node : group.nodes()) {
+      node.wipe();
+      node.log().addAll(logs.get(node.id - 1));
+      node.start();
+    }
+    group.elect(2);
+
+    assertThat(group.raft(2).term()).isNotEqualTo(lostTerm);
+  }
+
+  @Test
+  void operatorMayVouchForADiskButNotForAnEmptyOne() {
+    group.node(1).crash();
+    group.node(2).restart();
+    group.node(3).wipe();
+    group.node(3).start();
+
+    assertThat(group.raft(2).vouch()).isTrue();
+    assertThat(group.raft(3).vouch()).isFalse();
+    assertNeverElected(2);
+  }
+
+  @Test
+  void nodeOfAnotherDatabaseIsIgnored() {
+    assertThat(group.deliver(2, 3, new Append(5, term + 9, 1, 1, List.of(), 1, 0, 0))).isEmpty();
+    assertThat(group.raft(3).term()).isEqualTo(term);
+    assertThat(group.raft(3).foreignNode()).isEqualTo(2);
+  }
+
+  private void loseLeader() {
+    group.node(1).crash();
+    group.node(2).crash();
+    group.run(300);
+  }
+
+  private void assertNeverElected(int node) {
+    group.nominate(node);
+    group.forgetSent();
+    group.run(3000);
+    assertThat(group.sent(AskVote.class, node, ANY)).isNotEmpty();
+    assertThat(group.sent(Append.class, node, ANY)).isEmpty();
+  }
+
+  private static AskVote ask(long term, long lastIndex, long lastTerm) {
+    return new AskVote(IDENTITY, term, 1, false, lastIndex, lastTerm);
+  }
+
+  /** Whether node 3 grants it. */
+  private boolean grants(int candidate, AskVote ask) {
+    List<PeerMessage> answers = group.deliver(candidate, 3, ask);
+    assertThat(answers).hasSize(1);
+    return ((Vote) answers.getFirst()).granted();
+  }
+}
