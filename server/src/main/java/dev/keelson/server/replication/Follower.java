@@ -4,6 +4,7 @@ import static dev.keelson.server.support.Context.check;
 
 import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.PeerMessage.Append;
+import dev.keelson.server.wire.SnapshotAssembler;
 import java.util.List;
 
 /** A node's time under one leader: takes its entries, and works out what to acknowledge. */
@@ -15,6 +16,8 @@ final class Follower {
 
   private final int leader;
   private final RaftLog log;
+
+  private final SnapshotAssembler incoming = new SnapshotAssembler();
 
   /** How far the log is known to be the leader's. */
   private long matchedIndex;
@@ -35,6 +38,11 @@ final class Follower {
 
   long matchedIndex() {
     return matchedIndex;
+  }
+
+  /** The pieces of this leader's snapshot that have arrived. */
+  SnapshotAssembler incoming() {
+    return incoming;
   }
 
   /** Takes the entries, unless the log does not reach or match where they start. */

@@ -6,7 +6,7 @@ import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.LogSnapshot;
 import dev.keelson.server.wire.PeerMessage.Append;
 import dev.keelson.server.wire.PeerMessage.Appended;
-import dev.keelson.server.wire.PeerMessage.Install;
+import dev.keelson.server.wire.PeerMessage.Installing;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +23,9 @@ final class Leader {
   /** Followers answer a new leader only once its term is on their disks. */
   private static final long FIRST_ANSWER_MICROS = 700_000;
 
-  private static final long SNAPSHOT_RETRY_MICROS = 2_000_000;
+  /** A follower is silent while it installs a snapshot. */
+  private static final long INSTALL_MICROS = 2_000_000;
+
   private static final long MESSAGE_WEIGHT = 256 << 10;
   private static final long WINDOW_WEIGHT = 4 << 20;
 
@@ -40,29 +42,29 @@ final class Leader {
 
     long sentCommit;
     long heartbeatMicros = Long.MIN_VALUE;
-    long snapshotMicros = Long.MIN_VALUE;
     long heardMicros;
   }
 
   private final Context context;
   private final RaftLog log;
   private final StateMachine machine;
-  private final Supplier<LogSnapshot> snapshots;
+  private final SnapshotSender snapshots;
   private final Set<Long> reformers;
   private final Map<Integer, Progress> followers = new TreeMap<>();
   private final long openingIndex;
   private final long startMicros;
+  private long extraLogWeight;
 
   Leader(
       Context context,
       RaftLog log,
       StateMachine machine,
-      Supplier<LogSnapshot> snapshots,
+      Supplier<Supplier<LogSnapshot>> capture,
       Set<Long> reformers) {
     this.context = context;
     this.log = log;
     this.machine = machine;
-    this.snapshots = snapshots;
+    this.snapshots = new SnapshotSender(context, log, machine.identity(), capture);
     this.reformers = reformers;
     this.startMicros = context.now();
     this.openingIndex = log.lastIndex() + 1;
@@ -118,6 +120,24 @@ final class Leader {
     }
   }
 
+  void onInstalling(int from, Installing reply) {
+    snapshots.onInstalling(from, reply);
+  }
+
+  /**
+   * How much more of the log to keep than usual, so that a follower can go on from the snapshot
+   * that it is sent. If the log grows by the snapshot's size meanwhile, the link is too slow for
+   * that follower ever to catch up.
+   */
+  long extraLogWeight() {
+    if (snapshots.largestBytes() > 0) {
+      extraLogWeight = snapshots.largestBytes();
+    } else if (extraLogWeight > 0 && followers.values().stream().noneMatch(this::isFarBehind)) {
+      extraLogWeight = 0;
+    }
+    return extraLogWeight;
+  }
+
   /** The highest index of this term that a majority holds on disk, or 0. */
   long committedIndex() {
     List<Integer> voters = log.voters();
@@ -162,6 +182,7 @@ final class Leader {
    * spares it a second message, and keeps short the turns in which the leader only proposes.
    */
   void replicate(long commitIndex) {
+    snapshots.flush();
     long now = context.now();
     List<Integer> voters = log.voters();
     followers.forEach(
@@ -191,10 +212,8 @@ final class Leader {
     }
     progress.probing = true;
     progress.next = Math.min(progress.next, next);
-    if (progress.next <= log.baseIndex() && context.now() >= progress.snapshotMicros) {
-      progress.snapshotMicros = context.now() + SNAPSHOT_RETRY_MICROS;
-      context.send(node, new Install(machine.identity(), log.term(), snapshots.get()));
-      context.count(Counter.SNAPSHOTS_SENT);
+    if (progress.next <= log.baseIndex()) {
+      snapshots.start(node);
     }
   }
 
@@ -215,6 +234,12 @@ final class Leader {
     progress.next += entries.size();
     progress.sentCommit = commitIndex;
     progress.heartbeatMicros = context.now() + HEARTBEAT_MICROS;
+  }
+
+  private boolean isFarBehind(Progress progress) {
+    return progress.heardMicros > context.now() - INSTALL_MICROS
+        && log.weightBetween(progress.match, log.lastIndex())
+            > context.tuning().retainedLogBytes() / 2;
   }
 
   private boolean counts(Progress progress) {

@@ -11,6 +11,7 @@ import dev.keelson.server.wire.PeerMessage.Append;
 import dev.keelson.server.wire.PeerMessage.Appended;
 import dev.keelson.server.wire.PeerMessage.AskVote;
 import dev.keelson.server.wire.PeerMessage.Install;
+import dev.keelson.server.wire.PeerMessage.Installing;
 import dev.keelson.server.wire.PeerMessage.Present;
 import dev.keelson.server.wire.PeerMessage.ToLog;
 import dev.keelson.server.wire.PeerMessage.Vote;
@@ -97,7 +98,7 @@ public final class Raft {
     log.endReplay();
   }
 
-  /** Captures the applied state for a checkpoint. */
+  /** Captures the applied state for a checkpoint or a follower, to be encoded on any thread. */
   public Supplier<LogSnapshot> capture() {
     long index = appliedIndex;
     long term = log.termAt(index);
@@ -238,6 +239,11 @@ public final class Raft {
       case Vote vote -> onVote(from, vote);
       case Append append -> onAppend(from, append);
       case Install install -> onInstall(from, install);
+      case Installing reply -> {
+        if (leading != null && reply.term() == log.term()) {
+          leading.onInstalling(from, reply);
+        }
+      }
       case Appended reply -> {
         observe(reply.term());
         if (leading != null && reply.term() == log.term()) {
@@ -260,7 +266,8 @@ public final class Raft {
         campaign(Election.preVote(term, context.randomId(), log.voters()));
       }
     }
-    log.trim(appliedIndex, context.tuning().retainedLogBytes());
+    long extra = leading == null ? 0 : leading.extraLogWeight();
+    log.trim(appliedIndex, context.tuning().retainedLogBytes() + extra);
   }
 
   /** Applies what is committed, or a bounded part of it. */
@@ -313,16 +320,23 @@ public final class Raft {
 
   private void onInstall(int from, Install install) {
     Follower follower = follow(from, install.term());
-    LogSnapshot snapshot = install.snapshot();
-    if (follower == null || snapshot.index() <= commitIndex) {
+    if (follower == null) {
       return;
     }
-    if (!log.holds(snapshot.index(), snapshot.term())) {
+    SnapshotPiece piece = install.piece();
+    if (piece.index() > commitIndex
+        && !log.holds(piece.index(), piece.term())
+        && follower.incoming().add(piece) instanceof LogSnapshot snapshot) {
       restore(snapshot);
       log.write(snapshot);
     }
-    commitIndex = snapshot.index();
-    follower.match(snapshot.index(), context.now());
+    if (piece.index() >= commitIndex && log.holds(piece.index(), piece.term())) {
+      commitIndex = piece.index();
+      follower.match(piece.index(), context.now());
+    }
+    int received =
+        piece.index() <= commitIndex ? piece.length() : follower.incoming().received(piece.index());
+    context.send(from, new Installing(machine.identity(), log.term(), piece.index(), received));
   }
 
   private void restore(LogSnapshot snapshot) {
@@ -398,7 +412,7 @@ public final class Raft {
       election = null;
       failedCampaigns = 0;
       leading =
-          new Leader(context, log, machine, () -> capture().get(), current.reformers(rejoining));
+          new Leader(context, log, machine, this::capture, current.reformers(rejoining));
       rejoining = false;
     }
   }

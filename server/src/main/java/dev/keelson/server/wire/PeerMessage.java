@@ -69,7 +69,7 @@ public sealed interface PeerMessage {
       implements ToLog {}
 
   /**
-   * Answers {@link Append} and {@link Install}.
+   * Answers {@link Append}, and a snapshot once it is installed.
    *
    * @param index how far the log matches on disk or, if not accepted, where it might match
    */
@@ -78,13 +78,18 @@ public sealed interface PeerMessage {
       long identity, long term, boolean accepted, long index, long boot, boolean rejoining)
       implements ToLog {}
 
+  /** A piece of the leader's snapshot, for a node that is behind the log that is kept. */
   @Tag(5)
-  record Install(long identity, long term, LogSnapshot snapshot) implements ToLog {
+  record Install(long identity, long term, SnapshotPiece piece) implements ToLog {
     @Override
     public boolean bulk() {
       return true;
     }
   }
+
+  /** Answers {@link Install}: how many bytes of the snapshot at this index need not be sent. */
+  @Tag(9)
+  record Installing(long identity, long term, long index, int received) implements ToLog {}
 
   /** For a node's quorum reads. */
   sealed interface ToQuorumRead extends PeerMessage {}

@@ -14,8 +14,8 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.core.NodeCore;
+import dev.keelson.server.support.ScriptedNetwork;
 import dev.keelson.server.support.ScriptedNode;
-import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Append;
 import dev.keelson.server.wire.PeerMessage.Decide;
 import dev.keelson.server.wire.PeerMessage.Exactly;
@@ -27,6 +27,7 @@ import dev.keelson.server.wire.PeerMessage.Report;
 import dev.keelson.server.wire.PeerMessage.Stage;
 import dev.keelson.server.wire.PeerMessage.Status;
 import dev.keelson.server.wire.PeerMessage.Unstage;
+import dev.keelson.server.wire.PeerMessage;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -272,7 +273,7 @@ class ReplicaGuardsTest {
   }
 
   /** Returns the hold on its requests for the missed write. */
-  private Cluster.Hold restartHavingMissedACommit() {
+  private ScriptedNetwork<NodeCore>.Hold restartHavingMissedACommit() {
     three.crash();
     writer.commit(put(a, "1"));
     var repairs = cluster.hold(Read.class, 3, ANY);
@@ -281,7 +282,7 @@ class ReplicaGuardsTest {
   }
 
   /** Returns the hold on the first range of its copy, in which a is "1" and b is deleted. */
-  private Cluster.Hold restartBehindTheFloor() {
+  private ScriptedNetwork<NodeCore>.Hold restartBehindTheFloor() {
     cluster.awaitCheckpoint(3);
     three.crash();
     writer.commit(delete(b));
@@ -295,7 +296,7 @@ class ReplicaGuardsTest {
   }
 
   /** Plays the peer that node 3 asks first. */
-  private void answer(Cluster.Hold repairs, Version version) {
+  private void answer(ScriptedNetwork<NodeCore>.Hold repairs, Version version) {
     cluster.runUntil(() -> !repairs.held().isEmpty());
     var asked = repairs.held().getFirst();
     long call = ((Read) asked.message()).call();

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Wire;
-import dev.keelson.server.wire.LogSnapshot;
+import dev.keelson.server.wire.SnapshotPiece;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.AskPresent;
 import java.io.IOException;
@@ -91,11 +91,12 @@ class PeerLinksTest {
 
   @Test
   void theLargestMessagePassesAndAFloodIsCutOff() throws Exception {
-    LogSnapshot snapshot = new LogSnapshot(1, 1, List.of(), new byte[Limits.FRAME_BYTES - 100]);
+    byte[] bytes = new byte[Limits.FRAME_BYTES - 100];
+    SnapshotPiece piece = new SnapshotPiece(1, 1, List.of(), bytes.length, 0, bytes);
     one.order(
         host -> {
           for (int term = 1; term <= 4; term++) {
-            host.send(2, new PeerMessage.Install(1, term, snapshot));
+            host.send(2, new PeerMessage.Install(1, term, piece));
           }
           host.send(2, new AskPresent(1));
         });

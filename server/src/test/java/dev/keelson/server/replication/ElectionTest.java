@@ -130,6 +130,20 @@ class ElectionTest {
   }
 
   @Test
+  void restartedVoterDoesNotCountAfterAnElectionThatAMajorityWon() {
+    group = RaftGroup.of(5);
+    group.node(1).crash();
+    group.node(3).restart();
+    group.hold(Append.class, 2, 5);
+    group.nominate(2);
+    group.runUntil(() -> group.raft(2).leader() == 2);
+    group.run(200);
+
+    assertThat(group.sent(Vote.class, 3, 2).getLast().granted()).isTrue();
+    assertThat(group.raft(2).isEstablishedLeader()).isFalse();
+  }
+
+  @Test
   void groupReformsOnceEveryVoterIsBack() {
     group.propose(1, "a");
     group.nodes().forEach(ScriptedNode::crash);
