@@ -9,8 +9,8 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.PageImage;
 import dev.keelson.protocol.PageQuery;
-import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Version;
@@ -105,6 +105,10 @@ final class Client implements ClientLink {
 
   Reply ask(Request request) {
     return await(send(request));
+  }
+
+  void hangUp() {
+    listener.onClosed();
   }
 
   long allocate(int shard) {

@@ -13,8 +13,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
-import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Write;
@@ -111,6 +111,16 @@ class CommitGuardsTest {
   }
 
   @Test
+  void readThatIsReplacedWhileTheWritesAreStagedConflicts() {
+    var answers = cluster.hold(StageResult.class, ANY, 2);
+    var commit = ann.send(ann.transaction(put(a, "2")));
+    cluster.connect(3).commit(put(a, "1"));
+    answers.release();
+
+    assertThat(ann.await(commit)).isInstanceOf(Reply.Conflict.class);
+  }
+
+  @Test
   void blindWriteConflictsWithADeletionInTheFeed() {
     var stale = ann.transaction(blind(a, "2"));
     cluster.connect(3).commit(delete(a));
@@ -189,6 +199,8 @@ class CommitGuardsTest {
             ann.transaction(put(Ids.of(Ids.page(a) + 1_000_000, 0), "1")),
             ann.transaction(put(Ids.of(0, 1), "1")),
             ann.transaction(blind(Ids.firstOf(2) + a, "1")),
+            ann.transaction(blind(Long.MAX_VALUE, "1")),
+            ann.transaction(blind(Long.MIN_VALUE + a, "1")),
             with(sound, "reads", ObjectSet.of(b)),
             with(sound, "snapshot", ann.through + 1),
             with(sound, "snapshot", -1L),
@@ -213,10 +225,20 @@ class CommitGuardsTest {
                 "writes",
                 blindWrites(Limits.TRANSACTION_BYTES / largest.length + 1, largest)),
             with(sound, "writes", blindWrites(Limits.TRANSACTION_WRITES + 1, new byte[0])),
+            with(sound, "locks", new long[Limits.LOCKED_OBJECTS + 1]),
             with(sound, "reads", ObjectSet.ofPages(pages, _ -> Ids.ALL_SLOTS)));
 
     tooLarge.forEach(commit -> assertRefused(ann.ask(commit), Reason.LIMIT));
     assertThat(cluster.sent(Stage.class, 2, ANY)).isEmpty();
+  }
+
+  @Test
+  void revokedNodeIsIgnored() {
+    cluster.connect(1, "admin").ask(new Request.Admin.Revoke("node-" + STRANGER));
+    cluster.run(10);
+    long term = cluster.status(2).term();
+    cluster.deliver(STRANGER, 2, new Appended(IDENTITY, term + 1, false, 0, 1, false));
+    assertThat(cluster.status(2).term()).isEqualTo(term);
   }
 
   @Test

@@ -5,17 +5,19 @@ import static dev.keelson.server.guards.Client.delete;
 import static dev.keelson.server.guards.Client.put;
 import static dev.keelson.server.guards.Client.text;
 import static dev.keelson.server.guards.Cluster.IDENTITY;
+import static dev.keelson.server.support.ScriptedNetwork.ANY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.PageImage;
 import dev.keelson.protocol.PageQuery;
-import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.wire.PeerMessage.Append;
+import dev.keelson.server.wire.PeerMessage.Present;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -147,6 +149,13 @@ class ReadGuardsTest {
   }
 
   @Test
+  void fetchOfAnImpossiblePageOrVersionIsRefused() {
+    for (PageQuery query : List.of(new PageQuery(-1, 1, 0, true), cluster.wholePage(-1))) {
+      assertRefused(reader.ask(new Request.Fetch(created, List.of(query))), Reason.INVALID);
+    }
+  }
+
+  @Test
   void eachQueryOfAFetchGetsItsOwnVersions() {
     long other = Ids.of(writer.allocate(0), 5);
     long now = writer.commit(put(a, "1"), put(other, "2"));
@@ -173,6 +182,17 @@ class ReadGuardsTest {
 
     assertThat(text(scanned.versions())).isEqualTo("1");
     assertThat(scanned.nextId()).isEqualTo(Ids.firstOf(1));
+  }
+
+  @Test
+  void closedSessionIsSentNothing() {
+    var answers = cluster.hold(Present.class, ANY, 3);
+    var sync = reader.send(Request.Sync.PLAIN);
+    cluster.run(10);
+    reader.hangUp();
+    answers.release();
+
+    assertThat(sync).isNotDone();
   }
 
   @Test

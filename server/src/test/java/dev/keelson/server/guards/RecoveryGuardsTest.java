@@ -4,6 +4,7 @@ import static dev.keelson.server.guards.Client.assertRefused;
 import static dev.keelson.server.guards.Client.delete;
 import static dev.keelson.server.guards.Client.put;
 import static dev.keelson.server.guards.Cluster.IDENTITY;
+import static dev.keelson.server.guards.Cluster.STRANGER;
 import static dev.keelson.server.support.ScriptedNetwork.ANY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
@@ -104,6 +105,23 @@ class RecoveryGuardsTest {
     cluster.awaitReady();
 
     assertThat(cluster.replica(3, number)).isEqualTo("1,0");
+  }
+
+  @Test
+  void replicaResumesInTheMiddleOfABatch() {
+    Decide first = cluster.stageOnly(writer, writer.transaction(put(a, "1")));
+    cluster.hold(Stage.class, 2, 3);
+    Decide second = cluster.stageOnly(writer, writer.transaction(put(cluster.b, "2")));
+    var repairs = cluster.hold(Read.class, 3, ANY);
+    cluster.node(1).logic().onMessage(STRANGER, first);
+    cluster.decide(second);
+    cluster.awaitCheckpoint(3);
+    cluster.node(3).restart();
+    repairs.discard();
+    cluster.awaitReady();
+
+    assertThat(cluster.measure(3, "versions_repaired")).isEqualTo(1);
+    assertThat(cluster.replica(3, cluster.created + 2)).isEqualTo("1,2");
   }
 
   @Test

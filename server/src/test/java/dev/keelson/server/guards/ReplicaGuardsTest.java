@@ -170,6 +170,15 @@ class ReplicaGuardsTest {
     answer(restartHavingMissedACommit(), Version.withheld(a, created + 2));
     cluster.run(2000);
     assertDoesNotCount();
+
+    cluster.awaitCheckpoint(3);
+    three.restart();
+    cluster.run(2000);
+    assertDoesNotCount();
+
+    cluster.connect(2).commit(put(a, "2"));
+    cluster.awaitReady();
+    assertThat(cluster.replica(3, created + 1)).isEqualTo("TOO_OLD");
   }
 
   @Test
@@ -214,16 +223,34 @@ class ReplicaGuardsTest {
   void rangeAskedForBeforeAGapDoesNotEndTheCopy() {
     var ranges = restartBehindTheFloor();
     cluster.hold(Read.class, 3, ANY);
-    var feed = cluster.hold(Append.class, 1, 3);
-    commitPastNodeThree(put(a, "2"));
-    cluster.overflowLog();
-    cluster.awaitSettled();
-    feed.discard();
-    cluster.runUntil(() -> cluster.status(3).commitNumber() == cluster.status(1).commitNumber());
+    fallBehindTheFloor(put(a, "2"));
     ranges.release();
     cluster.run(200);
 
     assertThat(replicaNow()).isEqualTo("NOT_READY");
+  }
+
+  @Test
+  void secondGapDoesNotShortenACopy() {
+    var ranges = restartBehindTheFloor();
+    fallBehindTheFloor(put(a + 2, "3"));
+    ranges.discard();
+    cluster.awaitReady();
+
+    assertThat(replicaNow()).isEqualTo("1,DELETED,3");
+  }
+
+  @Test
+  void checkpointThatBeganBeforeAGapDoesNotMakeItCount() {
+    three.checkpointsStalled = true;
+    restartHavingMissedACommit().discard();
+    cluster.runUntil(() -> cluster.measure(3, "versions_repaired") > 0 && three.isCheckpointing());
+    cluster.hold(Read.class, 3, ANY);
+    fallBehindTheFloor(put(a, "2"));
+    three.checkpointsStalled = false;
+    cluster.settle();
+
+    assertDoesNotCount();
   }
 
   @Test
@@ -264,6 +291,21 @@ class ReplicaGuardsTest {
     assertThat(three.storedIds()).contains(a, b);
   }
 
+  @Test
+  void shardThatComesBackAfterOneCheckpointKeepsItsObjects() {
+    cluster.awaitSettled();
+    cluster.awaitCheckpoint(3);
+    cluster.isolate(3);
+    three.checkpointsStalled = true;
+    cluster.announceReplicas(3, List.of(1, 2));
+    cluster.runUntil(three::isCheckpointing);
+    cluster.announceReplicas(3, List.of(1, 2, 3));
+    three.checkpointsStalled = false;
+    cluster.awaitCheckpoint(3);
+
+    assertThat(three.storedIds()).contains(a, b);
+  }
+
   private long commitPastNodeThree(Write... writes) {
     var stages = cluster.hold(Stage.class, ANY, 3);
     long number = cluster.connect(2).commit(writes);
@@ -293,6 +335,16 @@ class ReplicaGuardsTest {
     three.start();
     cluster.runUntil(() -> !ranges.held().isEmpty());
     return ranges;
+  }
+
+  /** Makes the running node miss a commit, and then get a snapshot in which it is settled. */
+  private void fallBehindTheFloor(Write write) {
+    var feed = cluster.hold(Append.class, 1, 3);
+    commitPastNodeThree(write);
+    cluster.overflowLog();
+    cluster.awaitSettled();
+    feed.discard();
+    cluster.runUntil(() -> cluster.status(3).commitNumber() == cluster.status(1).commitNumber());
   }
 
   /** Plays the peer that node 3 asks first. */

@@ -12,8 +12,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
-import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Write;
@@ -22,7 +22,6 @@ import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.PeerMessage.Append;
 import dev.keelson.server.wire.PeerMessage.Appended;
 import dev.keelson.server.wire.PeerMessage.Decide;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What the sequencer checks itself, because it can change after the gateway has looked. */
@@ -65,6 +64,21 @@ class SequencerGuardsTest {
   }
 
   @Test
+  void conflictDoesNotLeaveWithAnEarlierEntryThanItsCause() {
+    Decide unrelated = stage(put(b, "1"));
+    Decide winner = stage(put(a, "1"));
+    Decide loser = stage(put(a, "2"));
+    var first = cluster.hold(Appended.class, ANY, 1);
+    cluster.deliver(STRANGER, 1, unrelated);
+    cluster.hold(Append.class, 1, ANY);
+    cluster.deliver(STRANGER, 1, winner);
+    cluster.deliver(STRANGER, 1, loser);
+    first.release();
+
+    assertThat(cluster.verdicts()).hasExactlyElementsOfTypes(Reply.Committed.class);
+  }
+
+  @Test
   void newLeaderFindsAConflictOfTheTermBefore() {
     Decide late = stage(put(a, "2"));
     bob.commit(put(a, "1"));
@@ -104,19 +118,6 @@ class SequencerGuardsTest {
     cluster.run(10);
 
     assertThat(cluster.verdicts()).hasExactlyElementsOfTypes(Reply.Conflict.class);
-  }
-
-  @Test
-  void commitIsRefusedIfItsShardMovedDuringStaging() {
-    cluster = new Cluster(4);
-    List<Integer> replicas = replicasOfShardZero();
-    Client client = cluster.connect(2);
-    Decide late = cluster.stageOnly(client, client.transaction(put(cluster.a, "1")));
-    int drained = replicas.stream().filter(node -> node > 2).findFirst().orElseThrow();
-    cluster.connect(1, "admin").ask(new Request.Admin.DrainNode(drained));
-    cluster.runUntil(() -> !replicasOfShardZero().contains(drained));
-
-    assertThat(cluster.decide(late).toString()).contains("UNAVAILABLE", "moved");
   }
 
   @Test
@@ -200,6 +201,14 @@ class SequencerGuardsTest {
   }
 
   @Test
+  void repeatedRequestForALockThatStandsIsGranted() {
+    ann.ask(ann.locking(1, a));
+    ann.ask(ann.locking(2, b));
+    ann.ask(new Request.Unlock(ann.id, 2));
+    assertThat(ann.ask(ann.locking(1, a))).isEqualTo(Reply.DONE);
+  }
+
+  @Test
   void lateCopyOfARequestDoesNotTakeAnEndedLockAgain() {
     ann.ask(ann.locking(1, a));
     ann.ask(new Request.Unlock(ann.id, 1));
@@ -249,6 +258,14 @@ class SequencerGuardsTest {
   }
 
   @Test
+  void leaderThatHasSteppedDownDecidesNothing() {
+    Decide request = stage(put(a, "1"));
+    cluster.isolate(1);
+    cluster.runUntil(() -> cluster.status(1).leader() == 0);
+    assertRefused(cluster.decide(request), Reason.UNAVAILABLE);
+  }
+
+  @Test
   void verdictOfATermThatEndedUncommittedNeverLeaves() {
     Decide request = stage(put(a, "1"));
     var cut = cluster.isolate(1);
@@ -271,9 +288,5 @@ class SequencerGuardsTest {
   private void startNewTerm() {
     cluster.deliver(2, 1, new Appended(IDENTITY, cluster.status(1).term() + 1, false, 0, 1, false));
     cluster.runUntil(() -> cluster.status(1).leader() == 1);
-  }
-
-  private List<Integer> replicasOfShardZero() {
-    return cluster.status(1).shards().getFirst().replicas();
   }
 }

@@ -11,6 +11,7 @@ import dev.keelson.server.wire.PeerMessage.Append;
 import dev.keelson.server.wire.PeerMessage.Appended;
 import dev.keelson.server.wire.PeerMessage.Install;
 import dev.keelson.server.wire.SnapshotPiece;
+import dev.keelson.server.wire.WalRecord;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -122,6 +123,12 @@ class FollowerTest {
     assertThatIllegalStateException()
         .isThrownBy(() -> append(3, 2, 3, 1, ""))
         .withMessage(Raft.DIVERGED);
+  }
+
+  @Test
+  void doesNotStartOnALogWithAGap() {
+    group.node(3).log().add(new WalRecord.Entries(3, entries(1, "a")));
+    assertThatIllegalStateException().isThrownBy(group.node(3)::restart);
   }
 
   @Test

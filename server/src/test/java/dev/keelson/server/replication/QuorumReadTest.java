@@ -26,6 +26,14 @@ class QuorumReadTest {
   }
 
   @Test
+  void formerLeaderReadsThroughItsSuccessor() {
+    group.raft(1).abdicate();
+    group.elect(2);
+    group.propose(2, "a");
+    assertThat(group.read(1)).isCompletedWithValue("a");
+  }
+
+  @Test
   void readNeedsNoDisk() {
     group.propose(1, "a");
     group.nodes().forEach(node -> node.logStalled = true);

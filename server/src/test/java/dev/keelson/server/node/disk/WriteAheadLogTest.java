@@ -18,6 +18,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -131,6 +133,47 @@ class WriteAheadLogTest {
     log.close();
     Files.delete(Segment.fileOf(folder, 2));
     assertRefused("2.log is damaged: it is missing");
+  }
+
+  @Test
+  void aMissingFolderIsDamage() {
+    assertThatThrownBy(() -> new RecoveredLog(folder.resolve("gone"), LogPosition.START))
+        .hasMessageContaining("gone is damaged: it is missing");
+  }
+
+  @Test
+  void aSegmentThatEndsBeforeTheCutIsDamage() throws Exception {
+    LogPosition cut = write(9000);
+    log.close();
+    try (RandomAccessFile file = new RandomAccessFile(Segment.fileOf(folder, 1).toFile(), "rw")) {
+      file.setLength(cut.offset() - 8L);
+    }
+    assertThatThrownBy(() -> new RecoveredLog(folder, cut)).hasMessageContaining("cut short");
+  }
+
+  @Test
+  void replayLeavesOutWhatIsWrittenAfterRecovery() throws Exception {
+    write(10);
+    RecoveredLog recovered = new RecoveredLog(folder, LogPosition.START);
+    write(20);
+    assertThat(recovered).hasSize(1);
+  }
+
+  /** After a crash of the process alone, the last batch may be only in the page cache. */
+  @Test
+  void recoveryMakesWhatItFindsDurable(@TempDir Path scratch) throws Exception {
+    write(10);
+    log.close();
+    try (Recording fsyncs = new Recording()) {
+      fsyncs.enable("jdk.FileForce").withoutThreshold();
+      fsyncs.start();
+      assertThat(new RecoveredLog(folder, LogPosition.START)).hasSize(1);
+      fsyncs.stop();
+      fsyncs.dump(scratch.resolve("fsyncs.jfr"));
+    }
+    assertThat(RecordingFile.readAllEvents(scratch.resolve("fsyncs.jfr")))
+        .extracting(event -> event.getString("path"))
+        .contains(Segment.fileOf(folder, 1).toString(), folder.toString());
   }
 
   @Test
