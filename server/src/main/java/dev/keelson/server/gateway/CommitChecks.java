@@ -50,7 +50,6 @@ final class CommitChecks {
         return new Refused(
             Reason.LIMIT, "An object may hold " + Limits.OBJECT_BYTES + " bytes at most");
       } else if (write.id() <= previous
-          || !Ids.isValid(write.id())
           || !ledger.isInUse(Ids.page(write.id()))) {
         return new Refused(
             Reason.INVALID,

@@ -59,9 +59,12 @@ public final class Sequencer {
     this.placer = new Placer(context, raft, tip);
   }
 
-  /** Whether the term that this was made for goes on. */
+  /**
+   * Whether the term that this was made for goes on. It must be asked at every step, since the node
+   * may lead again some steps later.
+   */
   public boolean isCurrent() {
-    return raft.isEstablishedLeader() && raft.term() == tip.term();
+    return raft.isEstablishedLeader();
   }
 
   /** Answers a request that has reached a node which is not the sequencer. */

@@ -57,10 +57,6 @@ final class SpeculativeState {
     log(new Command.Epoch(context.randomId()));
   }
 
-  long term() {
-    return term;
-  }
-
   Ledger ledger() {
     return ledger;
   }
