@@ -49,8 +49,7 @@ final class CommitChecks {
       if (write.value().length > Limits.OBJECT_BYTES) {
         return new Refused(
             Reason.LIMIT, "An object may hold " + Limits.OBJECT_BYTES + " bytes at most");
-      } else if (write.id() <= previous
-          || !ledger.isInUse(Ids.page(write.id()))) {
+      } else if (write.id() <= previous || !ledger.isInUse(Ids.page(write.id()))) {
         return new Refused(
             Reason.INVALID,
             "Object " + write.id() + " is out of order, or on a page that was never handed out");

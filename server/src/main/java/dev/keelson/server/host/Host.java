@@ -45,7 +45,9 @@ public interface Host {
    */
   void checkpoint(Checkpoint checkpoint, Consumer<StoredObjects> done);
 
-  /** Runs slow work, such as a read of the store, on another thread, then its sequel on the logic's. */
+  /**
+   * Runs slow work, such as a read of the store, on another thread, then its sequel on the logic's.
+   */
   <T> void read(Supplier<T> work, Consumer<T> then);
 
   /** Whether so little disk is left that new writes must be refused. */

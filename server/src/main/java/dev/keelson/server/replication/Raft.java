@@ -411,8 +411,7 @@ public final class Raft {
     } else {
       election = null;
       failedCampaigns = 0;
-      leading =
-          new Leader(context, log, machine, this::capture, current.reformers(rejoining));
+      leading = new Leader(context, log, machine, this::capture, current.reformers(rejoining));
       rejoining = false;
     }
   }

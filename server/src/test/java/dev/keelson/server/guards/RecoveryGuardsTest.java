@@ -9,8 +9,8 @@ import static dev.keelson.server.support.ScriptedNetwork.ANY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
-import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.core.Genesis;
 import dev.keelson.server.replication.Raft;
@@ -56,7 +56,9 @@ class RecoveryGuardsTest {
   @Test
   void checkpointKeepsEntriesThatAreAcknowledgedAndUnapplied() {
     long applied = cluster.sent(Append.class, 1, 3).getLast().commitIndex();
-    var news = cluster.hold(e -> e.to() == 3 && e.message() instanceof Append m && m.commitIndex() > applied);
+    var news =
+        cluster.hold(
+            e -> e.to() == 3 && e.message() instanceof Append m && m.commitIndex() > applied);
     writer.commit(put(a, "1"));
     cluster.awaitCheckpoint(3);
     cluster.node(3).restart();

@@ -12,8 +12,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
-import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Write;
