@@ -104,13 +104,13 @@ final class Session {
 
   /** Asks to be served even during a restore. Call it before the first call. */
   void openAsOperator() {
-    try (var _ = lock()) {
+    try (var held = lock()) {
       operator = true;
     }
   }
 
   void addTenant(Tenant tenant) {
-    try (var _ = lock()) {
+    try (var held = lock()) {
       tenants.add(tenant);
     }
   }
@@ -121,7 +121,7 @@ final class Session {
 
   /** Whether the cache has moved so lately that a transaction may well start on it. */
   boolean isRecent() {
-    try (var _ = lock()) {
+    try (var held = lock()) {
       return isOpen() && platform.nanoTime() - movedAtNanos < RECENT_NANOS;
     }
   }
@@ -134,7 +134,7 @@ final class Session {
 
   /** In plain words, why a call may have gone unanswered. */
   String trouble() {
-    try (var _ = lock()) {
+    try (var held = lock()) {
       Connection current = connection;
       return current != null && current.open ? current.address + " has not answered" : trouble;
     }
@@ -143,7 +143,7 @@ final class Session {
   /** Sends a call as soon as a session is open. The first one starts the connecting. */
   Exchange submit(@Nullable Cache history, Request request, @Nullable Consumer<Reply> onReply) {
     Exchange exchange = new Exchange(request, history, onReply, platform.newSignal());
-    try (var _ = lock()) {
+    try (var held = lock()) {
       if (closed) {
         throw closedException();
       } else if (!started) {
@@ -165,7 +165,7 @@ final class Session {
     if (Objects.requireNonNull(exchange.signal).await(deadlineNanos)) {
       return exchange.reply;
     }
-    try (var _ = lock()) {
+    try (var held = lock()) {
       queued.remove(exchange);
       return exchange.reply;
     }
@@ -197,7 +197,7 @@ final class Session {
 
   /** Leaves a gateway that has had this long to do better. */
   void moveOn(long patienceNanos, String reason) {
-    try (var _ = lock()) {
+    try (var held = lock()) {
       Connection current = connection;
       if (current != null && platform.nanoTime() - current.sinceNanos >= patienceNanos) {
         drop(current, reason, false);
@@ -206,14 +206,14 @@ final class Session {
   }
 
   ClientStats stats() {
-    try (var _ = lock()) {
+    try (var held = lock()) {
       Connection current = connection;
       return counters.toStats(cache.bytes(), current == null ? null : current.link);
     }
   }
 
   void close() {
-    try (var _ = lock()) {
+    try (var held = lock()) {
       closed = true;
       Connection current = connection;
       if (current != null) {
@@ -244,7 +244,7 @@ final class Session {
     @Override
     public void onAnswer(Answer answer) {
       Exchange answered;
-      try (var _ = lock()) {
+      try (var held = lock()) {
         if (connection != this) {
           return;
         }
@@ -258,7 +258,7 @@ final class Session {
 
     @Override
     public void onProgress() {
-      try (var _ = lock()) {
+      try (var held = lock()) {
         if (connection == this) {
           liveness.onProgress();
         }
@@ -267,7 +267,7 @@ final class Session {
 
     @Override
     public void onClosed(String reason, boolean denied) {
-      try (var _ = lock()) {
+      try (var held = lock()) {
         if (connection == this) {
           drop(this, reason, denied);
         }
@@ -276,7 +276,7 @@ final class Session {
   }
 
   private void connect() {
-    try (var _ = lock()) {
+    try (var held = lock()) {
       if (!closed) {
         String address = gateways.next();
         connection = new Connection(address);
@@ -486,7 +486,7 @@ final class Session {
 
   /** An idle client rests until its next heartbeat or call. */
   private void onTimer(long number) {
-    try (var _ = lock()) {
+    try (var held = lock()) {
       if (closed || number != lastTick) {
         return;
       }
@@ -523,7 +523,7 @@ final class Session {
     if (current.open) {
       if (!probing && liveness.wantsProbe(isRelying())) {
         probing = true;
-        post(Request.Sync.PLAIN, _ -> probing = false);
+        post(Request.Sync.PLAIN, ignored -> probing = false);
       }
       sendForget();
       tenants.forEach(Tenant::onTick);
