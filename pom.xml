@@ -23,6 +23,9 @@
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+    <!-- The oldest Java that applications may use. -->
+    <workstation.release>21</workstation.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Messages are records that carry arrays, which nothing compares or hashes. A type pattern
          serves as a null check that names its value. -->

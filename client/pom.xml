@@ -9,6 +9,10 @@
   <artifactId>keelson-client</artifactId>
   <description>The workstation library: transactions on a cache that outlives them</description>
 
+  <properties>
+    <maven.compiler.release>${workstation.release}</maven.compiler.release>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.keelson</groupId>

@@ -9,6 +9,10 @@
   <artifactId>keelson-objects</artifactId>
   <description>Typed objects and a sorted map on top of the client</description>
 
+  <properties>
+    <maven.compiler.release>${workstation.release}</maven.compiler.release>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.keelson</groupId>

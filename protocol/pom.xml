@@ -8,4 +8,8 @@
   </parent>
   <artifactId>keelson-protocol</artifactId>
   <description>Ids, messages and their encoding</description>
+
+  <properties>
+    <maven.compiler.release>${workstation.release}</maven.compiler.release>
+  </properties>
 </project>

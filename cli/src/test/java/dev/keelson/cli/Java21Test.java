@@ -1,0 +1,50 @@
+package dev.keelson.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The client and typed objects work on a real Java 21, over TLS. {@code .ci/run} installs one. */
+class Java21Test {
+  @TempDir Path folder;
+
+  @Test
+  void aProgramOnJava21UsesTheCluster() throws Exception {
+    String home = System.getenv("JAVA_21_HOME");
+    assumeTrue(home != null, "Set JAVA_21_HOME to a JDK 21");
+    Path output = folder.resolve("output");
+    try (LocalCluster cluster =
+        Clusters.started(folder.resolve("cluster"), Clusters.small(1).withTls(true))) {
+      Process process =
+          new ProcessBuilder(
+                  Path.of(home, "bin", "java").toString(),
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  "src/test/resources/OnJava21.java",
+                  cluster.addresses().getFirst(),
+                  String.valueOf(cluster.credentials()),
+                  folder.resolve("cache").toString())
+              .redirectErrorStream(true)
+              .redirectOutput(output.toFile())
+              .start();
+      try {
+        assertThat(process.waitFor(2, TimeUnit.MINUTES)).isTrue();
+      } finally {
+        process.destroyForcibly();
+      }
+      assertThat(Files.readAllLines(output))
+          .containsExactly(
+              "java 21",
+              "watch 50",
+              "snapshot 40",
+              "index Pipe[name=bilge, bore=50]",
+              "cache file 50");
+      assertThat(process.exitValue()).isZero();
+    }
+  }
+}
