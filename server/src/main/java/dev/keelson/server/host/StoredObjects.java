@@ -1,5 +1,7 @@
 package dev.keelson.server.host;
 
+import java.util.List;
+
 /**
  * An unchanging picture of the store, with one version of each object. Any thread may read it, and
  * a read may wait for the disk. A read that finds damage throws, which stops the node.
@@ -24,6 +26,11 @@ public interface StoredObjects {
    */
   default boolean isAtHand(long page, long since) {
     return false;
+  }
+
+  /** The pages in which the store has come upon damage since the last call. Never waits. */
+  default List<Long> takeDamagedPages() {
+    return List.of();
   }
 
   /** Frees the picture. No read of it is running or will follow. */

@@ -59,6 +59,7 @@ public final class Shards implements Feed.Listener {
   private final History history;
   private final Staging staging;
   private final Reads reads;
+  private final PageRepairs repairs;
   private final Int2ObjectLinkedOpenHashMap<Replica> replicas = new Int2ObjectLinkedOpenHashMap<>();
 
   /** By snapshot, when its pin lapses. */
@@ -86,6 +87,7 @@ public final class Shards implements Feed.Listener {
     this.history = new History(context, stored);
     this.staging = new Staging(context);
     this.reads = new Reads(context, feed, history, shard -> replicas.get(shard));
+    this.repairs = new PageRepairs(context, feed, history, peers, shard -> replicas.get(shard));
     staged.forEach(staging::keep);
     abandoned.addAll(image.abandoned());
     image.replicas().forEach(this::open);
@@ -177,6 +179,9 @@ public final class Shards implements Feed.Listener {
       history.collect(
           pinsByPriority(),
           context.host().diskIsFull() ? FULL_DISK_HISTORY_MICROS : Long.MAX_VALUE);
+      if (hasRoom(2)) {
+        repairs.tick();
+      }
       long backlogIds = replicas.values().stream().mapToLong(Replica::backlogIds).sum();
       replicas.values().forEach(replica -> replica.boundBacklog(backlogIds));
       staging.expire(
@@ -277,6 +282,7 @@ public final class Shards implements Feed.Listener {
     return List.of(
         new NodeStatus.Measure("staged_bytes", staging.bytes()),
         new NodeStatus.Measure("history_bytes", history.bytes()),
+        new NodeStatus.Measure("damaged_pages", repairs.waiting()),
         new NodeStatus.Measure("pinned_snapshots", pins.size()),
         new NodeStatus.Measure(
             "unapplied_decisions", replicas.values().stream().mapToLong(Replica::backlog).sum()));

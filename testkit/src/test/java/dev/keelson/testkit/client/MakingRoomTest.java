@@ -64,7 +64,7 @@ class MakingRoomTest {
     }
   }
 
-  private static String freeAddress() throws IOException {
+  static String freeAddress() throws IOException {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       return "127.0.0.1:" + socket.getLocalPort();
     }

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * An open data folder, as the logic's thread sees it: no call waits for the disk. Behind it, one
- * thread stores checkpoints, one merges them, and one keeps the figures fresh.
+ * thread stores checkpoints, one merges them, one scrubs them, and one keeps the figures fresh.
  */
 public final class Disk implements Closeable {
   /**
@@ -62,6 +62,7 @@ public final class Disk implements Closeable {
   private final WriteAheadLog log;
   private final Worker checkpointing;
   private final Worker merging;
+  private final Worker scrubbing;
   private final Worker watching;
   private final BlockingQueue<Submitted> jobs = new LinkedBlockingQueue<>(1);
   private final AtomicLong checkpoints = new AtomicLong();
@@ -90,9 +91,11 @@ public final class Disk implements Closeable {
     space = measureSpace();
     checkpointing = new Worker("keelson-checkpoint", this::storeCheckpoints, halt);
     merging = new Worker("keelson-merge", this::merge, halt);
+    scrubbing = new Worker("keelson-scrub", new Scrubber(store)::run, halt);
     watching = new Worker("keelson-disk-watch", this::watch, halt);
     checkpointing.start();
     merging.start();
+    scrubbing.start();
     watching.start();
   }
 
@@ -210,6 +213,7 @@ public final class Disk implements Closeable {
   @Override
   public void close() throws IOException {
     watching.close();
+    scrubbing.close();
     merging.close();
     checkpointing.close();
     try (folder;
@@ -260,9 +264,11 @@ public final class Disk implements Closeable {
   }
 
   private void watch() throws IOException, InterruptedException {
+    Ballast ballast = new Ballast(folder.path());
     for (boolean wasFull = false; ; Thread.sleep(WATCH_PERIOD)) {
       Space now = measureSpace();
       space = now;
+      ballast.adjust(now, store.largestTableBytes());
       boolean full = isFull();
       if (full && !wasFull && !now.isFull()) {
         LOG.warn(

@@ -43,6 +43,10 @@ final class Manifest {
     return stacks.values();
   }
 
+  List<Run> stack(long extent) {
+    return stacks.getOrDefault(extent, List.of());
+  }
+
   Stream<Run> runs() {
     return stacks().stream().flatMap(List::stream);
   }
@@ -85,7 +89,7 @@ final class Manifest {
     for (long extent = Run.extentOf(fromId);
         extent <= last;
         extent = extent == last ? last + 1 : nextExtent(extent + 1, wanted)) {
-      List<Run> stack = stacks.getOrDefault(extent, List.of());
+      List<Run> stack = stack(extent);
       if (wantedArchive(extent, wanted) instanceof DeletionArchive archive) {
         stack = concat(stack, List.of(archive.run(extent)));
       }
@@ -100,7 +104,7 @@ final class Manifest {
     long id = Ids.of(page, 0);
     long extent = Run.extentOf(id);
     Predicate<Place> wanted = place -> place.newest() > since;
-    List<Run> stack = stacks.getOrDefault(extent, List.of());
+    List<Run> stack = stack(extent);
     if (wantedArchive(extent, wanted) instanceof DeletionArchive archive) {
       if (!(archive.cachedRun(extent) instanceof Run archived)) {
         return false;
@@ -164,7 +168,7 @@ final class Manifest {
   }
 
   /** The first extent from this one upwards that holds something, or {@link Long#MAX_VALUE}. */
-  private long nextExtent(long from, Predicate<Place> wanted) {
+  long nextExtent(long from, Predicate<Place> wanted) {
     long next = Objects.requireNonNullElse(stacks.ceilingKey(from), Long.MAX_VALUE);
     for (DeletionArchive archive : archives.subMap(DeletionArchive.regionOf(from), next).values()) {
       if (wanted.test(archive.place()) && archive.nextExtent(from) < next) {

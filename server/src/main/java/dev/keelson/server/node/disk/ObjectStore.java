@@ -15,9 +15,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -53,6 +56,9 @@ final class ObjectStore implements Closeable {
   private final Set<StoreSnapshot> pictures = ConcurrentHashMap.newKeySet();
   private final Semaphore changes = new Semaphore(0);
   private final AtomicLong checkpointedBytes = new AtomicLong();
+  private final Queue<Long> damagedPages = new ConcurrentLinkedQueue<>();
+  private final AtomicLong damagedBlocks = new AtomicLong();
+  private final AtomicLong damagedIndexes = new AtomicLong();
   private final AtomicLong mergedBytes = new AtomicLong();
   private volatile CheckpointRecord last = CheckpointRecord.NONE;
   private volatile Manifest manifest = Manifest.EMPTY;
@@ -104,8 +110,8 @@ final class ObjectStore implements Closeable {
     return last;
   }
 
-  synchronized StoredObjects picture() {
-    StoreSnapshot picture = new StoreSnapshot(manifest, this::onRelease);
+  synchronized StoreSnapshot picture() {
+    StoreSnapshot picture = new StoreSnapshot(manifest, this);
     pictures.add(picture);
     return picture;
   }
@@ -155,6 +161,19 @@ final class ObjectStore implements Closeable {
     }
   }
 
+  void onDamaged(long page) {
+    damagedBlocks.incrementAndGet();
+    damagedPages.add(page);
+  }
+
+  void onDamagedIndex() {
+    damagedIndexes.incrementAndGet();
+  }
+
+  List<Long> takeDamagedPages() {
+    return Stream.generate(damagedPages::poll).takeWhile(Objects::nonNull).toList();
+  }
+
   /** Waits until a merge may be due. */
   void awaitChange() throws InterruptedException {
     var _ = changes.tryAcquire(QUIET_SECONDS, TimeUnit.SECONDS);
@@ -184,6 +203,8 @@ final class ObjectStore implements Closeable {
   List<Measure> counters() {
     return List.of(
         new Measure("store_checkpointed_bytes", checkpointedBytes.get()),
+        new Measure("store_damaged_blocks", damagedBlocks.get()),
+        new Measure("store_damaged_indexes", damagedIndexes.get()),
         new Measure("store_merged_bytes", mergedBytes.get()));
   }
 
@@ -324,7 +345,7 @@ final class ObjectStore implements Closeable {
     return unused;
   }
 
-  private void onRelease(StoreSnapshot picture) {
+  void onRelease(StoreSnapshot picture) {
     pictures.remove(picture);
     changes.release();
   }

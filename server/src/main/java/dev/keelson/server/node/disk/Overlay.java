@@ -184,7 +184,7 @@ final class Overlay {
       } else if (index.length(block) == 0) {
         return visitor.visit(id, index.newest(block), NOTHING.array(), 0, ObjectVisitor.DELETED);
       } else if (block != verifiedBlock) {
-        load();
+        load(Ids.page(id));
       }
       int start = (int) (index.offset(block) - bufferOffset);
       long mask = index.mask(block);
@@ -201,7 +201,7 @@ final class Overlay {
       return visitor.visit(id, head >>> 1, bytes, start + from + Long.BYTES, length);
     }
 
-    private void load() {
+    private void load(long page) {
       try {
         if (block >= unreadBlock) {
           readAhead();
@@ -210,7 +210,7 @@ final class Overlay {
         table.verify(index.offset(block), buffer.array(), start, index.length(block));
         verifiedBlock = block;
       } catch (IOException e) {
-        throw new UncheckedIOException(e);
+        throw new DamagedBlockException(page, e);
       }
     }
 

@@ -25,14 +25,12 @@ final class RunIndex {
   private static final int OVERHEAD_BYTES = 192;
 
   /** A block, as the writer describes it. */
-  record Block(int page, int length, long mask, long newest) {}
-
-  private record Entry(int pageStep, int length, long mask, long newestStep) {
-    static Entry of(List<Block> blocks, int at) {
-      Block block = blocks.get(at);
-      Block last = at == 0 ? new Block(0, 0, 0, 0) : blocks.get(at - 1);
-      return new Entry(
-          block.page - last.page, block.length, block.mask, block.newest - last.newest);
+  record Block(int page, int length, long mask, long newest) {
+    private boolean follows(Block last, int pageStep, long newestStep) {
+      return mask == last.mask
+          && length == last.length
+          && page == last.page + pageStep
+          && newest == last.newest + newestStep;
     }
   }
 
@@ -63,16 +61,21 @@ final class RunIndex {
 
   static byte[] encode(List<Block> blocks) {
     Output out = new Output();
-    for (int from = 0, to = 0; from < blocks.size(); from = to) {
-      Entry entry = Entry.of(blocks, to++);
-      while (to < blocks.size() && Entry.of(blocks, to).equals(entry)) {
-        to++;
-      }
-      out.writeVarLong(entry.pageStep);
-      out.writeVarLong(entry.length);
-      out.writeVarLong(zigzag(entry.mask));
-      out.writeVarLong(zigzag(entry.newestStep));
-      out.writeVarLong(to - from);
+    Block last = new Block(0, 0, 0, 0);
+    for (int at = 0; at < blocks.size(); ) {
+      Block first = blocks.get(at);
+      int pageStep = first.page - last.page;
+      long newestStep = first.newest - last.newest;
+      int count = 0;
+      do {
+        last = blocks.get(at++);
+        count++;
+      } while (at < blocks.size() && blocks.get(at).follows(last, pageStep, newestStep));
+      out.writeVarLong(pageStep);
+      out.writeVarLong(first.length);
+      out.writeVarLong(zigzag(first.mask));
+      out.writeVarLong(zigzag(newestStep));
+      out.writeVarLong(count);
     }
     return out.toArray();
   }

@@ -14,12 +14,12 @@ import java.util.function.Predicate;
  * shows. So a read needs no lock: if a table is closed under it, it goes on in the new runs.
  */
 final class StoreSnapshot implements StoredObjects {
-  private final Consumer<StoreSnapshot> onRelease;
+  private final ObjectStore store;
   private volatile Manifest manifest;
 
-  StoreSnapshot(Manifest manifest, Consumer<StoreSnapshot> onRelease) {
+  StoreSnapshot(Manifest manifest, ObjectStore store) {
     this.manifest = manifest;
-    this.onRelease = onRelease;
+    this.store = store;
   }
 
   Manifest manifest() {
@@ -75,7 +75,12 @@ final class StoreSnapshot implements StoredObjects {
   }
 
   @Override
+  public List<Long> takeDamagedPages() {
+    return store.takeDamagedPages();
+  }
+
+  @Override
   public void release() {
-    onRelease.accept(this);
+    store.onRelease(this);
   }
 }

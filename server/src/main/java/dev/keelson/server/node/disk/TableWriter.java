@@ -84,6 +84,7 @@ final class TableWriter {
     // The run under way: an entry for each finished block.
     private final List<RunIndex.Block> index = new ArrayList<>();
     private long runOffset;
+    private long runNewest;
     private boolean hasValues;
 
     // The block under way. A bare one holds the deletions of one commit, and has no bytes.
@@ -167,6 +168,7 @@ final class TableWriter {
       }
       index.add(
           new RunIndex.Block(Run.pageInExtent(lastId), (int) (position() - offset), mask, newest));
+      runNewest = Math.max(runNewest, newest);
       newest = 0;
       mask = 0;
     }
@@ -187,8 +189,9 @@ final class TableWriter {
               indexOffset,
               indexBytes,
               index.size(),
-              index.stream().mapToLong(RunIndex.Block::newest).max().orElseThrow()));
+              runNewest));
       index.clear();
+      runNewest = 0;
       hasValues = false;
       runOffset = position();
     }

@@ -1,0 +1,104 @@
+package dev.keelson.testkit.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.client.Admin;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.Database;
+import dev.keelson.protocol.NodeStatus;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.node.Node;
+import dev.keelson.server.node.NodeConfig;
+import dev.keelson.server.wire.Topology;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class ScrubTest {
+  @TempDir Path folder;
+  private final List<Node> nodes = new ArrayList<>();
+  private final Map<Long, byte[]> objects = new LinkedHashMap<>();
+  private final SplittableRandom random = new SplittableRandom(5);
+
+  @AfterEach
+  void stop() {
+    nodes.forEach(Node::close);
+  }
+
+  @Test
+  void damageThatNobodyReadsIsFoundAndRepairedFromAPeer() throws Exception {
+    List<NodeConfig> configs = new ArrayList<>();
+    for (int node = 1; node <= 3; node++) {
+      configs.add(NodeConfig.of(node, MakingRoomTest.freeAddress(), folder.resolve("n" + node)));
+    }
+    Node.found(
+        configs.getFirst(),
+        configs.stream().map(c -> new Topology.Node(c.node(), c.advertise(), "", false)).toList(),
+        1,
+        3);
+    Tuning tuning = Tuning.forHeap(64 << 20);
+    configs.forEach(config -> nodes.add(Node.start(config, tuning)));
+    String address = configs.getFirst().advertise();
+    ClientOptions options = ClientOptions.of(address).withCacheBytes(0);
+    try (Database db = Database.connect(options);
+        Admin admin = Admin.connect(options)) {
+      for (int i = 0; i < 40; i++) {
+        byte[] value = new byte[300_000];
+        random.nextBytes(value);
+        objects.put(db.update(tx -> tx.create(value)), value);
+      }
+      await(admin, address, "store_checkpointed_bytes", bytes -> bytes > 2_000_000);
+      nodes.removeFirst().close();
+      damageFirstTable(configs.getFirst().data().resolve("store"));
+      nodes.add(Node.start(configs.getFirst(), tuning));
+
+      await(admin, address, "store_damaged_blocks", blocks -> blocks > 0);
+      await(admin, address, "pages_repaired", pages -> pages > 0);
+      await(admin, address, "damaged_pages", pages -> pages == 0);
+    }
+    try (Database db = Database.connect(options)) {
+      objects.forEach(
+          (id, value) -> assertThat(db.<byte[]>read(view -> view.get(id))).isEqualTo(value));
+    }
+    try (Admin admin = Admin.connect(options)) {
+      assertThat(admin.status(address).waiting()).as("the node has not halted").isEmpty();
+    }
+  }
+
+  private static void damageFirstTable(Path store) throws IOException {
+    Path table =
+        Stream.iterate(1, number -> number + 1)
+            .map(number -> store.resolve("table-" + number))
+            .filter(path -> path.toFile().exists())
+            .findFirst()
+            .orElseThrow();
+    try (RandomAccessFile file = new RandomAccessFile(table.toFile(), "rw")) {
+      file.seek(1000);
+      file.write(new byte[4096]);
+    }
+  }
+
+  private static void await(Admin admin, String address, String name, LongPredicate wanted)
+      throws InterruptedException {
+    while (true) {
+      NodeStatus status = admin.status(address);
+      if (Stream.concat(status.counters().stream(), status.gauges().stream())
+          .anyMatch(measure -> measure.name().equals(name) && wanted.test(measure.value()))) {
+        return;
+      }
+      Thread.sleep(50);
+    }
+  }
+}
