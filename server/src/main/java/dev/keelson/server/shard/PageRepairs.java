@@ -96,7 +96,9 @@ final class PageRepairs {
       // A version that has been replaced meanwhile is hidden anyway, and must not come back on top.
       long id = version.id();
       if (damaged.contains(Ids.page(id))
-          && changes.newest(Ids.page(id), Ids.bit(id), range.snapshot(), Long.MAX_VALUE, new ArrayList<>()) == 0) {
+          && changes.newest(
+                  Ids.page(id), Ids.bit(id), range.snapshot(), Long.MAX_VALUE, new ArrayList<>())
+              == 0) {
         history.add(id, version.number(), version.kind() == Version.Kind.DELETED, version.bytes());
       }
     }

@@ -2,7 +2,6 @@ package dev.keelson.server.node.disk;
 
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Checkpoint;
-import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.node.disk.CheckpointRecord.Kind;
 import dev.keelson.server.node.disk.CheckpointRecord.Place;
 import java.io.Closeable;

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -129,15 +130,15 @@ final class Scrubber {
     return sliceBytes < SLICE_BYTES;
   }
 
-  private void reportBeyondRepair(IOException failure) {
+  private void reportBeyondRepair(@Nullable IOException failure) {
     if (isDamage(failure)) {
-      LOG.error("An index of the store cannot be read: {}", failure.getMessage());
+      LOG.error("An index of the store cannot be read: {}", String.valueOf(failure));
       store.onDamagedIndex();
     }
   }
 
   /** A table may also have been merged away, or the node may be stopping. */
-  private static boolean isDamage(IOException failure) {
+  private static boolean isDamage(@Nullable IOException failure) {
     return !(failure instanceof ClosedChannelException);
   }
 }

@@ -6,7 +6,6 @@ import dev.keelson.server.node.disk.CheckpointRecord.Place;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
