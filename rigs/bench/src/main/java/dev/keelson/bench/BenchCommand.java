@@ -6,6 +6,9 @@ import dev.keelson.bench.load.Audit;
 import dev.keelson.bench.load.Caches;
 import dev.keelson.bench.load.Evidence;
 import dev.keelson.bench.load.Traffic;
+import dev.keelson.bench.load.Workload;
+import dev.keelson.bench.oo7.Oo7;
+import dev.keelson.bench.oo7.Size;
 import dev.keelson.bench.run.Conductor;
 import dev.keelson.bench.run.Fleet;
 import dev.keelson.bench.run.Load;
@@ -60,11 +63,40 @@ final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (size.workload == Workload.OO7) {
+      return runOo7();
+    }
     Report report;
     try (var cleanup = new Cleanup(console::progress)) {
       report = run(cleanup);
     }
     return console.show(report);
+  }
+
+  private int runOo7() throws IOException, InterruptedException {
+    Require.that(
+        serverOptions.store.equals(KeelsonStore.NAME) && serverOptions.killNode == null,
+        "oo7 goes with neither --kill-node nor another --store");
+    Oo7 oo7;
+    try (var cleanup = new Cleanup(console::progress)) {
+      Site site = site(new KeelsonStore(), cleanup);
+      console.progress("Loading the design");
+      oo7 =
+          new Oo7(
+              KeelsonStore.options(site.endpoint()),
+              Size.MEDIUM,
+              size.seed,
+              "bench/oo7/" + size.seed);
+      oo7.run(console::progress);
+      site.checkAlive();
+    }
+    return console.show(oo7);
+  }
+
+  private Site site(Store store, Cleanup cleanup) throws IOException, InterruptedException {
+    return cluster.isGiven()
+        ? Site.given(cluster, serverOptions, workers.prefetch, cleanup)
+        : Site.start(store, serverOptions, workers.prefetch, console, cleanup);
   }
 
   private Report run(Cleanup cleanup) throws IOException, InterruptedException {
@@ -84,10 +116,7 @@ final class BenchCommand implements Callable<Integer> {
     roster(wanted, traffic)
         .assign(workers.processes(1), workers.caches(roster(wanted, traffic), size.coldPages()));
 
-    Site site =
-        cluster.isGiven()
-            ? Site.given(cluster, serverOptions, workers.prefetch, cleanup)
-            : Site.start(store, serverOptions, workers.prefetch, console, cleanup);
+    Site site = site(store, cleanup);
     Optional<Ship> found =
         cluster.isGiven() ? KeelsonStore.findShip(site.endpoint(), size.seed) : Optional.empty();
     Ship ship = found.map(size::checked).orElse(wanted);

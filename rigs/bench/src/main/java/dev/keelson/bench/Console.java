@@ -1,7 +1,7 @@
 package dev.keelson.bench;
 
+import dev.keelson.bench.run.Figures;
 import dev.keelson.bench.run.Json;
-import dev.keelson.bench.run.Report;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -38,7 +38,7 @@ final class Console {
   }
 
   /** Prints the report, and returns the exit status. */
-  int show(Report report) {
+  int show(Figures report) {
     var out = Objects.requireNonNull(command).commandLine().getOut();
     report.print(out);
     if (json) {

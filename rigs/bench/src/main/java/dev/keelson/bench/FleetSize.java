@@ -38,6 +38,10 @@ final class FleetSize {
   @Option(names = "--typed", description = "In drift and aged, store records instead of bytes.")
   boolean typed;
 
+  void requireShip() {
+    Require.that(workload != Workload.OO7, "oo7 runs in one step, on one machine");
+  }
+
   /** A ship that was found in a cluster, if it is stored as these options ask. */
   Ship checked(Ship found) {
     Require.that(

@@ -34,6 +34,7 @@ final class LoadCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
+    size.requireShip();
     Ship ship = shipOptions.ship(size);
     try (Driver driver = new KeelsonStore().open(cluster.endpoint(false), ship)) {
       console.showFigure("load_objects_per_s", load(driver, ship, machine.slice, console));

@@ -53,6 +53,7 @@ final class RunCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    size.requireShip();
     Require.that(!trafficOptions.searches(), "--rate max needs a run on one machine");
     Require.that(
         startAt > System.currentTimeMillis() / 1000 - 3600

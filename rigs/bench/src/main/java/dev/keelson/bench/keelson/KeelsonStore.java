@@ -67,7 +67,7 @@ public final class KeelsonStore implements Store {
     return new KeelsonDriver(options(endpoint), ship, endpoint.prefetch());
   }
 
-  private static ClientOptions options(Endpoint endpoint) {
+  public static ClientOptions options(Endpoint endpoint) {
     String credentials = endpoint.credentials();
     return ClientOptions.of(endpoint.addresses().toArray(String[]::new))
         .withCacheBytes(32 << 20)

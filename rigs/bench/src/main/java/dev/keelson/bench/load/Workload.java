@@ -13,7 +13,9 @@ public enum Workload {
   SPIRAL(1000, 1, 1),
   SILENT(1000, 1, 1),
   DRIFT(200, 0.05, 0.2),
-  AGED(200, 0.05, 0.2);
+  AGED(200, 0.05, 0.2),
+  /** Has no ship and no traffic: one workstation times a list of operations. */
+  OO7(1, 0, 0);
 
   private final int workstations;
   private final double updateShare;
@@ -75,7 +77,7 @@ public enum Workload {
   /** How many objects an updating transaction writes. */
   int drawWrites(RandomGenerator random) {
     return switch (this) {
-      case PEAK_A, STORM, DRIFT, AGED -> random.nextInt(5, 51);
+      case PEAK_A, STORM, DRIFT, AGED, OO7 -> random.nextInt(5, 51);
       case PEAK_B -> random.nextDouble() < 0.95 ? random.nextInt(3, 8) : random.nextInt(5, 51);
       case SPIRAL, SILENT -> 50;
     };

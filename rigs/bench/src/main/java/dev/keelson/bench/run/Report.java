@@ -42,7 +42,7 @@ import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** A run's figures, as JSON and for people. A run with a wrong answer has none. */
-public final class Report {
+public final class Report implements Figures {
   /** After a fault, the limits hold again once they have for this many seconds in a row. */
   private static final int STEADY_SECONDS = 3;
 
@@ -78,6 +78,7 @@ public final class Report {
     }
   }
 
+  @Override
   public boolean isCorrect() {
     return evidence.violations() == 0;
   }
@@ -102,6 +103,7 @@ public final class Report {
     }
   }
 
+  @Override
   public String json() {
     Map<String, Object> all = new LinkedHashMap<>(fields);
     if (isCorrect()) {
@@ -111,6 +113,7 @@ public final class Report {
     return Json.write(all);
   }
 
+  @Override
   public void print(PrintWriter out) {
     out.println();
     out.println(
