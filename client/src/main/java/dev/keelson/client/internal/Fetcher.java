@@ -340,7 +340,7 @@ final class Fetcher {
    */
   private void refreshOthers(Cache cache, long except) {
     try (var held = session.lock()) {
-      if (cache.isVoid() || !session.isOpen() || refreshingIn == session.counters.sessions) {
+      if (!session.isOpen() || refreshingIn == session.counters.sessions) {
         return;
       }
       long snapshot = cache.through();
