@@ -75,19 +75,19 @@ class ReleaseSamplesTest {
   @Test
   void backupIsRestoredWhole() {
     keelson("backup", "verify", SAMPLES.resolve("ship.backup")).succeeds();
-    assertLoadedWhole("restore", "ship.backup", ReleaseSamplesTest::assertWholeAndWritable);
+    assertLoadedWhole("restore", "ship.backup");
   }
 
   @Test
   void exportIsImportedWhole() {
-    assertLoadedWhole("import", "ship.jsonl", ReleaseSamplesTest::assertWholeAndWritable);
+    assertLoadedWhole("import", "ship.jsonl");
   }
 
-  private static void assertLoadedWhole(String command, String sample, Consumer<Keelson> check) {
+  private static void assertLoadedWhole(String command, String sample) {
     try (TestDatabase target = TestDatabase.start()) {
       keelson(command, "--cluster=" + target.addresses().getFirst(), SAMPLES.resolve(sample))
           .succeeds();
-      check.accept(Keelson.of(target.connect()));
+      assertWholeAndWritable(Keelson.of(target.connect()));
     }
   }
 
