@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import dev.keelson.client.Admin;
 import static dev.keelson.cli.Clusters.PATIENCE;
 import static dev.keelson.cli.Clusters.at;
 import static dev.keelson.cli.Clusters.small;
@@ -145,6 +146,33 @@ class CertificatesTest {
           .hasMessageContaining("node-9 has been revoked");
     }
     assertThat(heard).noneMatch(Request.Open.class::isInstance);
+  }
+
+  @Test
+  void aMemberThatIsRevokedIsSentNoMoreData() throws IOException {
+    try (LocalCluster own = Clusters.started(scratch.resolve("own"), small(3).withTls(true));
+        Admin admin = Admin.connect(own.clientOptions())) {
+      int leader = admin.status(own.address(1)).leader();
+      int follower = leader % 3 + 1;
+      admin.revoke("node-" + follower);
+      long before = bytesReceived(own, follower);
+      try (Database db = Database.connect(ClientOptions.of(own.address(leader)).withCredentials(own.credentials()))) {
+        for (int i = 0; i < 3; i++) {
+          db.write(tx -> tx.create(new byte[1 << 20]));
+        }
+      }
+      assertThat(bytesReceived(own, follower) - before).isLessThan(1 << 20);
+    }
+  }
+
+  /** Asks without the library, which refuses a revoked node. */
+  private static long bytesReceived(LocalCluster cluster, int node) throws IOException {
+    try (RawClient client = new RawClient(cluster.address(node), cluster.credentials())) {
+      return ((Reply.Status) client.call(new Request.Admin.Status()).reply())
+          .status().counters().stream()
+          .filter(counter -> counter.name().equals("bytes_received"))
+          .findAny().orElseThrow().value();
+    }
   }
 
   private static void recordFirstCalls(ServerSocket server, List<Request> heard) {

@@ -1,5 +1,9 @@
 package dev.keelson.cli;
 
+import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.keelson.client.UnavailableException;
+import java.time.Duration;
 import static dev.keelson.cli.Clusters.small;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -135,6 +139,10 @@ class NodeBoundsTest {
       long id = db.update(tx -> tx.create(new byte[6 << 20]));
       assertThat(connect().<byte[]>read(view -> view.get(id))).hasSize(6 << 20);
     }
+    while (!Files.readString(scratch.resolve("log")).contains("has 224 clients")) {
+      opened.add(new RawClient(cluster.address(1), cluster.credentials()));
+    }
+    db.write(tx -> tx.create(new byte[1]));
     assertThat(node.isAlive()).isTrue();
     assertThat(scratch.resolve("log")).content().doesNotContain("Too many open files");
   }
