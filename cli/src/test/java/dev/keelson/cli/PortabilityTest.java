@@ -87,6 +87,8 @@ class PortabilityTest {
     assertThat(certifiedHost(cluster, 3)).isEqualTo("fe80:0:0:0:0:0:0:1");
 
     Path other = scratch.resolve("other");
+    keelson("init", "--folder", other, "db1.invalid:1", "DB1.invalid.:1").failsWith("same address");
+    keelson("init", "--folder", other, "[::1]:1", "[0:0::1]:1").failsWith("same address");
     keelson("init", "--folder", other, "[db1]:1").failsWith("is not HOST:PORT");
   }
 

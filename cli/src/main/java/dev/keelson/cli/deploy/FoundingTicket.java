@@ -1,5 +1,6 @@
 package dev.keelson.cli.deploy;
 
+import dev.keelson.server.node.net.Addresses;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -65,7 +66,7 @@ public record FoundingTicket(
     } else if (replication > nodes.size()) {
       throw new IllegalArgumentException(
           "%d replicas of each shard need at least as many nodes".formatted(replication));
-    } else if (nodes.stream().map(Topology.Node::address).distinct().count() < nodes.size()) {
+    } else if (nodes.stream().map(Topology.Node::address).map(Addresses::canonical).distinct().count() < nodes.size()) {
       throw new IllegalArgumentException("Two nodes have the same address");
     }
   }
