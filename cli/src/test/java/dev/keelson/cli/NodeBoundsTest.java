@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import dev.keelson.client.ClientOptions;
 import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.client.UnavailableException;
@@ -139,9 +140,15 @@ class NodeBoundsTest {
       long id = db.update(tx -> tx.create(new byte[6 << 20]));
       assertThat(connect().<byte[]>read(view -> view.get(id))).hasSize(6 << 20);
     }
-    while (!Files.readString(scratch.resolve("log")).contains("has 224 clients")) {
-      opened.add(new RawClient(cluster.address(1), cluster.credentials()));
-    }
+    ClientOptions impatient = cluster.clientOptions().withTimeout(Duration.ofSeconds(10));
+    assertThatThrownBy(
+            () -> {
+              for (int i = 0; i < 512; i++) {
+                opened.add(Database.connect(impatient));
+              }
+            })
+        .isInstanceOf(UnavailableException.class);
+    assertThat(scratch.resolve("log")).content().contains("has 224 clients");
     db.write(tx -> tx.create(new byte[1]));
     assertThat(node.isAlive()).isTrue();
     assertThat(scratch.resolve("log")).content().doesNotContain("Too many open files");
