@@ -1,6 +1,5 @@
 package dev.keelson.cli;
 
-import dev.keelson.client.Admin;
 import static dev.keelson.cli.Clusters.PATIENCE;
 import static dev.keelson.cli.Clusters.at;
 import static dev.keelson.cli.Clusters.small;
@@ -11,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.cli.deploy.CertificateAuthority.Role;
 import dev.keelson.client.AccessDeniedException;
+import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.protocol.Answer;
@@ -156,7 +156,9 @@ class CertificatesTest {
       int follower = leader % 3 + 1;
       admin.revoke("node-" + follower);
       long before = bytesReceived(own, follower);
-      try (Database db = Database.connect(ClientOptions.of(own.address(leader)).withCredentials(own.credentials()))) {
+      try (Database db =
+          Database.connect(
+              ClientOptions.of(own.address(leader)).withCredentials(own.credentials()))) {
         for (int i = 0; i < 3; i++) {
           db.write(tx -> tx.create(new byte[1 << 20]));
         }
@@ -170,8 +172,10 @@ class CertificatesTest {
     try (RawClient client = new RawClient(cluster.address(node), cluster.credentials())) {
       return ((Reply.Status) client.call(new Request.Admin.Status()).reply())
           .status().counters().stream()
-          .filter(counter -> counter.name().equals("bytes_received"))
-          .findAny().orElseThrow().value();
+              .filter(counter -> counter.name().equals("bytes_received"))
+              .findAny()
+              .orElseThrow()
+              .value();
     }
   }
 

@@ -1,14 +1,12 @@
 package dev.keelson.cli;
 
-import dev.keelson.client.ClientOptions;
-import java.nio.file.Files;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.keelson.client.UnavailableException;
-import java.time.Duration;
 import static dev.keelson.cli.Clusters.small;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
@@ -19,6 +17,7 @@ import dev.keelson.server.node.net.Addresses;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.keelson.cli.deploy;
 
-import dev.keelson.server.node.net.Addresses;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -11,6 +10,7 @@ import dev.keelson.server.node.Node;
 import dev.keelson.server.node.NodeConfig;
 import dev.keelson.server.node.StartupException;
 import dev.keelson.server.node.disk.Disk;
+import dev.keelson.server.node.net.Addresses;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Topology;
 import java.io.IOException;
@@ -66,7 +66,12 @@ public record FoundingTicket(
     } else if (replication > nodes.size()) {
       throw new IllegalArgumentException(
           "%d replicas of each shard need at least as many nodes".formatted(replication));
-    } else if (nodes.stream().map(Topology.Node::address).map(Addresses::canonical).distinct().count() < nodes.size()) {
+    } else if (nodes.stream()
+            .map(Topology.Node::address)
+            .map(Addresses::canonical)
+            .distinct()
+            .count()
+        < nodes.size()) {
       throw new IllegalArgumentException("Two nodes have the same address");
     }
   }
