@@ -106,5 +106,8 @@ final class PageRepairs {
     Set<Long> repaired = damaged.subSet(Ids.page(range.fromId()), Ids.page(nextId));
     context.count(Counter.PAGES_REPAIRED, repaired.size());
     repaired.clear();
+    if (!damaged.contains(Ids.page(nextId))) {
+      nextId = Ids.of(Ids.page(nextId), 0);
+    }
   }
 }

@@ -15,23 +15,29 @@ import java.nio.file.Path;
  */
 final class Ballast {
   private static final long MAX_BYTES = 256 << 20;
-  private static final int STEP_BYTES = 1 << 20;
+  private static final int MIN_STEP_BYTES = 256 << 10;
+  private static final int STEP_BYTES = 4 << 20;
+
+  /** A program that is still filling the disk would take the room at once. */
+  static final int PATIENCE_CALLS = 8;
 
   private final Path file;
+  private int callsWithoutRoom;
 
   Ballast(Path folder) {
     file = folder.resolve("reserve");
   }
 
-  /** Deletes the file if the disk is nearly out of room, or else grows it by one step if due. */
+  /** Deletes the file if the disk has been nearly out of room for a while, or else grows it by one step if due. */
   void adjust(Space space, long largestTableBytes) throws IOException {
-    long wanted = largestTableBytes == 0 ? 0 : Math.min(MAX_BYTES, largestTableBytes + STEP_BYTES);
+    long wanted = Math.min(MAX_BYTES, 2 * largestTableBytes); // A checkpoint, and then a rewrite.
     long bytes = Files.exists(file) ? Files.size(file) : 0;
-    if (space.freeBytes() < bytes) {
+    callsWithoutRoom = space.freeBytes() < bytes && space.isFull() ? callsWithoutRoom + 1 : 0;
+    if (callsWithoutRoom >= PATIENCE_CALLS) {
       Files.delete(file);
-    } else if (bytes < wanted && space.roomBytes() > 2 * (wanted + STEP_BYTES)) {
+    } else if (bytes < wanted && space.roomBytes() > wanted - bytes + STEP_BYTES) {
       try (FileChannel channel = FileChannel.open(file, CREATE, APPEND)) {
-        channel.write(ByteBuffer.allocate(STEP_BYTES));
+        channel.write(ByteBuffer.allocate(Math.clamp(wanted - bytes, MIN_STEP_BYTES, STEP_BYTES)));
       } catch (IOException e) {
         if (!FullDisk.isCauseOf(e)) {
           throw e;
