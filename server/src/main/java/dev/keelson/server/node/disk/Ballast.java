@@ -28,7 +28,10 @@ final class Ballast {
     file = folder.resolve("reserve");
   }
 
-  /** Deletes the file if the disk has been nearly out of room for a while, or else grows it by one step if due. */
+  /**
+   * Deletes the file if the disk has been nearly out of room for a while, or else grows it by one
+   * step if due.
+   */
   void adjust(Space space, long largestTableBytes) throws IOException {
     long wanted = Math.min(MAX_BYTES, 2 * largestTableBytes); // A checkpoint, and then a rewrite.
     long bytes = Files.exists(file) ? Files.size(file) : 0;
