@@ -3,7 +3,7 @@ package dev.keelson.cli;
 import dev.keelson.cli.backup.BackupWriter;
 import dev.keelson.cli.backup.Contents;
 import dev.keelson.cli.backup.Section;
-import dev.keelson.client.internal.Roots;
+import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.core.Salvage;
 import dev.keelson.server.node.disk.Disk;

@@ -59,6 +59,21 @@ class ArchitectureTest {
         "dev.keelson.server..", packages("server.", part)[0], packages("server.", below));
   }
 
+  @ParameterizedTest(name = "{0} uses only: {1}")
+  @CsvSource({
+    "platform, platform",
+    "cache, cache",
+    "session, platform cache",
+    "cachefile, platform cache session",
+    "view, platform cache session",
+    "txn, platform cache session view",
+  })
+  void clientPackagesAreLayered(String part, String below) {
+    String prefix = "client.internal.";
+    assertUsesOnly(
+        "dev.keelson.client.internal..", packages(prefix, part)[0], packages(prefix, below));
+  }
+
   @Test
   void noServerPackagesFormACycle() {
     slices().matching("dev.keelson.server.(**)").should().beFreeOfCycles().check(PRODUCT);

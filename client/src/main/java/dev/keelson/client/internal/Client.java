@@ -15,6 +15,24 @@ import dev.keelson.client.Transaction;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.Watch;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cachefile.CacheFile;
+import dev.keelson.client.internal.platform.Platform;
+import dev.keelson.client.internal.platform.SocketPlatform;
+import dev.keelson.client.internal.session.Deadline;
+import dev.keelson.client.internal.session.Session;
+import dev.keelson.client.internal.txn.Bodies;
+import dev.keelson.client.internal.txn.Doubt;
+import dev.keelson.client.internal.txn.Locks;
+import dev.keelson.client.internal.txn.Runner;
+import dev.keelson.client.internal.txn.Transactions;
+import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.view.Fetcher;
+import dev.keelson.client.internal.view.OfflineView;
+import dev.keelson.client.internal.view.PinnedView;
+import dev.keelson.client.internal.view.Revalidator;
+import dev.keelson.client.internal.view.Watches;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
@@ -37,9 +55,9 @@ public final class Client implements Database {
 
   private static final Duration LONGEST_TIMEOUT = Duration.ofDays(36_500);
 
-  final Session session;
-  final Fetcher fetcher;
-  final Committer committer;
+  public final Session session;
+  public final Fetcher fetcher;
+  final Transactions transactions;
   final Runner runner;
   final Bodies bodies;
   final long timeoutNanos;
@@ -48,7 +66,6 @@ public final class Client implements Database {
   private final Watches watches;
   private final Revalidator revalidator;
   private final @Nullable CacheFile cacheFile;
-  private @Nullable Space space;
 
   /** Makes no connection until the first call. */
   Client(ClientOptions options, Platform platform) {
@@ -56,13 +73,12 @@ public final class Client implements Database {
     timeoutNanos = (timeout.compareTo(LONGEST_TIMEOUT) < 0 ? timeout : LONGEST_TIMEOUT).toNanos();
     session = new Session(platform, options, new Cache(options.cacheBytes()));
     fetcher = new Fetcher(session, timeoutNanos);
-    Registrar registrar = new Registrar(session);
-    locks = new Locks(session, registrar, timeoutNanos);
+    transactions = new Transactions(session, fetcher, timeoutNanos);
+    locks = transactions.locks;
     watches = new Watches(session, fetcher, timeoutNanos);
     revalidator = new Revalidator(session, fetcher);
-    committer = new Committer(session, registrar, locks, timeoutNanos);
-    bodies = new Bodies(platform);
-    runner = new Runner(this, session);
+    bodies = transactions.bodies;
+    runner = new Runner(transactions);
     session.addTenant(locks);
     session.addTenant(watches);
     session.addTenant(revalidator);
@@ -90,12 +106,13 @@ public final class Client implements Database {
   /** With pages from a cache file a client can start offline. Its session keeps trying. */
   private void start() {
     if (session.stats().cachedBytes() == 0) {
-      inOneHistory(cache -> fetcher.sync(cache, fetcher.newDeadline()));
+      inOneHistory(cache -> fetcher.readIndex(cache, fetcher.newDeadline()));
       return;
     }
     long patienceNanos = Math.min(timeoutNanos, START_PATIENCE_NANOS);
     try {
-      inOneHistory(cache -> fetcher.sync(cache, new Deadline(session.platform, patienceNanos)));
+      inOneHistory(
+          cache -> fetcher.readIndex(cache, new Deadline(session.platform, patienceNanos)));
       revalidator.await(patienceNanos);
     } catch (UnavailableException | OverloadedException e) {
       LOG.log(Level.DEBUG, "Starting offline, from the cache file", e);
@@ -129,14 +146,19 @@ public final class Client implements Database {
     bodies.checkOutside("begin");
     return inOneHistory(
         cache ->
-            new Tx(this, cache, fetcher.sync(cache, fetcher.newDeadline()), Tx.Start.FRESH, true));
+            new Tx(
+                transactions,
+                cache,
+                fetcher.readIndex(cache, fetcher.newDeadline()),
+                Tx.Start.FRESH,
+                true));
   }
 
   @Override
   public Snapshot snapshot() {
     return inOneHistory(
         cache -> {
-          fetcher.sync(cache, fetcher.newDeadline());
+          fetcher.readIndex(cache, fetcher.newDeadline());
           PinnedView view = new PinnedView(session, fetcher, cache, timeoutNanos);
           view.announcePin();
           return view;
@@ -176,7 +198,7 @@ public final class Client implements Database {
   @Override
   public Outcome resolve(String transactionId) {
     Doubt doubt = Doubt.parse(transactionId);
-    return inOneHistory(cache -> committer.resolve(cache, doubt));
+    return inOneHistory(cache -> transactions.committer.resolve(cache, doubt));
   }
 
   @Override
@@ -191,23 +213,6 @@ public final class Client implements Database {
     session.close();
     if (cacheFile != null) {
       cacheFile.close();
-    }
-  }
-
-  void count(Consumer<Counters> change) {
-    try (var held = session.lock()) {
-      change.accept(session.counters);
-    }
-  }
-
-  Space spaceIn(Cache cache) {
-    try (var held = session.lock()) {
-      if (cache.isVoid()) {
-        throw new DatabaseReplacedException();
-      } else if (space == null || space.isVoid()) {
-        space = new Space(session, cache, timeoutNanos);
-      }
-      return space;
     }
   }
 

@@ -11,6 +11,7 @@ import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.ModelDatabase;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Request;
 import java.nio.ByteBuffer;

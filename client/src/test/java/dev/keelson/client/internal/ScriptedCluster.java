@@ -2,7 +2,10 @@ package dev.keelson.client.internal;
 
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
-import dev.keelson.client.internal.ModelDatabase.ModelSession;
+import dev.keelson.client.internal.cache.ModelDatabase;
+import dev.keelson.client.internal.cache.ModelDatabase.ModelSession;
+import dev.keelson.client.internal.platform.Platform;
+import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;
@@ -29,15 +32,15 @@ import java.util.function.Predicate;
 /**
  * Gateways in front of a {@link ModelDatabase}, whose handling of any call a test can take over.
  */
-final class ScriptedCluster implements Platform, AutoCloseable {
+public final class ScriptedCluster implements Platform, AutoCloseable {
   static final String[] ADDRESSES = {"a:1", "b:1"};
 
   /** Every request but heartbeats, as it arrives. */
-  final List<Request> requests = new CopyOnWriteArrayList<>();
+  public final List<Request> requests = new CopyOnWriteArrayList<>();
 
-  final List<Request.Heartbeat> heartbeats = new CopyOnWriteArrayList<>();
-  final List<Connection> connections = new CopyOnWriteArrayList<>();
-  volatile ModelDatabase model = new ModelDatabase(7);
+  public final List<Request.Heartbeat> heartbeats = new CopyOnWriteArrayList<>();
+  public final List<Connection> connections = new CopyOnWriteArrayList<>();
+  public volatile ModelDatabase model = new ModelDatabase(7);
 
   private record Rule(Class<? extends Request> kind, Predicate<Incoming> takes) {}
 
@@ -49,30 +52,30 @@ final class ScriptedCluster implements Platform, AutoCloseable {
   private long lastClient;
   private long nextPage = 1_000_000;
 
-  static ClientOptions options() {
+  public static ClientOptions options() {
     return ClientOptions.of(ADDRESSES).withCacheBytes(16 << 20);
   }
 
-  Database connect() {
+  public Database connect() {
     return connect(options());
   }
 
-  Database connect(ClientOptions options) {
+  public Database connect(ClientOptions options) {
     clients.add(Client.connect(options, this));
     return clients.getLast();
   }
 
   /** Another client's commit. */
-  synchronized long commit(Map<Long, byte[]> values) {
+  public synchronized long commit(Map<Long, byte[]> values) {
     return model.commit(values, null);
   }
 
-  synchronized Version current(long id) {
+  public synchronized Version current(long id) {
     return model.at(id, model.number);
   }
 
   /** Hands the next call of this kind to the script, which may serve it or not. */
-  void once(Class<? extends Request> kind, Consumer<Incoming> script) {
+  public void once(Class<? extends Request> kind, Consumer<Incoming> script) {
     AtomicBoolean used = new AtomicBoolean();
     always(
         kind,
@@ -86,23 +89,23 @@ final class ScriptedCluster implements Platform, AutoCloseable {
   }
 
   /** Offers every call of this kind to the script, which says whether it took it. */
-  void always(Class<? extends Request> kind, Predicate<Incoming> takes) {
+  public void always(Class<? extends Request> kind, Predicate<Incoming> takes) {
     rules.add(new Rule(kind, takes));
   }
 
-  void clearRules() {
+  public void clearRules() {
     rules.clear();
   }
 
-  void cutAll() {
+  public void cutAll() {
     connections.forEach(Connection::cut);
   }
 
-  <R extends Request> List<R> seen(Class<R> kind) {
+  public <R extends Request> List<R> seen(Class<R> kind) {
     return requests.stream().filter(kind::isInstance).map(kind::cast).toList();
   }
 
-  static void awaitTrue(BooleanSupplier condition) {
+  public static void awaitTrue(BooleanSupplier condition) {
     long deadline = System.nanoTime() + 30_000_000_000L;
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() > deadline) {
@@ -156,8 +159,8 @@ final class ScriptedCluster implements Platform, AutoCloseable {
     return connection;
   }
 
-  final class Incoming {
-    final Connection connection;
+  public final class Incoming {
+    public final Connection connection;
     final Call call;
 
     Incoming(Connection connection, Call call) {
@@ -166,7 +169,7 @@ final class ScriptedCluster implements Platform, AutoCloseable {
     }
 
     /** Carries the call out, and returns the reply without sending it. */
-    Reply carryOut() {
+    public Reply carryOut() {
       synchronized (ScriptedCluster.this) {
         return handle(connection, call.request());
       }
@@ -178,11 +181,11 @@ final class ScriptedCluster implements Platform, AutoCloseable {
       }
     }
 
-    void refuse(Reply.Reason reason) {
+    public void refuse(Reply.Reason reason) {
       answer(new Reply.Refused(reason, "scripted"));
     }
 
-    void answer(Reply reply) {
+    public void answer(Reply reply) {
       synchronized (ScriptedCluster.this) {
         boolean bare = connection.session == null || call.request() instanceof Request.Heartbeat;
         Answer answer =
@@ -192,11 +195,11 @@ final class ScriptedCluster implements Platform, AutoCloseable {
     }
   }
 
-  final class Connection implements Link {
-    final String address;
+  public final class Connection implements Link {
+    public final String address;
     private final Listener listener;
     private ModelSession session;
-    volatile boolean frozen;
+    public volatile boolean frozen;
     private volatile boolean closed;
     private volatile long valueBytes;
 
@@ -205,7 +208,7 @@ final class ScriptedCluster implements Platform, AutoCloseable {
       this.listener = listener;
     }
 
-    void cut() {
+    public void cut() {
       deliver(
           () -> {
             closed = true;

@@ -14,12 +14,12 @@ import org.junit.jupiter.api.Timeout;
 
 /** A cluster with three counters at 0: two on one page and one on another. */
 @Timeout(120)
-abstract class ScriptedTest {
-  static final long X = Ids.of(10, 0);
-  static final long NEAR_X = Ids.of(10, 1);
-  static final long Y = Ids.of(11, 0);
+public abstract class ScriptedTest {
+  public static final long X = Ids.of(10, 0);
+  public static final long NEAR_X = Ids.of(10, 1);
+  public static final long Y = Ids.of(11, 0);
 
-  final ScriptedCluster cluster = new ScriptedCluster();
+  public final ScriptedCluster cluster = new ScriptedCluster();
 
   @BeforeEach
   void createCounters() {
@@ -32,30 +32,30 @@ abstract class ScriptedTest {
   }
 
   /** Another client's commit. */
-  long set(long value, long... ids) {
+  public long set(long value, long... ids) {
     Map<Long, byte[]> values = new HashMap<>();
     Arrays.stream(ids).forEach(id -> values.put(id, bytes(value)));
     return cluster.commit(values);
   }
 
-  static byte[] bytes(long value) {
+  public static byte[] bytes(long value) {
     return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
   }
 
-  static long value(View view, long id) {
+  public static long value(View view, long id) {
     return ByteBuffer.wrap(view.get(id)).getLong();
   }
 
-  static long read(Database db, long id) {
+  public static long read(Database db, long id) {
     return db.read(view -> value(view, id));
   }
 
-  static long increment(Database db, long id) {
+  public static long increment(Database db, long id) {
     return db.write(tx -> tx.put(id, bytes(value(tx, id) + 1)));
   }
 
   /** Fills pages from 100 upwards with 64 objects of 400 bytes, and returns their ids. */
-  long[] fill(int pages) {
+  public long[] fill(int pages) {
     long[] ids = LongStream.range(Ids.of(100, 0), Ids.of(100 + pages, 0)).toArray();
     Map<Long, byte[]> values = new HashMap<>();
     Arrays.stream(ids).forEach(id -> values.put(id, Arrays.copyOf(bytes(id), 400)));

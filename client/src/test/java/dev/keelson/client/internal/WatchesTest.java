@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.client.Database;
 import dev.keelson.client.Watch;
+import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Request;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -146,9 +147,7 @@ class WatchesTest extends ScriptedTest {
 
   private long viewsOpened() {
     Session session = ((Client) db).session;
-    try (var _ = session.lock()) {
-      return session.cache().clock();
-    }
+    return session.callInOrder(() -> session.cache().clock());
   }
 
   private static final class Unprintable extends RuntimeException {

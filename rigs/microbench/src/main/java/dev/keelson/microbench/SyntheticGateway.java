@@ -3,7 +3,7 @@ package dev.keelson.microbench;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.internal.Client;
-import dev.keelson.client.internal.Platform;
+import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;

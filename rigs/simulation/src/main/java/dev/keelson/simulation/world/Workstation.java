@@ -1,6 +1,6 @@
 package dev.keelson.simulation.world;
 
-import dev.keelson.client.internal.Platform;
+import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.protocol.Hello;
 import java.util.ArrayList;
 import java.util.List;

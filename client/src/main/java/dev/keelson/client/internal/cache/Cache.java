@@ -1,0 +1,564 @@
+package dev.keelson.client.internal.cache;
+
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.PageImage;
+import dev.keelson.protocol.PageQuery;
+import dev.keelson.protocol.Version;
+import dev.keelson.protocol.Write;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A picture of one history of one database. Every answer moves it to a later commit number, {@link
+ * #through}, and a view's snapshot is always a number at which it once stood.
+ *
+ * <p>Every copy has a range of numbers over which it is known to be current (I5). For a head that
+ * ends at its page's verified number, which keeps up with the cache while the gateway tracks the
+ * page and is frozen when that stops, for whatever reason. So eviction, a cold page, a new session
+ * and the cache file are all one case: ask what has changed since the frozen number (I6).
+ *
+ * <p>{@link #page}, {@link #through} and {@link #isVoid} need no lock. All else needs the client's,
+ * and so does looking at a page's heads, unless an open view does it.
+ */
+public final class Cache {
+  /** A page goes cold after this many changes, if this many transactions have not read it. */
+  private static final int COLD_CHANGES = 3;
+
+  private static final int COLD_TRANSACTIONS = 128;
+  private static final int FAVOURITE_TRANSACTIONS = 16;
+  private static final int OLD_COPIES_SHARE = 8;
+  private static final int MAX_TO_REFRESH = 1024;
+  private static final int MAX_TO_TIDY = 256;
+
+  /** An open view, for which superseded copies are kept. */
+  public interface Reader {
+    /** Sets its snapshot. */
+    void moveTo(long number);
+
+    long snapshot();
+
+    /** Whether the servers should keep the versions at its snapshot too. */
+    boolean needsPin(long nowNanos);
+  }
+
+  /** A query, and the copy that its {@code since} names if it asks for a delta. */
+  public record Ask(PageQuery query, @Nullable Copy base) {}
+
+  public final OfflinePins offlinePins = new OfflinePins();
+
+  private final long budgetBytes;
+  private final PageTable pages = new PageTable();
+  private final Eviction eviction = new Eviction();
+  private final OldCopies oldCopies = new OldCopies();
+  private final Set<Reader> readers = new LinkedHashSet<>();
+
+  /** Pages that the gateway may still track though the cache no longer follows them. */
+  private final Set<Long> toForget = new LinkedHashSet<>();
+
+  /** Pages that a gap left unverified, the most recently used first. */
+  private final LinkedHashSet<Long> toVerify = new LinkedHashSet<>();
+
+  /** Tracked pages with changes that came without their values, the latest last. */
+  private final LinkedHashSet<Long> toRefresh = new LinkedHashSet<>();
+
+  /** Pages that changed under an open view, and are best packed when there is none. */
+  private final ArrayDeque<Long> toTidy = new ArrayDeque<>();
+
+  private final AtomicReference<@Nullable PageMasks> spareReadSet = new AtomicReference<>();
+  private final AtomicReference<@Nullable SeenVersions> spareSeen = new AtomicReference<>();
+
+  /** The watched slots of each page that has any. */
+  private final Map<Long, Long> watched = new HashMap<>();
+
+  private @Nullable PageMasks watchedChanges;
+  private boolean followsAllPages;
+  private long lastHotRead;
+  private long lastHotReadAt;
+  private long identity;
+  private long epoch;
+  private volatile long through;
+  private volatile boolean isVoid;
+
+  /** Counts the views that have begun. Recency and heat are measured in it. */
+  private long clock = 1;
+
+  public Cache(long budgetBytes) {
+    this.budgetBytes = budgetBytes;
+  }
+
+  public @Nullable Page page(long id) {
+    return pages.get(id);
+  }
+
+  public long through() {
+    return through;
+  }
+
+  /** Whether the database has turned out to have another history (I10). */
+  public boolean isVoid() {
+    return isVoid;
+  }
+
+  public long identity() {
+    return identity;
+  }
+
+  public long epoch() {
+    return epoch;
+  }
+
+  public long clock() {
+    return clock;
+  }
+
+  public long budgetBytes() {
+    return budgetBytes;
+  }
+
+  public long bytes() {
+    return eviction.bytes() + oldCopies.bytes();
+  }
+
+  public List<Page> pages() {
+    return pages.all();
+  }
+
+  /** All pages, the most recently used first. */
+  public List<Page> byRecency() {
+    record Used(Page page, long at) {} // Readers go on changing the pages during the sort.
+    return pages.all().stream()
+        .map(page -> new Used(page, page.lastUsed))
+        .sorted(Comparator.comparingLong(Used::at).reversed())
+        .map(Used::page)
+        .toList();
+  }
+
+  /** Notes a read of a hot object. Like {@link #favourite}, a hint that needs no lock. */
+  public void noteHotRead(long id, long readAt) {
+    lastHotRead = id;
+    lastHotReadAt = readAt;
+  }
+
+  /** A hot object that the next transaction may well read, or 0. */
+  public long favourite() {
+    return clock - lastHotReadAt <= FAVOURITE_TRANSACTIONS ? lastHotRead : 0;
+  }
+
+  // Views.
+
+  /** Registers a view and returns its tick of the clock. */
+  public long open(Reader reader) {
+    readers.add(reader);
+    return ++clock;
+  }
+
+  public void close(Reader reader) {
+    readers.remove(reader);
+    if (!keepsOldCopies()) {
+      oldCopies.trim(0, 0);
+    }
+  }
+
+  public boolean hasReaders() {
+    return !readers.isEmpty();
+  }
+
+  /** An empty read set, which allocates nothing as it fills if one was given back. No lock. */
+  public PageMasks takeReadSet() {
+    return spareReadSet.getAndSet(null) instanceof PageMasks spare ? spare : new PageMasks();
+  }
+
+  public void giveBack(PageMasks readSet) {
+    readSet.clear();
+    spareReadSet.set(readSet);
+  }
+
+  /** Like {@link #takeReadSet}. */
+  public SeenVersions takeSeenVersions() {
+    return spareSeen.getAndSet(null) instanceof SeenVersions spare ? spare : new SeenVersions();
+  }
+
+  public void giveBack(SeenVersions seen) {
+    seen.clear();
+    spareSeen.set(seen);
+  }
+
+  public long[] pins(long nowNanos) {
+    if (readers.isEmpty()) {
+      return new long[0];
+    }
+    return readers.stream()
+        .filter(reader -> reader.needsPin(nowNanos))
+        .mapToLong(Reader::snapshot)
+        .sorted()
+        .distinct()
+        .limit(Limits.HEARTBEAT_ITEMS)
+        .toArray();
+  }
+
+  public void dropUnneededCopies() {
+    if (oldCopies.bytes() > 0) {
+      LongStream snapshots = readers.stream().mapToLong(Reader::snapshot);
+      oldCopies.trim(Long.MAX_VALUE, snapshots.reduce(offlinePins.lowest(), Math::min));
+    }
+  }
+
+  /** The object's version at the snapshot, if the cache knows it. */
+  public @Nullable Copy find(long id, long snapshot) {
+    Page page = pages.get(Ids.page(id));
+    Copy head =
+        page != null && snapshot <= page.verified() && page.number(Ids.slot(id)) <= snapshot
+            ? page.head(Ids.slot(id))
+            : null;
+    Copy old = head == null || head.isWithheld() ? oldCopies.find(id, snapshot) : null;
+    return old == null || (head != null && old.isWithheld()) ? head : old;
+  }
+
+  public void keepDecoded(long id, long number, Object decoder, Object value) {
+    Page page = pages.get(Ids.page(id));
+    if (page != null && page.number(Ids.slot(id)) == number && page.length(Ids.slot(id)) >= 0) {
+      page.keepDecoded(Ids.slot(id), decoder, value);
+      eviction.charge(page);
+      trim();
+    }
+  }
+
+  // Sessions.
+
+  /** Places a cache that no view has used yet. */
+  public void moveTo(long identity, long epoch, long number) {
+    this.identity = identity;
+    this.epoch = epoch;
+    this.through = number;
+  }
+
+  /** Lets no page go cold, so that the whole cache can be read offline at one commit number. */
+  public void followAllPages() {
+    followsAllPages = true;
+  }
+
+  /** Freezes every page, because the session that tracked them has ended. */
+  public void onGap() {
+    for (Page page : byRecency().reversed()) {
+      if (page.isTracked()) {
+        page.setVerified(through);
+        toVerify.addFirst(page.id);
+      }
+    }
+    toVerify.removeIf(id -> pages.get(id) == null);
+    toForget.clear();
+  }
+
+  /** Gives this cache up and returns an empty one in its place. */
+  public Cache replace() {
+    isVoid = true;
+    Cache next = new Cache(budgetBytes);
+    next.watched.putAll(watched);
+    next.followsAllPages = followsAllPages;
+    return next;
+  }
+
+  /** Takes the pages that the gateway should stop tracking, but for those that are held back. */
+  public long[] takeForgettable(LongPredicate heldBack) {
+    long[] taken = toForget.stream().mapToLong(id -> id).filter(heldBack.negate()).toArray();
+    Arrays.stream(taken).forEach(toForget::remove);
+    Arrays.sort(taken);
+    return taken;
+  }
+
+  public boolean hasForgettable() {
+    return !toForget.isEmpty();
+  }
+
+  public void queueUnverified(Page page) {
+    toVerify.add(page.id);
+  }
+
+  /** Takes some of the pages that are most worth verifying after a gap. */
+  public List<Page> takeUnverified(int most) {
+    List<Page> taken = new ArrayList<>();
+    while (taken.size() < most && !toVerify.isEmpty()) {
+      Page page = pages.get(toVerify.removeFirst());
+      if (page != null && !page.isTracked()) {
+        taken.add(page);
+      }
+    }
+    return taken;
+  }
+
+  /** Takes some of the pages in use whose changes came without values. */
+  public List<Page> takeStale(int most) {
+    List<Page> taken = new ArrayList<>();
+    while (taken.size() < most && !toRefresh.isEmpty()) {
+      Page page = pages.get(toRefresh.removeLast());
+      if (page != null && page.isTracked()) {
+        taken.add(page);
+      }
+    }
+    return taken;
+  }
+
+  // Watches. A watched page stays tracked: it never goes cold, and eviction takes only its values.
+
+  public long watchedSlots(long page) {
+    return watched.isEmpty() ? 0 : watched.getOrDefault(page, 0L);
+  }
+
+  public void setWatched(long pageId, long slots) {
+    if (slots != 0) {
+      watched.put(pageId, slots);
+    } else if (watched.remove(pageId) != null && pages.get(pageId) instanceof Page page) {
+      eviction.charge(page);
+    }
+  }
+
+  /** The watched objects that have changed since the last time that this was asked, if any. */
+  public @Nullable PageMasks takeWatchedChanges() {
+    PageMasks changes = watchedChanges;
+    watchedChanges = null;
+    return changes;
+  }
+
+  // Answers. Their changes come first, then their reply, then trim().
+
+  public void advance(Answer.Changes changes) {
+    if (changes.through() < through) {
+      throw new MalformedException(
+          "the gateway went back from " + through + " to " + changes.through());
+    }
+    Set<Page> changed = changes.versions().isEmpty() ? Set.of() : new LinkedHashSet<>();
+    for (Version version : changes.versions()) {
+      Page page = pages.get(Ids.page(version.id()));
+      if (page != null && page.isTracked()) {
+        supersede(page, version.id(), Copy.of(version, null), through);
+        changed.add(page);
+        if (version.kind() == Version.Kind.WITHHELD && !isLongUnread(page)) {
+          toRefresh.addLast(page.id);
+        }
+      }
+    }
+    while (toRefresh.size() > MAX_TO_REFRESH) {
+      toRefresh.removeFirst();
+    }
+    epoch = changes.epoch();
+    through = changes.through();
+    for (Page page : changed) {
+      settle(page);
+      if (++page.changesSinceUse >= COLD_CHANGES
+          && !followsAllPages
+          && isLongUnread(page)
+          && watchedSlots(page.id) == 0) {
+        untrack(page);
+      }
+    }
+    while (readers.isEmpty() && !toTidy.isEmpty()) {
+      if (pages.get(toTidy.removeFirst()) instanceof Page page) {
+        settle(page);
+      }
+    }
+  }
+
+  /** Takes in what was fetched at a snapshot, whatever has happened to the page meanwhile. */
+  public void install(long snapshot, Ask ask, PageImage image) {
+    PageQuery query = ask.query();
+    boolean whole = query.mask() == Ids.ALL_SLOTS;
+    Page page = pages.get(query.page());
+    if (page == null && whole && query.since() == 0) {
+      page = add(query.page(), snapshot, image.versions());
+    } else if (page != null && whole && query.since() <= page.verified()) {
+      verify(page, snapshot, image.versions());
+      offerAll(snapshot, ask, image);
+    } else {
+      offerAll(snapshot, ask, image);
+    }
+    if (image.tracked() && page != null && page.verified() >= snapshot) {
+      verify(page, Page.TRACKED, image.later());
+      toForget.remove(page.id);
+    } else if (image.tracked()) {
+      toForget.add(query.page());
+    }
+    if (page != null) {
+      settle(page);
+    }
+  }
+
+  /** Takes in a version that is current at this number. */
+  public void offer(long id, Copy copy, long currentAt) {
+    Page page = pages.get(Ids.page(id));
+    int slot = Ids.slot(id);
+    byte[] value = copy.value();
+    boolean isHead = page != null && page.number(slot) == copy.number();
+    if (page != null && isHead && value != null && page.length(slot) == Cursor.WITHHELD) {
+      page.setHead(slot, page.head(slot).filled(value, false));
+      eviction.charge(page);
+    }
+    if (page == null || !isHead || page.verified() < currentAt) {
+      keepOld(id, copy, currentAt);
+    }
+  }
+
+  /**
+   * Takes in the client's own commit, whose values the gateway does not send back.
+   *
+   * @param writes in ascending order of id
+   * @param wasEmpty tells the pages that held nothing before this commit
+   */
+  public void committed(long number, List<Write> writes, LongPredicate wasEmpty) {
+    for (int from = 0, to = 0; from < writes.size() && number <= through; from = to) {
+      long pageId = Ids.page(writes.get(from).id());
+      while (to < writes.size() && Ids.page(writes.get(to).id()) == pageId) {
+        to++;
+      }
+      Page page = pages.get(pageId);
+      if (page != null) {
+        fillOwn(page, number, writes.subList(from, to));
+      } else if (wasEmpty.test(pageId)) {
+        List<Version> versions =
+            writes.subList(from, to).stream().map(write -> versionOf(write, number)).toList();
+        add(pageId, number, versions).uses = 1;
+      }
+    }
+  }
+
+  /** Adds a page that is not there, from the versions of its used slots at the verified number. */
+  Page add(long id, long verified, List<Version> versions) {
+    Copy[] heads = Page.unusedSlots();
+    for (Version version : versions) {
+      heads[Ids.slot(version.id())] = Copy.of(version, null);
+    }
+    Page page = new Page(id, verified, heads);
+    page.lastUsed = clock - 1;
+    pages.add(page);
+    eviction.charge(page);
+    return page;
+  }
+
+  /** Adds a page from the cache file. They come most recently used first. */
+  public void restore(long id, long verified, List<Version> versions) {
+    Page page = add(id, verified, versions);
+    page.lastUsed = -pages.size();
+    page.saved = true;
+    toVerify.add(id);
+  }
+
+  /** Gets back within the budget. */
+  public void trim() {
+    oldCopies.trim(budgetBytes / OLD_COPIES_SHARE, 0);
+    while (bytes() > budgetBytes) {
+      Page page = eviction.evict();
+      if (page == null) {
+        return;
+      } else if (watchedSlots(page.id) != 0) {
+        page.strip();
+      } else {
+        untrack(page);
+        pages.remove(page);
+      }
+    }
+  }
+
+  /** Brings a page up to a later number, given the newest versions up to there. */
+  private void verify(Page page, long number, List<Version> versions) {
+    long before = page.verified();
+    if (before < number) {
+      for (Version version : versions) {
+        supersede(page, version.id(), Copy.of(version, null), before);
+      }
+      page.setVerified(number);
+    }
+  }
+
+  private void offerAll(long snapshot, Ask ask, PageImage image) {
+    PageQuery query = ask.query();
+    long leftOut = query.mask();
+    for (Version version : image.versions()) {
+      offer(version.id(), Copy.of(version, ask.base()), snapshot);
+      leftOut &= ~Ids.bit(version.id());
+    }
+    Copy unchanged = query.since() == 0 ? Copy.NEVER_USED : ask.base();
+    for (; unchanged != null && leftOut != 0; leftOut &= leftOut - 1) {
+      offer(Ids.of(query.page(), Long.numberOfTrailingZeros(leftOut)), unchanged, snapshot);
+    }
+  }
+
+  private void supersede(Page page, long id, Copy next, long oldUntil) {
+    int slot = Ids.slot(id);
+    if (next.number() > page.number(slot)) {
+      boolean mayBeBase = next.isWithheld() && page.length(slot) >= Copy.SMALLEST_BASE_BYTES;
+      Copy old = page.head(slot, mayBeBase || keepsOldCopies());
+      keepOld(id, old, oldUntil);
+      page.setHead(slot, next.after(old, clock));
+      if ((watchedSlots(page.id) & Ids.bit(id)) != 0) {
+        watchedChanges = watchedChanges == null ? new PageMasks() : watchedChanges;
+        watchedChanges.add(id);
+      }
+    }
+  }
+
+  private void fillOwn(Page page, long number, List<Write> writes) {
+    for (Write write : writes) {
+      int slot = Ids.slot(write.id());
+      if (page.number(slot) == number && page.length(slot) == Cursor.WITHHELD) {
+        page.setHead(slot, page.head(slot).filled(write.value(), true));
+      }
+    }
+    settle(page);
+  }
+
+  private static Version versionOf(Write write, long number) {
+    return write.kind() == Write.Kind.DELETE
+        ? Version.deleted(write.id(), number)
+        : Version.value(write.id(), number, write.value());
+  }
+
+  private boolean keepsOldCopies() {
+    return !readers.isEmpty() || !offlinePins.isEmpty();
+  }
+
+  private void keepOld(long id, Copy copy, long until) {
+    if (offlinePins.anyIn(copy.number(), until)) {
+      oldCopies.add(id, copy, until);
+      return;
+    }
+    for (Reader reader : readers) {
+      long snapshot = reader.snapshot();
+      if (copy.number() <= snapshot && snapshot <= until) {
+        oldCopies.add(id, copy, until);
+        return;
+      }
+    }
+  }
+
+  private boolean isLongUnread(Page page) {
+    return clock - page.lastUsed > COLD_TRANSACTIONS;
+  }
+
+  private void settle(Page page) {
+    page.tidy(clock, readers.isEmpty());
+    if (!readers.isEmpty() && page.hasPatches() && toTidy.size() < MAX_TO_TIDY) {
+      toTidy.add(page.id);
+    }
+    eviction.charge(page);
+  }
+
+  private void untrack(Page page) {
+    if (page.isTracked()) {
+      page.setVerified(through);
+      toForget.add(page.id);
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package dev.keelson.client.internal.cache;
+
+import dev.keelson.protocol.Delta;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Version;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of an object as the client knows it.
+ *
+ * @param number the commit that made it, or 0 for a slot that was never used
+ * @param value null if the object does not exist, or its value was withheld
+ * @param base for a withheld value, an older copy that a delta can start from
+ * @param streak how many changes by other clients came in quick succession before this one
+ * @param changedAt the cache's clock when the change arrived
+ */
+public record Copy(
+    long number,
+    boolean exists,
+    byte @Nullable [] value,
+    @Nullable Copy base,
+    int streak,
+    long changedAt) {
+  static final long LONG_AGO = Long.MIN_VALUE / 2;
+  static final int SMALLEST_BASE_BYTES = 1024;
+  public static final Copy NEVER_USED = of(0, false, null);
+
+  /** Changes are in quick succession if at most this many transactions began between them. */
+  private static final int QUICK_TRANSACTIONS = 4;
+
+  private static final int HOT_STREAK = 2;
+  private static final int LONGEST_STREAK = 8;
+  private static final int OVERHEAD_BYTES = 64;
+
+  public static Copy of(long number, boolean exists, byte @Nullable [] value) {
+    return new Copy(number, exists, value, null, 0, LONG_AGO);
+  }
+
+  /** A delta counts as withheld if its base is not given. */
+  public static Copy of(Version version, @Nullable Copy base) {
+    byte[] value =
+        switch (version.kind()) {
+          case VALUE -> version.bytes();
+          case DELTA ->
+              base == null || base.value == null ? null : Delta.apply(base.value, version.bytes());
+          case DELETED, WITHHELD -> null;
+        };
+    return of(version.number(), version.kind() != Version.Kind.DELETED, value);
+  }
+
+  public boolean isWithheld() {
+    return exists && value == null;
+  }
+
+  /** Whether it has probably changed again since the cache last moved. */
+  boolean isHot(long clock) {
+    return streak >= HOT_STREAK && isRecent(clock);
+  }
+
+  /** Whether a page can hold this in its one array without losing anything of use. */
+  boolean isPackable(long clock) {
+    return base == null && !isLarge() && !(streak > 0 && isRecent(clock));
+  }
+
+  public boolean isLarge() {
+    return value != null && value.length > Limits.SMALL_OBJECT_BYTES;
+  }
+
+  /** The newest copy with a value that is worth a delta, if any. */
+  public @Nullable Copy deltaBase() {
+    return value != null && value.length >= SMALLEST_BASE_BYTES ? this : base;
+  }
+
+  /** This copy as the successor of another. */
+  Copy after(Copy previous, long clock) {
+    int next = previous.isRecent(clock) ? Math.min(previous.streak + 1, LONGEST_STREAK) : 0;
+    Copy kept = isWithheld() ? previous.deltaBase() : null;
+    return new Copy(number, exists, value, kept, next, clock);
+  }
+
+  /** This copy with its value. A client's own write says nothing about how hot the object is. */
+  Copy filled(byte[] bytes, boolean own) {
+    return new Copy(number, true, bytes, null, own ? Math.max(0, streak - 1) : streak, changedAt);
+  }
+
+  public long weight() {
+    return OVERHEAD_BYTES + (value == null ? 0 : value.length) + (base == null ? 0 : base.weight());
+  }
+
+  public Version toVersion(long id) {
+    return value == null ? Version.mark(id, number, !exists) : Version.value(id, number, value);
+  }
+
+  boolean isRecent(long clock) {
+    return isRecent(changedAt, clock);
+  }
+
+  static boolean isRecent(long changedAt, long clock) {
+    return clock - changedAt <= QUICK_TRANSACTIONS;
+  }
+}

@@ -1,0 +1,169 @@
+package dev.keelson.client.internal.cache;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * A page's heads in one array, so that a full cache is few objects and a read touches few cache
+ * lines. Each is a commit number and then its value. While any view is open the array is only
+ * appended to, and a slot switches to a new head by one write of its entry, so views need no lock.
+ */
+public final class Packed {
+  /** Marks the entry of a slot whose head is kept elsewhere. The rest tells where the last lay. */
+  private static final long LOOSE = Long.MIN_VALUE;
+
+  private static final int LINE_BYTES = 64;
+
+  private static final VarHandle ENTRY = MethodHandles.arrayElementVarHandle(long[].class);
+  private static final VarHandle NUMBER =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** Unused slots share the number 0 at the array's start. */
+  private static final long UNUSED = entry(0, Cursor.ABSENT);
+
+  /** By slot, the head's offset and its length as in {@link Cursor#length}. */
+  private final long[] entries = new long[Ids.SLOTS];
+
+  private final byte[] bytes;
+  private int end = Long.BYTES;
+
+  /** Starts with every slot unused, and room for heads of this size in all. */
+  Packed(int room) {
+    bytes = new byte[end + room];
+    Arrays.fill(entries, UNUSED);
+  }
+
+  static int sizeOf(Copy head) {
+    return head.number() == 0 ? 0 : sizeOf(Cursor.lengthOf(head));
+  }
+
+  static int length(long entry) {
+    return (int) entry;
+  }
+
+  static boolean isLoose(long entry) {
+    return entry < 0;
+  }
+
+  public long entry(int slot) {
+    return (long) ENTRY.getAcquire(entries, slot);
+  }
+
+  long number(long entry) {
+    return (long) NUMBER.get(bytes, offset(entry));
+  }
+
+  void point(long entry, Cursor at) {
+    at.bytes = bytes;
+    at.offset = offset(entry) + Long.BYTES;
+    at.length = length(entry);
+    at.number = number(entry);
+    at.hot = false;
+  }
+
+  /**
+   * Brings the heads into the processor's cache, with loads that do not wait for one another.
+   *
+   * @return a sum that must be stored, or the compiler drops the loads
+   */
+  public int readAhead() {
+    int sum = 0;
+    for (int slot = 0; slot < Ids.SLOTS; slot += LINE_BYTES / Long.BYTES) {
+      sum += (int) entries[slot];
+    }
+    for (int at = 0, to = Math.min(end, Limits.PAGE_FILL_BYTES); at < to; at += LINE_BYTES) {
+      sum += bytes[at];
+    }
+    return sum + (int) entries[Ids.SLOTS - 1];
+  }
+
+  /** Like {@link #readAhead()}, for one head. Sharing that loop made whole pages slower. */
+  public int readAhead(long entry) {
+    if (isLoose(entry)) {
+      return 0;
+    }
+    int to = offset(entry) + sizeOf(length(entry));
+    int sum = bytes[to - 1];
+    for (int at = offset(entry); at < to; at += LINE_BYTES) {
+      sum += bytes[at];
+    }
+    return sum;
+  }
+
+  // The rest is for the one writer.
+
+  int room() {
+    return bytes.length - end;
+  }
+
+  long weight() {
+    return bytes.length + (long) Ids.SLOTS * Long.BYTES;
+  }
+
+  void markLoose(int slot) {
+    ENTRY.setRelease(entries, slot, entries[slot] | LOOSE);
+  }
+
+  /** Makes this the slot's head. There must be room. */
+  void append(int slot, Copy head) {
+    if (head.number() == 0) {
+      ENTRY.setRelease(entries, slot, UNUSED);
+    } else {
+      write(slot, head, end);
+      end += sizeOf(head);
+    }
+  }
+
+  /** Writes a head over the slot's last one, if it fits there. No view may be open. */
+  boolean overwrite(int slot, Copy head) {
+    long last = entries[slot] & ~LOOSE;
+    boolean fits = last != UNUSED && sizeOf(head) <= sizeOf(length(last));
+    if (fits) {
+      write(slot, head, offset(last));
+    }
+    return fits;
+  }
+
+  /** The same heads without those replaced, with this much room and a share to spare. */
+  Packed compact(int room, int spareShare) {
+    for (long entry : entries) {
+      room += isLoose(entry) || entry == UNUSED ? 0 : sizeOf(length(entry));
+    }
+    Packed next = new Packed(room + room / spareShare);
+    for (int slot = 0; slot < Ids.SLOTS; slot++) {
+      long entry = entries[slot];
+      if (isLoose(entry)) {
+        next.markLoose(slot);
+      } else if (entry != UNUSED) {
+        System.arraycopy(bytes, offset(entry), next.bytes, next.end, sizeOf(length(entry)));
+        next.entries[slot] = entry(next.end, length(entry));
+        next.end += sizeOf(length(entry));
+      }
+    }
+    return next;
+  }
+
+  private void write(int slot, Copy head, int offset) {
+    NUMBER.set(bytes, offset, head.number());
+    if (head.value() instanceof byte[] value) {
+      System.arraycopy(value, 0, bytes, offset + Long.BYTES, value.length);
+    }
+    ENTRY.setRelease(entries, slot, entry(offset, Cursor.lengthOf(head)));
+  }
+
+  private static int sizeOf(int length) {
+    return Long.BYTES + Math.max(0, length);
+  }
+
+  private static int offset(long entry) {
+    return (int) (entry >>> 32);
+  }
+
+  private static long entry(int offset, int length) {
+    return (long) offset << 32 | Integer.toUnsignedLong(length);
+  }
+}

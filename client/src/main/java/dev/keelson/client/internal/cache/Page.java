@@ -1,0 +1,317 @@
+package dev.keelson.client.internal.cache;
+
+import dev.keelson.protocol.Ids;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest known version, the <i>head</i>, of each of a page's 64 slots. A head is current from
+ * its own number up to the page's {@link #verified} number, and is read only within that range.
+ *
+ * <p>Heads lie {@link Packed}. A change is first a loose patch over its slot, and is packed once it
+ * has proved not to be hot. One writer at a time, under the client's lock, publishes heads before
+ * the number that covers them, a patch before it marks the slot loose, and a packed head before it
+ * drops the patch. Readers take no lock and look in the opposite order. Heads only move forward, so
+ * a reader that races with the writer sees its own version or one that is plainly too new.
+ *
+ * <p>Only an open view may read without the lock. While there is none, a change is written over the
+ * head that it replaces, and the page makes no garbage.
+ */
+public final class Page {
+  /** The verified number of a page whose changes arrive with every answer. */
+  static final long TRACKED = Long.MAX_VALUE;
+
+  private static final VarHandle PATCH = MethodHandles.arrayElementVarHandle(Copy[].class);
+  private static final int OVERHEAD_BYTES = 160;
+  private static final int SLOT_ARRAY_BYTES = 16 + 4 * Ids.SLOTS;
+
+  /** A page that changes gets a quarter again, to take further changes in place. */
+  private static final int SPARE_SHARE = 4;
+
+  private static final int MAX_RECENT_PATCHES = 16;
+  private static final int MAX_USES = 3;
+
+  /** A decoder's result for one version, and the one that another decoder made before. */
+  record Decoded(Object decoder, long number, Object value, long weight, @Nullable Decoded other) {}
+
+  public final long id;
+  private volatile long verified;
+  private volatile long newest;
+  private volatile Packed packed;
+  private volatile @Nullable Copy @Nullable [] patches;
+  private volatile @Nullable Decoded @Nullable [] decoded;
+  private long patchedSlots;
+  private long withheldSlots;
+  private long looseBytes;
+
+  /** Slots that were packed soon after a change at about this time, which may yet prove hot. */
+  private long freshSlots;
+
+  private long freshAt = Copy.LONG_AGO;
+
+  // Hints, which readers write without the lock. A lost update costs nothing that matters.
+  public long lastUsed;
+  public int uses;
+  int changesSinceUse;
+
+  // Kept by Eviction and CacheFile.
+  long chargedBytes;
+  Eviction.Place place = Eviction.Place.NOWHERE;
+  public boolean saved;
+
+  /** Takes the heads as of the verified number, by slot. */
+  Page(long id, long verified, Copy[] heads) {
+    this.id = id;
+    this.verified = verified;
+    this.newest = Arrays.stream(heads).mapToLong(Copy::number).max().orElse(0);
+    packed = pack(heads);
+  }
+
+  static Copy[] unusedSlots() {
+    Copy[] heads = new Copy[Ids.SLOTS];
+    Arrays.fill(heads, Copy.NEVER_USED);
+    return heads;
+  }
+
+  public long verified() {
+    return verified;
+  }
+
+  public boolean isTracked() {
+    return verified == TRACKED;
+  }
+
+  /** The highest number of any head. */
+  public long newest() {
+    return newest;
+  }
+
+  /** Points at the slot's head, and tells whether that is the version at the snapshot. */
+  public boolean find(int slot, long snapshot, long clock, Cursor at) {
+    return snapshot <= verified && peek(slot, clock, at) <= snapshot;
+  }
+
+  /** Points at the slot's head and returns its number. */
+  public long peek(int slot, long clock, Cursor at) {
+    while (true) {
+      Packed current = packed;
+      long entry = current.entry(slot);
+      if (!Packed.isLoose(entry)) {
+        current.point(entry, at);
+        return at.number;
+      }
+      Copy patch = patch(slot);
+      if (patch != null) { // Otherwise it has been packed since the first look.
+        at.pointAt(patch);
+        at.hot = patch.isHot(clock);
+        return at.number;
+      }
+    }
+  }
+
+  /** The packed heads as they are now, to read ahead in. */
+  public Packed packed() {
+    return packed;
+  }
+
+  /** Notes that the transaction which began at this tick of the cache's clock reads the page. */
+  public void touch(long clock) {
+    if (lastUsed != clock) {
+      lastUsed = clock;
+      uses = Math.min(uses + 1, MAX_USES);
+      changesSinceUse = 0;
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Results are cached by decoder identity.
+  public @Nullable Object decoded(int slot, long number, Object decoder) {
+    @Nullable Decoded[] all = decoded;
+    for (Decoded one = all == null ? null : all[slot]; one != null; one = one.other) {
+      if (one.number == number && one.decoder == decoder) {
+        return one.value;
+      }
+    }
+    return null;
+  }
+
+  // The rest needs the client's lock.
+
+  public Copy head(int slot) {
+    return head(slot, true);
+  }
+
+  /** The head, whose value may be left out unless it is wanted. */
+  Copy head(int slot, boolean withValue) {
+    Copy patch = patch(slot);
+    if (patch != null) {
+      return patch;
+    }
+    Cursor at = new Cursor();
+    peek(slot, 0, at);
+    byte[] value = withValue && at.length >= 0 ? at.copyOfValue() : null;
+    long changedAt = (freshSlots & 1L << slot) == 0 ? Copy.LONG_AGO : freshAt;
+    return new Copy(at.number, at.exists(), value, null, 0, changedAt);
+  }
+
+  public long number(int slot) {
+    Copy patch = patch(slot);
+    return patch != null ? patch.number() : packed.number(packed.entry(slot));
+  }
+
+  /** The head's length, as in {@link Cursor#length}. */
+  public int length(int slot) {
+    Copy patch = patch(slot);
+    return patch != null ? Cursor.lengthOf(patch) : Packed.length(packed.entry(slot));
+  }
+
+  void setVerified(long number) {
+    verified = number;
+  }
+
+  /** The slots whose heads may be of no use at this snapshot: withheld, or perhaps too new. */
+  public long doubtfulSlots(long snapshot) {
+    return newest > snapshot ? Ids.ALL_SLOTS : withheldSlots;
+  }
+
+  void setHead(int slot, Copy head) {
+    setPatch(slot, head);
+    packed.markLoose(slot);
+    noteWithheld(slot, head);
+    newest = Math.max(newest, head.number());
+    saved = false;
+    setDecoded(slot, null);
+  }
+
+  /** Remembers what a decoder made of the head, next to at most one other decoder's result. */
+  void keepDecoded(int slot, Object decoder, Object value) {
+    @Nullable Decoded[] all = decoded;
+    Decoded last = all == null ? null : all[slot];
+    Decoded other =
+        last == null ? null : new Decoded(last.decoder, last.number, last.value, last.weight, null);
+    long guess = 96 + 2L * length(slot);
+    setDecoded(slot, new Decoded(decoder, number(slot), value, guess, other));
+  }
+
+  boolean hasPatches() {
+    return patchedSlots != 0;
+  }
+
+  /**
+   * Packs the patches that have nothing more to tell.
+   *
+   * @param unread whether no view is open
+   */
+  void tidy(long clock, boolean unread) {
+    boolean crowded = Long.bitCount(patchedSlots) > MAX_RECENT_PATCHES;
+    for (long rest = patchedSlots; rest != 0; rest &= rest - 1) {
+      int slot = Long.numberOfTrailingZeros(rest);
+      Copy patch = Objects.requireNonNull(patch(slot));
+      if (!patch.isPackable(clock)) {
+        continue;
+      }
+      // The mark of a value that is still to come would take the place that the value needs.
+      if (unread && !patch.isWithheld() && packed.overwrite(slot, patch)) {
+        dropPatch(slot, patch, clock);
+      } else if (crowded || (!patch.isRecent(clock) && !patch.isWithheld() && unread)) {
+        if (packed.room() < Packed.sizeOf(patch)) {
+          packed = packed.compact(Packed.sizeOf(patch), SPARE_SHARE);
+        }
+        packed.append(slot, patch);
+        dropPatch(slot, patch, clock);
+      }
+    }
+    if (patchedSlots == 0) {
+      patches = null;
+    }
+  }
+
+  /** Lets go of every value and keeps the numbers. */
+  void strip() {
+    Copy[] heads = new Copy[Ids.SLOTS];
+    for (int slot = 0; slot < Ids.SLOTS; slot++) {
+      heads[slot] = Copy.of(number(slot), length(slot) != Cursor.ABSENT, null);
+      setDecoded(slot, null);
+    }
+    decoded = null;
+    packed = pack(heads);
+    patches = null;
+    patchedSlots = 0;
+    looseBytes = 0;
+  }
+
+  public long weight() {
+    int arrays = (patches == null ? 0 : 1) + (decoded == null ? 0 : 1);
+    return OVERHEAD_BYTES + packed.weight() + looseBytes + (long) arrays * SLOT_ARRAY_BYTES;
+  }
+
+  private @Nullable Copy patch(int slot) {
+    @Nullable Copy[] all = patches;
+    return all == null ? null : (Copy) PATCH.getAcquire(all, slot);
+  }
+
+  private void dropPatch(int slot, Copy patch, long clock) {
+    setPatch(slot, null);
+    if (patch.isRecent(clock)) {
+      if (!Copy.isRecent(freshAt, clock)) {
+        freshSlots = 0;
+        freshAt = patch.changedAt();
+      }
+      freshSlots |= 1L << slot;
+    }
+  }
+
+  private void setDecoded(int slot, @Nullable Decoded value) {
+    @Nullable Decoded[] all = decoded;
+    if (all == null) {
+      if (value == null) {
+        return;
+      }
+      all = new Decoded[Ids.SLOTS];
+      decoded = all;
+    }
+    looseBytes += weightOf(value) - weightOf(all[slot]);
+    all[slot] = value;
+  }
+
+  private static long weightOf(@Nullable Decoded value) {
+    return value == null ? 0 : value.weight + weightOf(value.other);
+  }
+
+  private void setPatch(int slot, @Nullable Copy patch) {
+    @Nullable Copy[] all = patches;
+    if (all == null) {
+      all = new Copy[Ids.SLOTS];
+      patches = all;
+    }
+    Copy old = all[slot];
+    looseBytes += (patch == null ? 0 : patch.weight()) - (old == null ? 0 : old.weight());
+    patchedSlots = patch == null ? patchedSlots & ~(1L << slot) : patchedSlots | 1L << slot;
+    PATCH.setRelease(all, slot, patch);
+  }
+
+  private void noteWithheld(int slot, Copy head) {
+    withheldSlots = head.isWithheld() ? withheldSlots | 1L << slot : withheldSlots & ~(1L << slot);
+  }
+
+  /** Packs these heads with no room to spare, and makes patches of those that cannot be. */
+  private Packed pack(Copy[] heads) {
+    int size = 0;
+    for (Copy head : heads) {
+      size += head.isPackable(0) ? Packed.sizeOf(head) : 0;
+    }
+    Packed fresh = new Packed(size);
+    for (int slot = 0; slot < Ids.SLOTS; slot++) {
+      noteWithheld(slot, heads[slot]);
+      if (heads[slot].isPackable(0)) {
+        fresh.append(slot, heads[slot]);
+      } else {
+        setPatch(slot, heads[slot]);
+        fresh.markLoose(slot);
+      }
+    }
+    return fresh;
+  }
+}

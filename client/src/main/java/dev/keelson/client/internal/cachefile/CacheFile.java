@@ -1,0 +1,233 @@
+package dev.keelson.client.internal.cachefile;
+
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.client.internal.cache.Page;
+import dev.keelson.client.internal.session.Session;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Version;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Keeps the cache between runs. Changed pages are appended every few seconds, and the file is
+ * compacted when it is mostly garbage, and emptied when its history is void. Each page carries its
+ * own verified number, so any subset of the records is a valid cache and damage only costs a
+ * refetch (I6). The last record names the history, which the next session checks (I10).
+ */
+public final class CacheFile {
+  private static final System.Logger LOG = System.getLogger(CacheFile.class.getName());
+  private static final long PERIOD_NANOS = 2_000_000_000;
+  private static final int ROUNDS_AN_INDEX = 15;
+
+  /** Up to this many pages, an index is cheap enough to follow every change. */
+  private static final int SMALL_INDEX_PAGES = 4096;
+
+  private static final long RECORD_BYTES = 2L * Limits.OBJECT_BYTES;
+
+  /** Closing a second channel on a lock file would release this process's lock on it. */
+  private static final Set<Path> IN_USE = ConcurrentHashMap.newKeySet();
+
+  private final Path path;
+  private final Session session;
+  private final FileChannel lock;
+  private final PageLog log;
+
+  /** The cache whose history the file holds. */
+  private Cache saving;
+
+  private int rounds;
+  private boolean closed;
+
+  private CacheFile(Path path, Session session, FileChannel lock) throws IOException {
+    this.path = path;
+    this.session = session;
+    this.lock = lock;
+    this.saving = session.cache();
+    this.log = new PageLog(path, saving.budgetBytes());
+  }
+
+  /** Fills the cache of a session that has not started, and goes on saving it. */
+  public static CacheFile open(Path given, Session session) {
+    try {
+      Path absolute = given.toAbsolutePath();
+      Path folder = Files.createDirectories(Objects.requireNonNull(absolute.getParent()));
+      Path path = folder.toRealPath().resolve(absolute.getFileName());
+      // A lock file shows that this was a cache file, however damaged it is now.
+      if (Files.isDirectory(path)
+          || (!Files.exists(sibling(path, ".lock")) && RecordFile.isForeign(path))) {
+        throw new KeelsonException(given + " is not a cache file. Choose another path.");
+      }
+      if (!IN_USE.add(path)) {
+        throw inUse(path);
+      }
+      try {
+        return lockAndLoad(path, session);
+      } catch (IOException | RuntimeException e) {
+        IN_USE.remove(path);
+        throw e;
+      }
+    } catch (IOException e) {
+      throw new KeelsonException("Cannot use the cache file " + given + ": " + e, e);
+    }
+  }
+
+  /** Saves what has changed and lets go of the file. */
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    try (lock;
+        log) {
+      save(true);
+    } catch (IOException e) {
+      LOG.log(Level.WARNING, "Cannot close the cache file " + path, e);
+    } finally {
+      IN_USE.remove(path);
+    }
+  }
+
+  private static CacheFile lockAndLoad(Path path, Session session) throws IOException {
+    Path lockPath = sibling(path, ".lock");
+    RecordFile.createPrivate(lockPath);
+    FileChannel lock = FileChannel.open(lockPath, StandardOpenOption.WRITE);
+    try {
+      if (lock.tryLock() == null) {
+        throw inUse(path);
+      }
+      CacheFile opened = new CacheFile(path, session, lock);
+      opened.load();
+      opened.scheduleRound();
+      return opened;
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  private static KeelsonException inUse(Path path) {
+    return new KeelsonException(
+        "Another client is using the cache file " + path + ". Give each client its own.");
+  }
+
+  private static Path sibling(Path path, String suffix) {
+    return path.resolveSibling(path.getFileName() + suffix);
+  }
+
+  private void load() throws IOException {
+    saving.followAllPages();
+    PageLog.Stamp stamp = log.stamp();
+    saving.moveTo(stamp.identity(), stamp.epoch(), stamp.through());
+    for (long id : log.pageIds()) {
+      if (log.read(id) instanceof SavedPages.One one) {
+        long bytes = one.versions().stream().mapToLong(version -> version.bytes().length).sum();
+        if (saving.bytes() + bytes > saving.budgetBytes()) {
+          break;
+        }
+        saving.restore(id, one.verified(), one.versions());
+      }
+    }
+    saving.trim();
+  }
+
+  private void scheduleRound() {
+    session.platform.schedule(
+        PERIOD_NANOS, () -> session.platform.start("keelson-cache-file", this::round));
+  }
+
+  private synchronized void round() {
+    if (!closed) {
+      save(++rounds % ROUNDS_AN_INDEX == 0);
+      scheduleRound();
+    }
+  }
+
+  /** A cache that cannot be saved is no reason to stop working. */
+  private void save(boolean indexDue) {
+
+    Cache cache = session.cache();
+    List<Page> pages = session.callInOrder(cache::pages);
+    boolean small = pages.size() <= SMALL_INDEX_PAGES;
+    session.runInOrder(() -> pages.removeIf(page -> page.saved));
+    boolean withIndex = indexDue || (small && !pages.isEmpty());
+    try {
+      if (cache != saving) {
+        log.clear();
+        saving = cache;
+      }
+      for (Page page : pages) {
+        append(cache, page);
+      }
+      if (cache.through() > 0 && (withIndex || log.isMostlyGarbage())) {
+        log.appendIndex(index(cache));
+        if (log.isMostlyGarbage()) {
+          log.compact();
+        }
+      }
+    } catch (IOException e) {
+      LOG.log(Level.WARNING, "Cannot save the cache file " + path, e);
+    }
+  }
+
+  private void append(Cache cache, Page page) throws IOException {
+
+    SavedPages.One record =
+        session.callInOrder(
+            () -> {
+              page.saved = true;
+              return capture(cache, page);
+            });
+    try {
+      log.append(record);
+    } catch (IOException e) {
+      session.runInOrder(() -> page.saved = false);
+      throw e;
+    }
+  }
+
+  private static SavedPages.One capture(Cache cache, Page page) {
+    List<Version> versions = new ArrayList<>();
+    long bytes = 0;
+    for (int slot = 0; slot < Ids.SLOTS; slot++) {
+      Copy head = page.head(slot);
+      long id = Ids.of(page.id, slot);
+      if (head.isLarge() && bytes + head.weight() > RECORD_BYTES) {
+        versions.add(Version.withheld(id, head.number()));
+      } else if (head.number() != 0) {
+        versions.add(head.toVersion(id));
+        bytes += head.weight();
+      }
+    }
+    long verified = Math.min(page.verified(), cache.through());
+    return new SavedPages.One(
+        cache.identity(), cache.epoch(), cache.through(), page.id, verified, versions);
+  }
+
+  private SavedPages.Index index(Cache cache) {
+    return session.callInOrder(
+        () -> {
+          List<Page> pages = cache.byRecency();
+          return new SavedPages.Index(
+              cache.identity(),
+              cache.epoch(),
+              cache.through(),
+              pages.stream().mapToLong(page -> page.id).toArray(),
+              pages.stream().mapToLong(Page::newest).toArray(),
+              pages.stream()
+                  .mapToLong(page -> Math.min(page.verified(), cache.through()))
+                  .toArray());
+        });
+  }
+}

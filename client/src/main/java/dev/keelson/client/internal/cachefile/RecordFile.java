@@ -1,0 +1,139 @@
+package dev.keelson.client.internal.cachefile;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.function.ObjLongConsumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file of checksummed records that only grows. After the magic and the format's number, each
+ * record is its length, that length's complement, its checksum and its bytes. Nothing is synced: a
+ * record that did not reach the disk whole is skipped.
+ */
+final class RecordFile implements AutoCloseable {
+  private static final byte[] MAGIC = "KEELSON CACHE".getBytes(StandardCharsets.US_ASCII);
+  private static final int FORMAT = 1;
+  private static final int START = MAGIC.length + 1;
+  private static final int HEAD_BYTES = 12;
+
+  private final RandomAccessFile file;
+  private long size;
+
+  /** Opens or makes a file. One in another format is emptied. */
+  RecordFile(Path path) throws IOException {
+    createPrivate(path);
+    file = new RandomAccessFile(path.toFile(), "rw");
+    byte[] start = Arrays.copyOf(MAGIC, START);
+    start[MAGIC.length] = FORMAT;
+    byte[] found = new byte[START];
+    if (file.read(found) != START || !Arrays.equals(found, start)) {
+      file.setLength(0);
+      file.write(start);
+    }
+    size = file.length();
+  }
+
+  /** Whether a file holds something that is not, and never was, a file of records. */
+  static boolean isForeign(Path path) throws IOException {
+    if (!Files.exists(path)) {
+      return false;
+    }
+    try (var in = Files.newInputStream(path)) {
+      byte[] found = in.readNBytes(MAGIC.length);
+      return found.length > 0 && !Arrays.equals(found, MAGIC);
+    }
+  }
+
+  /** Sees to it that a file exists and that only its owner can read it. */
+  static void createPrivate(Path path) throws IOException {
+    boolean posix = path.getFileSystem().supportedFileAttributeViews().contains("posix");
+    var ownerOnly = PosixFilePermissions.fromString("rw-------");
+    try {
+      if (posix) {
+        Files.createFile(path, PosixFilePermissions.asFileAttribute(ownerOnly));
+      } else {
+        Files.createFile(path);
+      }
+    } catch (FileAlreadyExistsException e) {
+      if (posix) {
+        Files.setPosixFilePermissions(path, ownerOnly);
+      }
+    }
+  }
+
+  long size() {
+    return size;
+  }
+
+  /** Visits each intact record with its position, and cuts off what cannot be followed. */
+  void replay(ObjLongConsumer<byte[]> visitor) throws IOException {
+    size = START;
+    for (int length = lengthAt(size); length >= 0; length = lengthAt(size)) {
+      byte[] record = read(size);
+      if (record != null) {
+        visitor.accept(record, size);
+      }
+      size += HEAD_BYTES + length;
+    }
+    file.setLength(size);
+  }
+
+  /** The record at a position, or null if it is damaged. */
+  byte @Nullable [] read(long position) throws IOException {
+    int length = lengthAt(position);
+    if (length < 0) {
+      return null;
+    }
+    byte[] checksum = new byte[Integer.BYTES];
+    byte[] record = new byte[length];
+    file.readFully(checksum);
+    file.readFully(record);
+    return ByteBuffer.wrap(checksum).getInt() == checksum(record) ? record : null;
+  }
+
+  void append(byte[] record) throws IOException {
+    ByteBuffer whole = ByteBuffer.allocate(HEAD_BYTES + record.length);
+    whole.putInt(record.length).putInt(~record.length).putInt(checksum(record)).put(record);
+    file.seek(size);
+    file.write(whole.array());
+    size += whole.capacity();
+  }
+
+  /** Removes every record. */
+  void clear() throws IOException {
+    file.setLength(START);
+    size = START;
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  /** The length of the record that starts here, or -1. Leaves the file at its checksum. */
+  private int lengthAt(long position) throws IOException {
+    long room = file.length() - position - HEAD_BYTES;
+    if (room < 0) {
+      return -1;
+    }
+    ByteBuffer head = ByteBuffer.allocate(2 * Integer.BYTES);
+    file.seek(position);
+    file.readFully(head.array());
+    int length = head.getInt();
+    return length == ~head.getInt() && length >= 0 && length <= room ? length : -1;
+  }
+
+  private static int checksum(byte[] record) {
+    CRC32C crc = new CRC32C();
+    crc.update(record);
+    return (int) crc.getValue();
+  }
+}

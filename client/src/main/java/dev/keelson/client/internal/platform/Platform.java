@@ -1,0 +1,79 @@
+package dev.keelson.client.internal.platform;
+
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Call;
+import dev.keelson.protocol.Hello;
+
+/**
+ * The network, clock, threads and chance of a client. Everything else in the client is
+ * deterministic. It holds no lock while it calls {@link Signal#await} or {@link Link#flush}, so a
+ * simulation may run its threads in lock step. No callback blocks, and none may be made from within
+ * {@link #connect}, {@link Link#send}, {@link Link#close} or {@link #schedule}.
+ */
+public interface Platform {
+  /** Monotonic time. */
+  long nanoTime();
+
+  long randomLong();
+
+  /** Starts a connection and returns at once. Calls may be sent before it is up. */
+  Link connect(String address, Hello.Client hello, Listener listener);
+
+  /** Runs a task once, after a delay. */
+  void schedule(long delayNanos, Runnable task);
+
+  /** Starts a thread, which may block on signals. */
+  void start(String name, Runnable task);
+
+  /** Like {@link #start}, for a task that calls the application and so may never yield. */
+  default void startPreemptible(String name, Runnable task) {
+    start(name, task);
+  }
+
+  /** What tells the calling thread from the client's other threads. */
+  default Object currentThread() {
+    return Thread.currentThread();
+  }
+
+  /** Makes a signal for the calling thread to wait on. */
+  Signal newSignal();
+
+  /** A connection to a gateway. */
+  interface Link {
+    /** Queues a call, in order. Does nothing once the link is closed. */
+    void send(Call call);
+
+    /** Sees to it that what is queued gets written, without waiting for the other side. */
+    void flush();
+
+    /** Closes at once. A callback that is already under way may still arrive. */
+    void close();
+
+    long bytesSent();
+
+    long bytesReceived();
+  }
+
+  /** Hears from one link, one callback at a time. */
+  interface Listener {
+    void onAnswer(Answer answer);
+
+    /** Part of a large message has moved, so the gateway is not silent. */
+    void onProgress();
+
+    /**
+     * The link failed or the other side ended it.
+     *
+     * @param denied whether the cause lies in credentials or settings, so that waiting cannot help
+     */
+    void onClosed(String reason, boolean denied);
+  }
+
+  /** Wakes one thread, once. */
+  interface Signal {
+    /** Waits until raised or until {@link #nanoTime} reaches the deadline. True if raised. */
+    boolean await(long deadlineNanos);
+
+    void raise();
+  }
+}

@@ -1,0 +1,291 @@
+package dev.keelson.client.internal.platform;
+
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Call;
+import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.Output;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Wire;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.security.cert.CertificateException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection. A thread of its own connects and then reads. Callers write for themselves, one at
+ * a time and for all who are waiting; whatever might take long goes to a new thread instead.
+ */
+final class SocketLink implements Platform.Link {
+  private static final int READ_BUFFER_BYTES = 16 << 10;
+  private static final int CHUNK_BYTES = 256 << 10;
+
+  /** How long one of a host's IP addresses may take while there are others to try. */
+  private static final int CONNECT_MILLIS = 500;
+
+  /** The connection is not allowed, and trying again will not change that. */
+  static final class Denied extends IOException {
+    Denied(String message) {
+      super(message);
+    }
+  }
+
+  /** Secures one connection, on the thread that reads it. */
+  interface Security {
+    /** Starts TLS, or throws to refuse the node. Nothing has been sent yet. */
+    Socket secure(Socket connected) throws IOException;
+
+    /** Sees each answer before the listener does. */
+    default void onAnswer(Answer answer) {}
+  }
+
+  private final String address;
+  private final @Nullable Security security;
+  private final Hello.Client hello;
+  private final Platform.Listener listener;
+  private final Executor writers;
+  private volatile Socket socket = new Socket();
+
+  /** Belongs to whoever is writing. */
+  private final Output encoded = new Output();
+
+  private List<Call> waiting = new ArrayList<>();
+  private @Nullable OutputStream out;
+  private boolean writing;
+  private volatile boolean closed;
+  private volatile long bytesSent;
+  private volatile long bytesReceived;
+
+  SocketLink(
+      String address,
+      @Nullable Security security,
+      Hello.Client hello,
+      Platform.Listener listener,
+      Executor writers) {
+    this.address = address;
+    this.security = security;
+    this.hello = hello;
+    this.listener = listener;
+    this.writers = writers;
+  }
+
+  static InetSocketAddress parse(String address) {
+    int colon = address.lastIndexOf(':');
+    String port = address.substring(colon + 1);
+    if (colon < 1
+        || address.contains("/")
+        || !port.matches("\\d{1,5}")
+        || Integer.parseInt(port) > 0xFFFF) {
+      throw new IllegalArgumentException("\"" + address + "\" is not an address like host:7400");
+    }
+    return InetSocketAddress.createUnresolved(address.substring(0, colon), Integer.parseInt(port));
+  }
+
+  @Override
+  public synchronized void send(Call call) {
+    if (!closed) {
+      waiting.add(call);
+    }
+  }
+
+  @Override
+  public void flush() {
+    List<Call> calls;
+    OutputStream stream;
+    synchronized (this) {
+      stream = out;
+      if (writing || stream == null || waiting.isEmpty()) {
+        return;
+      }
+      writing = true;
+      calls = waiting;
+      waiting = new ArrayList<>();
+    }
+    try {
+      calls.forEach(call -> Wire.CALL.writeFrame(call, encoded));
+    } catch (RuntimeException | OutOfMemoryError e) {
+      close(); // The reader reports it, and the calls count as lost.
+      throw e;
+    }
+    // An interrupt would close the socket under everyone else.
+    if (encoded.size() > CHUNK_BYTES || Thread.currentThread().isInterrupted()) {
+      writers.execute(() -> write(stream));
+    } else {
+      write(stream);
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    try {
+      socket.close(); // The plain socket, since closing the TLS one can wait for a stuck writer.
+    } catch (IOException e) {
+      System.getLogger(SocketLink.class.getName())
+          .log(System.Logger.Level.DEBUG, "Cannot close a socket", e);
+    }
+  }
+
+  @Override
+  public long bytesSent() {
+    return bytesSent;
+  }
+
+  @Override
+  public long bytesReceived() {
+    return bytesReceived;
+  }
+
+  /** Connects, and reads until the connection ends. */
+  void run() {
+    try {
+      Socket ready = connect();
+      DataInputStream in =
+          new DataInputStream(new BufferedInputStream(ready.getInputStream(), READ_BUFFER_BYTES));
+      greet(ready.getOutputStream(), in);
+      byte[] small = new byte[READ_BUFFER_BYTES];
+      while (true) {
+        Answer answer = readAnswer(in, small);
+        if (answer.id() == 0 && answer.reply() instanceof Reply.Refused last) {
+          throw last.reason() == Reply.Reason.DENIED
+              ? new Denied(last.message())
+              : new IOException(last.message());
+        } else if (security != null) {
+          security.onAnswer(answer);
+        }
+        listener.onAnswer(answer);
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      close();
+      String reason = e instanceof EOFException ? "it closed the connection" : e.getMessage();
+      listener.onClosed(reason == null ? e.toString() : reason, isDenial(e));
+    }
+  }
+
+  private Socket connect() throws IOException {
+    InetSocketAddress named = parse(address);
+    Iterator<InetAddress> hosts =
+        Stream.of(InetAddress.getAllByName(named.getHostString()))
+            .filter(host -> security != null || host.isLoopbackAddress())
+            .iterator();
+    if (!hosts.hasNext()) {
+      throw new Denied("it is not on this machine, so the client needs credentials");
+    }
+    while (!socket.isConnected()) {
+      InetSocketAddress target = new InetSocketAddress(hosts.next(), named.getPort());
+      try {
+        socket.setTcpNoDelay(true);
+        socket.connect(target, hosts.hasNext() ? CONNECT_MILLIS : 0);
+      } catch (IOException e) {
+        socket.close();
+        socket = new Socket();
+        if (closed || !hosts.hasNext()) {
+          throw e;
+        }
+        listener.onProgress();
+      }
+    }
+    if (security == null) {
+      return socket;
+    }
+    Socket secure = security.secure(socket);
+    listener.onProgress();
+    return secure;
+  }
+
+  private void greet(OutputStream stream, DataInputStream in) throws IOException {
+    for (byte next : Wire.preamble()) {
+      encoded.writeByte(next);
+    }
+    Wire.HELLO.writeFrame(hello, encoded);
+    synchronized (this) {
+      out = stream;
+      writing = true;
+    }
+    write(stream);
+    byte[] preamble = new byte[Wire.PREAMBLE_BYTES];
+    try {
+      in.readFully(preamble);
+    } catch (IOException e) {
+      // A node with TLS just hangs up on a client without, which looks like a node that died.
+      throw security == null
+          ? new IOException("it hung up at once. If it uses TLS, the client needs credentials", e)
+          : e;
+    }
+    try {
+      Wire.checkPreamble(preamble);
+    } catch (MalformedException e) {
+      throw new Denied(String.valueOf(e.getMessage()));
+    }
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the reader's thread gets here.
+  private Answer readAnswer(DataInputStream in, byte[] small) throws IOException {
+    int length = in.readInt();
+    if (length <= 0 || length > Limits.FRAME_BYTES) {
+      throw new MalformedException("it sent a frame of " + length + " bytes");
+    }
+    byte[] frame = length <= small.length ? small : new byte[length];
+    for (int at = 0; at < length; ) {
+      int count = in.read(frame, at, Math.min(length - at, CHUNK_BYTES));
+      if (count < 0) {
+        throw new EOFException();
+      }
+      at += count;
+      if (at < length && length > CHUNK_BYTES) {
+        listener.onProgress();
+      }
+    }
+    bytesReceived += Integer.BYTES + length;
+    return Wire.ANSWER.decode(frame, 0, length);
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // One writer at a time.
+  private void write(OutputStream stream) {
+    try {
+      bytesSent += encoded.size();
+      for (int at = 0; at < encoded.size(); at += CHUNK_BYTES) {
+        if (at > 0) {
+          listener.onProgress();
+        }
+        stream.write(encoded.array(), at, Math.min(encoded.size() - at, CHUNK_BYTES));
+      }
+    } catch (IOException e) {
+      return; // Nothing more is written. The reader finds out why, or the silence ends the link.
+    }
+    encoded.clear();
+    synchronized (this) {
+      writing = false;
+      if (waiting.isEmpty()) {
+        return;
+      }
+    }
+    writers.execute(this::flush);
+  }
+
+  /** Tells a rejected certificate from a node that died during the handshake. */
+  private static boolean isDenial(Throwable failure) {
+    String message = String.valueOf(failure.getMessage());
+    return failure instanceof Denied
+        || failure instanceof SSLPeerUnverifiedException
+        || (failure instanceof SSLException
+            && (failure.getCause() instanceof CertificateException
+                || message.contains("Received fatal alert")
+                || message.contains("plaintext connection")
+                || message.contains("Unsupported or unrecognized SSL message")));
+  }
+}

@@ -1,0 +1,40 @@
+package dev.keelson.client.internal.session;
+
+import dev.keelson.client.internal.platform.Platform;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** When an operation stops waiting for the cluster. All of its steps share one. */
+public final class Deadline {
+  private final Platform platform;
+  private final long timeoutNanos;
+  private long endNanos;
+
+  public Deadline(Platform platform, long timeoutNanos) {
+    this.platform = platform;
+    this.timeoutNanos = timeoutNanos;
+    this.endNanos = platform.nanoTime() + timeoutNanos;
+  }
+
+  public long timeoutNanos() {
+    return timeoutNanos;
+  }
+
+  public long endNanos() {
+    return endNanos;
+  }
+
+  long remainingNanos() {
+    return endNanos - platform.nanoTime();
+  }
+
+  /** Runs the application's own code, whose time does not count. */
+  public <T extends @Nullable Object> T excluding(Supplier<T> body) {
+    long remaining = remainingNanos();
+    try {
+      return body.get();
+    } finally {
+      endNanos = platform.nanoTime() + remaining;
+    }
+  }
+}

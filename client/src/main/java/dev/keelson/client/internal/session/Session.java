@@ -1,0 +1,592 @@
+package dev.keelson.client.internal.session;
+
+import dev.keelson.client.AccessDeniedException;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.ClientStats;
+import dev.keelson.client.DatabaseReplacedException;
+import dev.keelson.client.Decoder;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.platform.Platform;
+import dev.keelson.client.internal.platform.Platform.Link;
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Call;
+import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a session open with some gateway, carries calls over it, and applies its answers to the
+ * cache in the order in which they arrive. It has <i>the client's lock</i>, which guards the
+ * connection and the cache, and which nobody holds while waiting. A class with a monitor of its own
+ * takes it after this lock, never before.
+ *
+ * <p>A connection is opening, then open, then gone; the next one is a new session (I6). A call
+ * waits in the queue until a session is open and is then sent once. If the session ends first the
+ * call is lost, and its caller decides whether it may be sent again (I7).
+ */
+public final class Session {
+  /** Leaves room for heartbeats and the client's own calls. */
+  private static final int MAX_SENT = Limits.CALLS_IN_FLIGHT - 256;
+
+  private static final long RECENT_NANOS = 1_000_000_000;
+
+  /** A part of the client with business of its own. Called under the lock; it may post. */
+  public interface Tenant {
+    default void onOpened() {}
+
+    default void onAnswer() {}
+
+    default void onTick() {}
+
+    /** Whether it needs a gateway that reaches the sequencer even while nothing is asked. */
+    boolean isRelying();
+  }
+
+  /** The client's lock while it is held. */
+  private interface Held extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  public final Platform platform;
+  public final Leases leases = new Leases();
+  public final Counters counters = new Counters();
+
+  /** Not a monitor, which thousands of waiting virtual threads leave only slowly. */
+  private final ReentrantLock lock = new ReentrantLock();
+
+  private final Held held = lock::unlock;
+  private final Hello.Client hello;
+  private final Gateways gateways;
+  private final Succession succession;
+  private final Liveness liveness = new Liveness();
+  private final List<Tenant> tenants = new ArrayList<>();
+  private final Set<Exchange> queued = new LinkedHashSet<>();
+  private final Map<Long, Exchange> sent = new LinkedHashMap<>();
+  private volatile Cache cache;
+  private volatile @Nullable Connection connection;
+  private long lastCallId;
+  private long movedAtNanos;
+  private boolean unflushed;
+  private boolean probing;
+  private long lastTick;
+  private boolean resting;
+  private boolean operator;
+  private boolean started;
+  private boolean closed;
+  private String trouble = "no node has answered yet";
+  private @Nullable String denial;
+
+  public Session(Platform platform, ClientOptions options, Cache cache) {
+    this.platform = platform;
+    this.hello = new Hello.Client(options.name());
+    this.gateways = new Gateways(platform, options.addresses());
+    this.succession = new Succession(options.addresses());
+    this.cache = cache;
+  }
+
+  /** Takes the client's lock, for a try-with-resources. */
+  @SuppressWarnings("LockNotBeforeTry")
+  private Held lock() {
+    lock.lock();
+    return held;
+  }
+
+  /** Asks to be served even during a restore. Call it before the first call. */
+  public void openAsOperator() {
+    try (var held = lock()) {
+      operator = true;
+    }
+  }
+
+  public void addTenant(Tenant tenant) {
+    try (var held = lock()) {
+      tenants.add(tenant);
+    }
+  }
+
+  public Cache cache() {
+    return cache;
+  }
+
+  public long identityOf(Cache history) {
+    try (var held = lock()) {
+      return history.identity();
+    }
+  }
+
+  /** Starts a reader where the cache stands, and returns the cache's clock. */
+  public long openReader(Cache history, Cache.Reader reader) {
+    try (var held = lock()) {
+      reader.moveTo(history.through());
+      return history.open(reader);
+    }
+  }
+
+  public void closeReader(Cache history, Cache.Reader reader) {
+    try (var held = lock()) {
+      history.close(reader);
+    }
+  }
+
+  public <T> void keepDecoded(Cache history, long id, long number, Decoder<T> decoder, T value) {
+    try (var held = lock()) {
+      history.keepDecoded(id, number, decoder, value);
+    }
+  }
+
+  /**
+   * Runs a task between two answers, so that the cache stands still during it. It is for work in
+   * several steps on the cache's pages. The task must not wait.
+   */
+  public void runInOrder(Runnable task) {
+    try (var held = lock()) {
+      task.run();
+    }
+  }
+
+  /** Like {@link #runInOrder}, with a result. */
+  public <T extends @Nullable Object> T callInOrder(Supplier<T> task) {
+    try (var held = lock()) {
+      return task.get();
+    }
+  }
+
+  /** Whether the cache has moved so lately that a transaction may well start on it. */
+  public boolean isRecent() {
+    try (var held = lock()) {
+      return isOpen() && platform.nanoTime() - movedAtNanos < RECENT_NANOS;
+    }
+  }
+
+  /** Needs no lock, so that calls which time out together do not queue for it. */
+  public boolean isOpen() {
+    Connection current = connection;
+    return current != null && current.open;
+  }
+
+  /** In plain words, why a call may have gone unanswered. */
+  String trouble() {
+    try (var held = lock()) {
+      Connection current = connection;
+      return current != null && current.open ? current.address + " has not answered" : trouble;
+    }
+  }
+
+  /** Sends a call as soon as a session is open. The first one starts the connecting. */
+  public Exchange submit(
+      @Nullable Cache history, Request request, @Nullable Consumer<Reply> onReply) {
+    Exchange exchange = new Exchange(request, history, onReply, platform.newSignal());
+    try (var held = lock()) {
+      if (closed) {
+        throw closedException();
+      } else if (!started) {
+        started = true;
+        connect();
+        scheduleTick(0);
+      }
+      queued.add(exchange);
+      sendForget();
+      sendQueued();
+      unflushed = false;
+    }
+    flush();
+    return exchange;
+  }
+
+  /** Returns the reply, or null if there is none by the deadline. The call is not sent later. */
+  public @Nullable Reply await(Exchange exchange, long deadlineNanos) {
+    if (Objects.requireNonNull(exchange.signal).await(deadlineNanos)) {
+      return exchange.reply;
+    }
+    try (var held = lock()) {
+      queued.remove(exchange);
+      return exchange.reply;
+    }
+  }
+
+  /**
+   * Sends a call that nobody waits for, if a session is open. It needs a {@link #flush} afterwards
+   * unless the caller is a tenant being called.
+   *
+   * @param onReply is not told if the session ends first
+   */
+  public void post(Request request, @Nullable Consumer<Reply> onReply) {
+    try (var held = lock()) {
+      if (isOpen()) {
+        send(new Exchange(request, null, onReply, null));
+      }
+    }
+  }
+
+  /** Tells the servers of the readers' pins without waiting for the next heartbeat. */
+  public void announcePins() {
+    try (var held = lock()) {
+      postHeartbeat();
+    }
+    flush();
+  }
+
+  private void postHeartbeat() {
+    send(new Exchange(leases.heartbeat(cache.pins(platform.nanoTime())), null, null, null));
+  }
+
+  public void flush() {
+    Connection current = connection;
+    if (current != null) {
+      current.link.flush();
+    }
+  }
+
+  /** Leaves a gateway that has had this long to do better. */
+  void moveOn(long patienceNanos, String reason) {
+    try (var held = lock()) {
+      Connection current = connection;
+      if (current != null && platform.nanoTime() - current.sinceNanos >= patienceNanos) {
+        drop(current, reason, false);
+      }
+    }
+  }
+
+  public ClientStats stats() {
+    try (var held = lock()) {
+      Connection current = connection;
+      return counters.toStats(cache.bytes(), current == null ? null : current.link);
+    }
+  }
+
+  public void close() {
+    try (var held = lock()) {
+      closed = true;
+      Connection current = connection;
+      if (current != null) {
+        drop(current, "the client was closed", false);
+      }
+      failQueued(Session::closedException);
+    }
+  }
+
+  static IllegalStateException closedException() {
+    return new IllegalStateException("This client is closed");
+  }
+
+  private final class Connection implements Platform.Listener {
+    final String address;
+    final long sinceNanos = platform.nanoTime();
+    final Link link;
+    volatile boolean open;
+
+    /** Where its gateway has referred the client, which goes once no call would be lost. */
+    @Nullable String nearer;
+
+    Connection(String address) {
+      this.address = address;
+      this.link = platform.connect(address, hello, this);
+    }
+
+    @Override
+    public void onAnswer(Answer answer) {
+      Exchange answered;
+      try (var held = lock()) {
+        if (connection != this) {
+          return;
+        }
+        answered = apply(this, answer);
+        flushLater();
+      }
+      if (answered != null) {
+        answered.wake();
+      }
+    }
+
+    @Override
+    public void onProgress() {
+      try (var held = lock()) {
+        if (connection == this) {
+          liveness.onProgress();
+        }
+      }
+    }
+
+    @Override
+    public void onClosed(String reason, boolean denied) {
+      try (var held = lock()) {
+        if (connection == this) {
+          drop(this, reason, denied);
+        }
+      }
+    }
+  }
+
+  private void connect() {
+    try (var held = lock()) {
+      if (!closed) {
+        String address = gateways.next();
+        connection = new Connection(address);
+        liveness.onConnecting();
+        if (succession.wantsIdentities()) {
+          Consumer<Reply> identify =
+              reply -> {
+                if (reply instanceof Reply.Status answer) {
+                  succession.onIdentified(address, answer.status().identity());
+                }
+              };
+          send(new Exchange(new Request.Admin.Status(), null, identify, null));
+        }
+        Request open = new Request.Open(cache.identity(), cache.epoch(), cache.through(), operator);
+        send(new Exchange(open, null, null, null));
+        flushLater();
+      }
+    }
+  }
+
+  private @Nullable Exchange apply(Connection from, Answer answer) {
+    Reply reply = answer.reply();
+    Answer.Changes changes = answer.changes();
+    // A push shows only that the gateway can speak, not that it hears.
+    if (answer.id() != 0) {
+      liveness.onReply(reply);
+    }
+    // It stays among the sent until all is done, so that it is lost if anything here throws.
+    Exchange exchange = sent.get(answer.id());
+    if (exchange != null && exchange.request instanceof Request.Open) {
+      sent.remove(answer.id());
+      open(from, reply, changes);
+      return null;
+    }
+    if (changes != null && from.open) {
+      cache.advance(changes);
+      movedAtNanos = platform.nanoTime();
+    }
+    if (exchange != null) {
+      if (exchange.onReply != null) {
+        exchange.onReply.accept(reply);
+      }
+      exchange.reply = reply;
+    }
+    cache.trim();
+    tenants.forEach(Tenant::onAnswer);
+    sent.remove(answer.id());
+    sendQueued();
+    if (reply instanceof Reply.Redirect nearer) {
+      from.nearer = nearer.address();
+    } else if (reply instanceof Reply.Members members && from.open) {
+      learn(from, members.gateways());
+    }
+    if (from.nearer != null && sent.isEmpty() && gateways.follow(from.nearer)) {
+      drop(from, "it referred the client to " + from.nearer, false);
+    }
+    return exchange;
+  }
+
+  private void open(Connection from, Reply reply, Answer.@Nullable Changes changes) {
+    if (reply instanceof Reply.Refused refused) {
+      drop(from, refused.message(), refused.reason() == Reply.Reason.DENIED);
+      return;
+    }
+    if (!(reply instanceof Reply.Welcome welcome) || changes == null) {
+      throw new MalformedException("a session was opened with " + reply);
+    }
+    String objection =
+        succession.objection(
+            cache.identity(),
+            from.address,
+            welcome.identity(),
+            welcome.gateways(),
+            changes.through());
+    if (objection != null) {
+      drop(from, objection, false);
+      return;
+    }
+    if (gateways.prefersAnother(from.address, welcome.gateways())) {
+      drop(from, "it was only asked for the other nodes", false);
+      return;
+    }
+    if (cache.identity() != 0 && !(welcome.trusted() && welcome.identity() == cache.identity())) {
+      cache = cache.replace();
+    }
+    if (cache.identity() == 0) {
+      cache.moveTo(welcome.identity(), changes.epoch(), changes.through());
+    }
+    cache.advance(changes);
+    from.open = true;
+    denial = null;
+    movedAtNanos = platform.nanoTime();
+    counters.onSession();
+    learn(from, welcome.gateways());
+    tenants.forEach(Tenant::onOpened);
+    if (counters.sessions() > 1) {
+      postHeartbeat();
+    }
+    sendQueued();
+  }
+
+  private void learn(Connection from, List<String> members) {
+    gateways.onOpened(from.address, members);
+    succession.onOpened(members);
+  }
+
+  private void drop(Connection gone, String reason, boolean denied) {
+    connection = null;
+    gone.link.close();
+    counters.retire(gone.link);
+    trouble = gone.address + ": " + reason;
+    denial = denied ? trouble : denial;
+    probing = false;
+    if (gone.open) {
+      cache.onGap();
+    } else {
+      succession.onFailed(gone.address);
+    }
+    for (Exchange exchange : sent.values()) {
+      exchange.lost = true;
+      exchange.wake();
+    }
+    sent.clear();
+    if (closed) {
+      return;
+    }
+    platform.schedule(gateways.onFailed(), this::connect);
+    String why = denial;
+    if (why != null && gateways.allHaveFailed()) {
+      denial = null;
+      failQueued(() -> new AccessDeniedException("Cannot connect to " + why));
+    }
+  }
+
+  private void failQueued(Supplier<RuntimeException> failure) {
+    for (Exchange exchange : queued) {
+      exchange.failure = failure;
+      exchange.wake();
+    }
+    queued.clear();
+  }
+
+  private void sendQueued() {
+    while (!queued.isEmpty() && isOpen() && sent.size() < MAX_SENT) {
+      Exchange exchange = queued.iterator().next();
+      queued.remove(exchange);
+      if (exchange.cache != null && exchange.cache.isVoid()) {
+        exchange.failure = DatabaseReplacedException::new;
+        exchange.wake();
+      } else {
+        send(exchange);
+      }
+    }
+  }
+
+  private void send(Exchange exchange) {
+    Connection current = connection;
+    if (current == null) {
+      return;
+    }
+    Request request = exchange.request;
+    exchange.sent = true;
+    lastCallId++;
+    if (!(request instanceof Request.Forget || request instanceof Request.Release)) {
+      sent.put(lastCallId, exchange);
+    }
+    if (!(request instanceof Request.Heartbeat)) {
+      counters.onRequest();
+    }
+    leases.onCall(request);
+    if (resting) {
+      scheduleTick(0);
+    }
+    current.link.send(new Call(lastCallId, request));
+    unflushed = true;
+  }
+
+  /** A page with a fetch in flight must wait, or that fetch's word that it is tracked is false. */
+  private void sendForget() {
+    if (!cache.hasForgettable()) {
+      return;
+    }
+    Set<Long> fetching = new HashSet<>();
+    for (Exchange exchange : sent.values()) {
+      if (exchange.request instanceof Request.Fetch fetch) {
+        fetch.queries().forEach(query -> fetching.add(query.page()));
+      }
+    }
+    long[] pages = cache.takeForgettable(fetching::contains);
+    if (pages.length > 0) {
+      post(new Request.Forget(pages), null);
+    }
+  }
+
+  /** Has another thread write what a callback sent, since a callback must not block. */
+  private void flushLater() {
+    if (unflushed) {
+      unflushed = false;
+      platform.schedule(0, this::flush);
+    }
+  }
+
+  /** Sets the next tick, in place of any other. */
+  private void scheduleTick(int skipped) {
+    long number = ++lastTick;
+    resting = skipped > 0;
+    platform.schedule((1 + skipped) * Liveness.TICK_NANOS, () -> onTimer(number));
+  }
+
+  /** An idle client rests until its next heartbeat or call. */
+  private void onTimer(long number) {
+    try (var held = lock()) {
+      if (closed || number != lastTick) {
+        return;
+      }
+      resting = false;
+      try {
+        tick();
+      } finally {
+        boolean quiet = isOpen() && sent.isEmpty() && !cache.hasReaders() && !isRelying();
+        scheduleTick(quiet ? leases.skipIdleTicks() : 0);
+      }
+    }
+  }
+
+  private boolean isRelying() {
+    return tenants.stream().anyMatch(Tenant::isRelying);
+  }
+
+  private void tick() {
+    cache.dropUnneededCopies();
+    Connection current = connection;
+    if (current == null) {
+      return;
+    }
+    boolean workDue =
+        sent.values().stream().anyMatch(call -> !(call.request instanceof Request.Heartbeat));
+    String verdict = liveness.tick(!sent.isEmpty(), workDue);
+    if (verdict != null) {
+      drop(current, verdict, false);
+      return;
+    }
+    if (leases.tick(cache.pins(platform.nanoTime()).length > 0) || liveness.wantsPing()) {
+      postHeartbeat();
+    }
+    if (current.open) {
+      if (!probing && liveness.wantsProbe(isRelying())) {
+        probing = true;
+        post(Request.Sync.PLAIN, ignored -> probing = false);
+      }
+      sendForget();
+      tenants.forEach(Tenant::onTick);
+    }
+    flushLater();
+  }
+}

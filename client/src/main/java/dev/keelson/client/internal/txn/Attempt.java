@@ -1,0 +1,338 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.client.DatabaseReplacedException;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.Cursor;
+import dev.keelson.client.internal.cache.Page;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.session.Deadline;
+import dev.keelson.client.internal.session.Session;
+import dev.keelson.client.internal.view.Fetcher;
+import dev.keelson.client.internal.view.OnlineView;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Version;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt of a transaction's body: a view that remembers what it read, so that its snapshot can
+ * advance. This class alone is a read-only attempt.
+ *
+ * <p>A read is still current at a later number exactly if the object's version there is no newer
+ * than the snapshot. The cache can tell for each page that is verified that far, and the servers
+ * for any other. So the check depends on no record of changes, and eviction, a gap or an hour's
+ * pause cannot make it miss one (I5, I6).
+ */
+class Attempt extends OnlineView {
+  /** In place of a read index's number, while none has been sent since the caller's call began. */
+  static final long NO_READ_INDEX = Long.MAX_VALUE;
+
+  private static final long PIN_AFTER_NANOS = 1_000_000_000;
+
+  /** Up to this many pages, a check is cheap enough for every miss. */
+  private static final int CHEAP_CHECK_PAGES = 256;
+
+  private static final int MAX_CONFLICTS = 4096;
+
+  final PageMasks reads = cache.takeReadSet();
+
+  /** The newer versions that are known to have replaced what was read. */
+  final List<Version> conflicts = new ArrayList<>();
+
+  /** The hot objects among those read. */
+  final PageMasks hotReads = new PageMasks();
+
+  /** A number that covers every commit acknowledged before the caller's call began (I3). */
+  private long present;
+
+  private @Nullable Deadline deadline;
+  private long waitedNanos;
+  private int pageIndex;
+  private int pagesAtLastCheck;
+  private boolean numberShown;
+  private boolean mayRunAgain = true;
+  private boolean interrupted;
+  private volatile boolean pinned;
+
+  Attempt(Session session, Fetcher fetcher, Cache cache, long present) {
+    super(session, fetcher, cache);
+    this.present = present;
+  }
+
+  @Override
+  public void locate(long id, Need need) {
+    if (turnTo(id)) {
+      pageIndex = reads.indexOf(Ids.page(id));
+    }
+    boolean first = (reads.mask(pageIndex) & Ids.bit(id)) == 0 && need != Need.EXISTENCE;
+    if (isCached(id, need) && !(first && at.hot)) {
+      countHit(id);
+    } else {
+      locateSlowly(id, need, first);
+    }
+    if (first) {
+      onFirstRead(id);
+      reads.addAt(pageIndex, Ids.bit(id));
+    }
+  }
+
+  /**
+   * An attempt that stands never shows a stale number. A read-only one then stays at that number.
+   */
+  @Override
+  public final long commitNumber() {
+    try (var guard = viewLock.acquire()) {
+      if (!isConfirmed() && !isKnownStale()) {
+        checkOpen();
+        catchUp();
+      }
+      numberShown = true;
+      return snapshot();
+    }
+  }
+
+  @Override
+  public boolean needsPin(long nowNanos) {
+    return pinned || nowNanos - beganNanos >= PIN_AFTER_NANOS;
+  }
+
+  /**
+   * Makes this the body's last attempt. If the one before lost its snapshot, this one is pinned
+   * now.
+   */
+  final void beLastAfter(Attempt earlier) {
+    mayRunAgain = false;
+    if (earlier.interrupted) {
+      pinned = true;
+      announcePin();
+    }
+  }
+
+  @Override
+  public final void prefetch(PageMasks wanted) {
+    long start = session.platform.nanoTime();
+    super.prefetch(wanted);
+    waitedNanos += session.platform.nanoTime() - start;
+  }
+
+  /** Fetches the stale values among these objects, as far as their pages are cached and few. */
+  final void refresh(PageMasks objects) {
+    PageMasks cached = new PageMasks();
+    for (int i = 0; i < Math.min(objects.pageCount(), Limits.FETCH_PAGES); i++) {
+      if (cache.page(objects.page(i)) != null) {
+        cached.addAt(cached.indexOf(objects.page(i)), objects.mask(i));
+      }
+    }
+    if (cached.pageCount() > 0) {
+      prefetch(cached);
+    }
+  }
+
+  final long present() {
+    return present;
+  }
+
+  /** The time that the body took, less its waits for the cluster. */
+  final long computeNanos() {
+    return endedNanos() - beganNanos - waitedNanos;
+  }
+
+  /** Whether the attempt sees every commit that was acknowledged before the caller's call. */
+  final boolean isConfirmed() {
+    return snapshot() >= present;
+  }
+
+  final boolean isKnownStale() {
+    return !conflicts.isEmpty();
+  }
+
+  /** Ends the reading. All waits from here on share this deadline. */
+  final void endBy(Deadline deadline) {
+    endReading();
+    this.deadline = deadline;
+  }
+
+  /** A body may make any number of calls, so until it has ended each gets a timeout of its own. */
+  final Deadline deadline() {
+    return deadline != null ? deadline : fetcher.newDeadline();
+  }
+
+  /** Tells whether an attempt whose reading has ended stands. Either way a server has answered. */
+  final boolean commitReadOnly() {
+    if (isConfirmed()) {
+      fetcher.refresh(cache, 0, false, deadline()); // It has its place in the order already.
+    } else if (!confirm()) {
+      return false;
+    }
+    cache.giveBack(reads);
+    return true;
+  }
+
+  /** Tells whether the attempt is confirmed, after a read index if that can still make it so. */
+  final boolean confirm() {
+    if (cache.isVoid()) {
+      throw new DatabaseReplacedException();
+    }
+    return isConfirmed() || (!(isKnownStale() && present != NO_READ_INDEX) && catchUp());
+  }
+
+  /** Syncs, and advances to the present unless something that was read has changed. */
+  final boolean catchUp() {
+    onReadIndex(fetcher.readIndex(cache, deadline()));
+    return advance(true);
+  }
+
+  /**
+   * Moves the snapshot to where the cache stands, if nothing that was read has changed.
+   *
+   * @param mayAsk whether to ask the servers about pages that the cache cannot vouch for
+   */
+  final boolean advance(boolean mayAsk) {
+    long target = cache.through();
+    if (isKnownStale() || target == snapshot()) {
+      return !isKnownStale();
+    }
+    pagesAtLastCheck = reads.pageCount();
+    PageMasks unknown = new PageMasks();
+    for (int i = 0; i < reads.pageCount(); i++) {
+      long pageId = reads.page(i);
+      long slots = reads.mask(i) | slotsThatMustExist(pageId);
+      Page cached = slots == 0 ? null : cache.page(pageId);
+      if (slots != 0 && (cached == null || cached.verified() < target) && !wasEmpty(pageId)) {
+        unknown.addAt(unknown.indexOf(pageId), slots);
+      }
+      if (cached != null && cached.newest() > snapshot()) {
+        findNewer(cached, slots);
+      }
+    }
+    if (!isKnownStale() && unknown.pageCount() > 0) {
+      if (!mayAsk) {
+        return false;
+      }
+      fetcher.changes(cache, snapshot(), unknown, this::deadline, this::onNewer);
+    }
+    if (!isKnownStale()) {
+      moveTo(target);
+    }
+    return !isKnownStale();
+  }
+
+  /** Whether a read had to throw because the attempt is doomed. */
+  final boolean wasInterrupted() {
+    return interrupted;
+  }
+
+  /**
+   * Whether the page was given to this attempt empty, so that nobody else can have written in it.
+   */
+  boolean wasEmpty(long pageId) {
+    return false;
+  }
+
+  /** Is told of each object as it joins the read set, with the cursor at it. */
+  void onFirstRead(long id) {}
+
+  /** The slots of a page, which has been located, where only a deletion is a conflict. */
+  long slotsThatMustExist(long pageId) {
+    return 0;
+  }
+
+  /** Whether a later snapshot is of any use. */
+  boolean gainsByAdvancing() {
+    return !isConfirmed();
+  }
+
+  /** Moves the cache, if that pays before a hot object's first read, and tells whether it did. */
+  boolean movesForHotObject(long id) {
+    if (isConfirmed()) {
+      return false;
+    }
+    onReadIndex(fetcher.readIndex(cache, id, deadline()));
+    return true;
+  }
+
+  /** What to throw when the snapshot's versions are gone and it cannot advance. */
+  KeelsonException stuck() {
+    return new SnapshotTooOldException(
+        "This attempt's snapshot is gone, so its body will run again");
+  }
+
+  @Override
+  public final boolean escape() {
+    boolean mayMove = !numberShown || gainsByAdvancing();
+    onReadIndex(fetcher.readIndex(cache, deadline()));
+    if (mayMove && advance(true)) {
+      return true;
+    } else if (!mayRunAgain) {
+      return false;
+    }
+    interrupted = true;
+    throw stuck();
+  }
+
+  private void locateSlowly(long id, Need need, boolean first) {
+    long start = session.platform.nanoTime();
+    Page cached = cache.page(Ids.page(id));
+    boolean newer = cached != null && cached.peek(Ids.slot(id), clock, at) > snapshot();
+    boolean hot = cached != null && at.hot && first;
+    if (hot) {
+      hotReads.add(id);
+    }
+    if (gainsByAdvancing() && !isKnownStale()) {
+      if (hot && movesForHotObject(id)) {
+        advance(true);
+      } else {
+        advanceIfCheap(newer && first);
+      }
+    }
+    if (isCached(id, need)) {
+      countHit(id);
+    } else {
+      load(id, need);
+    }
+    if (hot && at.length <= Limits.SMALL_OBJECT_BYTES) {
+      cache.noteHotRead(id, clock);
+    }
+    waitedNanos += session.platform.nanoTime() - start;
+  }
+
+  /** An attempt that is about to read a replaced version is lost unless it advances. */
+  private void advanceIfCheap(boolean urgent) {
+    int pages = reads.pageCount();
+    if (urgent || pages <= CHEAP_CHECK_PAGES || pages >= 2 * pagesAtLastCheck) {
+      advance(urgent);
+    }
+  }
+
+  private void onReadIndex(long number) {
+    present = Math.min(present, number);
+  }
+
+  /** Takes the lock, since the reading may have ended. */
+  private void findNewer(Page cached, long slots) {
+    session.runInOrder(
+        () -> {
+          for (long rest = slots; rest != 0; rest &= rest - 1) {
+            int slot = Long.numberOfTrailingZeros(rest);
+            if (cached.number(slot) > snapshot()) {
+              boolean deleted = cached.length(slot) == Cursor.ABSENT;
+              onNewer(Version.mark(Ids.of(cached.id, slot), cached.number(slot), deleted));
+            }
+          }
+        });
+  }
+
+  private void onNewer(Version version) {
+    long id = version.id();
+    boolean deleted = version.kind() == Version.Kind.DELETED;
+    boolean matters =
+        reads.contains(id) || (deleted && (slotsThatMustExist(Ids.page(id)) & Ids.bit(id)) != 0);
+    if (matters && version.number() > snapshot() && conflicts.size() < MAX_CONFLICTS) {
+      conflicts.add(Version.mark(id, version.number(), deleted));
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.client.internal.platform.Platform;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows which threads are inside a transaction's body, and governs their nested calls to the same
+ * client. A body may run again, so a nested call with a lasting effect is refused. A nested {@code
+ * read} is a transaction of its own, but the update around it must validate what it read.
+ */
+public final class Bodies {
+  private final Platform platform;
+
+  /** By thread, the attempt of the outermost body. */
+  private final Map<Object, Attempt> running = new ConcurrentHashMap<>();
+
+  Bodies(Platform platform) {
+    this.platform = platform;
+  }
+
+  <T extends @Nullable Object> T run(Attempt attempt, Supplier<T> body) {
+    Object thread = platform.currentThread();
+    Attempt outer = running.putIfAbsent(thread, attempt);
+    try {
+      return body.get();
+    } finally {
+      if (outer == null) {
+        running.remove(thread);
+      } else if (outer instanceof Tx update) {
+        try (var guard = attempt.viewLock.acquire()) {
+          update.dependOn(attempt.reads);
+        }
+      }
+    }
+  }
+
+  public void checkOutside(String call) {
+    if (running.containsKey(platform.currentThread())) {
+      throw new IllegalStateException(
+          call
+              + " cannot be called inside the body of a read, update or write, which may run more"
+              + " than once. Use the body's own transaction, or call it before or after.");
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.client.InDoubtException;
+import dev.keelson.client.Outcome;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.session.Caller;
+import dev.keelson.client.internal.session.Exchange;
+import dev.keelson.client.internal.session.Session;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.Reply.Refused;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.TxId;
+import dev.keelson.protocol.Version;
+import dev.keelson.protocol.Write;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends commits and learns their outcomes (I7). Each id is sent once. The same writes go again,
+ * under a new id, only once the last one is known never to commit.
+ */
+public final class Committer {
+  /** A commit that is unanswered at its deadline gets up to this long to be resolved. */
+  private static final long LONGEST_GRACE_NANOS = 1_000_000_000;
+
+  private static final Refused LANES_BUSY =
+      new Refused(Reason.OVERLOADED, "this client has " + Limits.LANES + " commits in flight");
+
+  private static final Refused HELD_BACK =
+      new Refused(Reason.OVERLOADED, "the cluster takes no more commits from this client for now");
+
+  private final CommitWindow window = new CommitWindow();
+  private final Session session;
+  private final Registrar registrar;
+  private final Locks locks;
+  private final long timeoutNanos;
+
+  Committer(Session session, Registrar registrar, Locks locks, long timeoutNanos) {
+    this.session = session;
+    this.registrar = registrar;
+    this.locks = locks;
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  /** Returns the commit number, or {@link Tx#CONFLICT} with the conflicts noted in the attempt. */
+  long commit(Tx tx, @Nullable Reservation reservation) {
+    Caller caller = new Caller(session, tx.deadline());
+    if (reservation != null) {
+      // Others wait for a holder, so it does not wait here.
+      return commit(tx, reservation, caller);
+    }
+    while (!window.tryEnter()) {
+      caller.pauseAfter(HELD_BACK);
+    }
+    try {
+      return commit(tx, null, caller);
+    } finally {
+      window.leave();
+    }
+  }
+
+  private long commit(Tx tx, @Nullable Reservation reservation, Caller caller) {
+    ObjectSet reads = tx.reads.toSet();
+    List<Write> writes = tx.writes.inOrder();
+    Consumer<Reply> onReply =
+        reply -> {
+          if (reply instanceof Reply.Committed(long number)) {
+            tx.cache.committed(number, writes, tx::wasEmpty);
+          }
+        };
+    while (true) {
+      Incarnation incarnation = registrar.incarnation(tx.cache, caller);
+      Locks.Credentials credentials = locks.credentials(incarnation, tx.reads, tx.writes.ids());
+      caller.checkTime();
+      TxId id = incarnation.takeId();
+      if (id == null) {
+        caller.pauseAfter(LANES_BUSY);
+        continue;
+      }
+      long held = reservation == null ? 0 : reservation.id();
+      Request.Commit commit =
+          new Request.Commit(
+              id, tx.snapshot(), reads, writes, held, credentials.owner(), credentials.locks());
+      Reply outcome = send(incarnation, commit, onReply, caller);
+      if (reservation != null && !(outcome instanceof Reply.Fenced)) {
+        reservation.onCommitAnswered();
+      }
+      switch (outcome) {
+        case Reply.Committed(long number) -> {
+          window.onCommitted();
+          return number;
+        }
+        case Reply.Conflict(List<Version> newer) when !newer.isEmpty() -> {
+          tx.conflicts.addAll(newer);
+          return Tx.CONFLICT;
+        }
+        case Refused refused when Caller.passes(refused) -> {
+          if (refused.reason() == Reason.OVERLOADED) {
+            window.onOverloaded();
+          }
+          caller.pauseAfter(refused);
+        }
+        case Refused refused when refused.reason() == Reason.UNKNOWN_CLIENT -> {
+          incarnation.onForgotten();
+        }
+        case Refused refused when locks.isOutdated(credentials, refused) -> {}
+        case Refused refused when refused.reason() != Reason.TOO_OLD ->
+            throw Caller.exceptionFor(refused);
+        default -> {
+          // Fenced, too old, or a conflict that names nothing: find out where the reads stand.
+          caller.checkTime();
+          if (!tx.catchUp()) {
+            return Tx.CONFLICT;
+          }
+        }
+      }
+    }
+  }
+
+  public Outcome resolve(Cache cache, Doubt doubt) {
+    if (doubt.identity() != session.identityOf(cache)) {
+      return new Outcome.Unknown();
+    }
+    return switch (new Caller(session, timeoutNanos).call(cache, new Request.Resolve(doubt.id()))) {
+      case Reply.Committed(long number) -> new Outcome.Committed(number);
+      case Reply.Fenced fenced -> new Outcome.Aborted();
+      case Refused refused when refused.reason() != Reason.UNKNOWN_CLIENT ->
+          throw Caller.exceptionFor(refused);
+      default -> new Outcome.Unknown();
+    };
+  }
+
+  /** Returns a final outcome, or throws. Only {@link InDoubtException} leaves it open. */
+  private Reply send(
+      Incarnation incarnation, Request.Commit commit, Consumer<Reply> onReply, Caller caller) {
+    Exchange exchange = session.submit(incarnation.cache, commit, onReply);
+    Reply reply = session.await(exchange, caller.deadlineNanos());
+    if (exchange.sent && (reply == null || reply instanceof Reply.Unknown)) {
+      reply = settle(incarnation, commit.id(), onReply, caller);
+    }
+    incarnation.settle(commit.id());
+    if (reply == null) {
+      throw caller.unanswered(exchange);
+    }
+    return reply;
+  }
+
+  private Reply settle(Incarnation incarnation, TxId id, Consumer<Reply> onReply, Caller caller) {
+    long grace = Math.min(timeoutNanos / 2, LONGEST_GRACE_NANOS);
+    Caller resolver = new Caller(session, Math.max(caller.remainingNanos(), grace));
+    RuntimeException failure = null;
+    try {
+      Request resolve = new Request.Resolve(id);
+      Reply reply = resolver.finish(session.submit(incarnation.cache, resolve, onReply));
+      if (reply instanceof Reply.Committed || reply instanceof Reply.Fenced) {
+        return reply;
+      }
+    } catch (RuntimeException e) {
+      failure = e;
+    }
+    incarnation.retireLane();
+    InDoubtException inDoubt =
+        new InDoubtException(new Doubt(session.identityOf(incarnation.cache), id).text());
+    inDoubt.initCause(failure);
+    throw inDoubt;
+  }
+}

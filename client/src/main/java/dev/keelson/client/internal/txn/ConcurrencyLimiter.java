@@ -1,0 +1,114 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.client.internal.platform.Platform;
+import dev.keelson.client.internal.session.Caller;
+import dev.keelson.client.internal.session.Deadline;
+import dev.keelson.client.internal.session.Session;
+import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.Reply.Refused;
+import java.util.Deque;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the excess of a flood of calls waiting before their bodies have run. Otherwise thousands of
+ * threads run bodies that cannot commit in time, and a thread that is woken, by an answer, its
+ * deadline or the client's lock, stands behind all of them at each of its steps.
+ *
+ * <p>A place lapses, so calls that wait for a dead shard, and bodies that are long or wait for one
+ * another, keep nobody out for long. There is no lock, for the flood to queue at, and so the limit
+ * may be passed by a few.
+ */
+final class ConcurrencyLimiter implements Session.Tenant {
+  static final int PLACES = 64;
+  static final long LAPSE_NANOS = 1_000_000_000;
+
+  private static final Refused CROWDED =
+      new Refused(Reason.OVERLOADED, "this client has too many transactions under way");
+
+  private record Waiter(Visit visit, Platform.Signal signal, long halfTimeNanos) {}
+
+  private final Session session;
+  private final Set<Visit> inside = ConcurrentHashMap.newKeySet();
+  private final Deque<Waiter> waiting = new ConcurrentLinkedDeque<>();
+
+  ConcurrencyLimiter(Session session) {
+    this.session = session;
+  }
+
+  /** One call's stay, which its end closes. */
+  final class Visit implements AutoCloseable {
+    private volatile long sinceNanos;
+    private volatile boolean awaitsTurn;
+
+    /** Keeps the place however long this takes. More calls would only lengthen that queue. */
+    <T extends @Nullable Object> T awaitReservation(Supplier<T> wait) {
+      awaitsTurn = true;
+      try {
+        return wait.get();
+      } finally {
+        sinceNanos = session.platform.nanoTime();
+        awaitsTurn = false;
+      }
+    }
+
+    @Override
+    public void close() {
+      inside.remove(this);
+      admit();
+    }
+
+    private void takePlace() {
+      sinceNanos = session.platform.nanoTime();
+      inside.add(this);
+    }
+  }
+
+  /** Waits for a place, or throws at the deadline. */
+  Visit enter(Deadline deadline) {
+    Visit visit = new Visit();
+    if (waiting.isEmpty() && inside.size() < PLACES) {
+      visit.takePlace();
+      return visit;
+    }
+    long halfTimeNanos = deadline.endNanos() - deadline.timeoutNanos() / 2;
+    Waiter waiter = new Waiter(visit, session.platform.newSignal(), halfTimeNanos);
+    waiting.add(waiter);
+    admit();
+    if (!waiter.signal.await(deadline.endNanos()) && waiting.remove(waiter)) {
+      throw new Caller(session, deadline).timedOutAfter(CROWDED);
+    }
+    return visit;
+  }
+
+  @Override
+  public void onTick() {
+    if (!waiting.isEmpty()) {
+      long now = session.platform.nanoTime();
+      inside.removeIf(visit -> !visit.awaitsTurn && now - visit.sinceNanos >= LAPSE_NANOS);
+      admit();
+    }
+  }
+
+  @Override
+  public boolean isRelying() {
+    return false;
+  }
+
+  /**
+   * Calls go in order until the oldest has used half its time. Then the newest go first, since in a
+   * queue that is longer than the timeout every call would get in too late to finish.
+   */
+  private void admit() {
+    while (inside.size() < PLACES && waiting.peekFirst() instanceof Waiter oldest) {
+      boolean late = session.platform.nanoTime() - oldest.halfTimeNanos > 0;
+      if ((late ? waiting.pollLast() : waiting.pollFirst()) instanceof Waiter next) {
+        next.visit.takePlace();
+        next.signal.raise();
+      }
+    }
+  }
+}

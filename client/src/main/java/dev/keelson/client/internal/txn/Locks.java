@@ -1,0 +1,252 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.client.Checkout;
+import dev.keelson.client.DatabaseReplacedException;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.LockedException;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.session.Caller;
+import dev.keelson.client.internal.session.Session;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client's checkouts. Heartbeats renew them for as long as any is open.
+ *
+ * <p>They all belong to one incarnation, the <i>owner</i>, which stays the same when commits move
+ * on to a new one. The cluster never forgets an incarnation that holds locks, so the owner changes
+ * only after all its locks have ended.
+ */
+public final class Locks implements Session.Tenant {
+  /** What a commit tells the sequencer: whose locks are its own, and which of them it relies on. */
+  static final class Credentials {
+    private final Incarnation owner;
+    private final List<Held> relied;
+
+    private Credentials(Incarnation owner, List<Held> relied) {
+      this.owner = owner;
+      this.relied = relied;
+    }
+
+    long owner() {
+      return owner.id;
+    }
+
+    long[] locks() {
+      return relied.stream().mapToLong(held -> held.lock).toArray();
+    }
+  }
+
+  private final Session session;
+  private final Registrar registrar;
+  private final long timeoutNanos;
+  private final SequencedSet<Held> open = new LinkedHashSet<>();
+
+  /** Unconfirmed releases. They are repeated, or the client's heartbeats would keep them held. */
+  private final Set<Held> releasing = new LinkedHashSet<>();
+
+  private @Nullable Incarnation owner;
+  private long lastLock;
+
+  Locks(Session session, Registrar registrar, long timeoutNanos) {
+    this.session = session;
+    this.registrar = registrar;
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  private final class Held implements Checkout {
+    final Incarnation incarnation;
+    final long lock;
+    final ObjectSet objects;
+    boolean granted;
+    boolean releaseInFlight;
+
+    Held(Incarnation incarnation, long lock, ObjectSet objects) {
+      this.incarnation = incarnation;
+      this.lock = lock;
+      this.objects = objects;
+    }
+
+    @Override
+    public boolean isHeld() {
+      synchronized (Locks.this) {
+        if (!open.contains(this) || incarnation.cache.isVoid()) {
+          return false;
+        }
+      }
+      try {
+        Request check = new Request.CheckLock(incarnation.id, lock);
+        Reply reply = new Caller(session, timeoutNanos).call(incarnation.cache, check);
+        if (isRefused(reply, Reply.Reason.LOCK_LOST)) {
+          return false;
+        }
+        Caller.expect(reply, Reply.Done.class);
+        return true;
+      } catch (DatabaseReplacedException e) {
+        return false;
+      }
+    }
+
+    @Override
+    public void close() {
+      release(this, timeoutNanos);
+    }
+
+    Request unlock() {
+      return new Request.Unlock(incarnation.id, lock);
+    }
+  }
+
+  public Checkout lock(Cache cache, ObjectSet objects) {
+    Caller caller = new Caller(session, timeoutNanos);
+    while (true) {
+      Incarnation current = registrar.incarnation(cache, caller);
+      Held held;
+      synchronized (this) {
+        held = new Held(ownerOr(current), ++lastLock, objects);
+        open.add(held);
+        updateLease();
+      }
+      Reply reply = null;
+      try {
+        reply = caller.call(cache, new Request.Lock(held.incarnation.id, held.lock, objects));
+      } finally {
+        synchronized (this) {
+          held.granted = reply instanceof Reply.Done;
+          if (!held.granted) {
+            open.remove(held);
+            releasing.add(held); // An earlier try may have got through.
+            updateLease();
+          }
+        }
+      }
+      if (isRefused(reply, Reply.Reason.UNKNOWN_CLIENT)) {
+        held.incarnation.onForgotten();
+      } else if (isRefused(reply, Reply.Reason.LOCK_LOST)) {
+        caller.checkTime(); // Another thread's later lock overtook it, so it needs a new number.
+      } else {
+        Caller.expect(reply, Reply.Done.class);
+        return held;
+      }
+    }
+  }
+
+  public Reply.@Nullable Holder holder(long id) {
+    Reply reply = new Caller(session, timeoutNanos).call(null, new Request.Inspect(id));
+    return reply instanceof Reply.Done ? null : Caller.expect(reply, Reply.Holder.class);
+  }
+
+  /** The credentials of a commit under this incarnation. It relies on checkouts that it touches. */
+  Credentials credentials(Incarnation current, PageMasks reads, PageMasks writes) {
+    synchronized (this) {
+      Incarnation locking = ownerOr(current);
+      List<Held> relied = new ArrayList<>();
+      for (Held held : open) {
+        if (held.granted && (reads.intersects(held.objects) || writes.intersects(held.objects))) {
+          if (held.incarnation != locking) {
+            throw new LockedException(
+                "A lock on this transaction's objects has lapsed. Close it and lock them again.");
+          }
+          relied.add(held);
+        }
+      }
+      return new Credentials(locking, relied);
+    }
+  }
+
+  /**
+   * Whether a refusal may only be due to what another thread did with the client's own locks while
+   * the commit was on its way. The commit is then worth sending again, with new credentials.
+   */
+  boolean isOutdated(Credentials credentials, Reply.Refused refused) {
+    synchronized (this) {
+      return switch (refused.reason()) {
+        case LOCK_LOST -> !open.containsAll(credentials.relied);
+        case LOCKED -> credentials.owner != owner;
+        default -> false;
+      };
+    }
+  }
+
+  /** Releases every lock, without waiting long for a cluster in which they will lapse anyway. */
+  public void close(long patienceNanos) {
+    List<Held> all;
+    synchronized (this) {
+      all = List.copyOf(open);
+    }
+    long deadline = session.platform.nanoTime() + patienceNanos;
+    for (Held held : all) {
+      release(held, deadline - session.platform.nanoTime());
+    }
+  }
+
+  @Override
+  public synchronized void onOpened() {
+    releasing.forEach(held -> held.releaseInFlight = false);
+    updateLease();
+  }
+
+  @Override
+  public synchronized void onTick() {
+    releasing.removeIf(held -> held.incarnation.cache.isVoid());
+    for (Held held : releasing) {
+      if (!held.releaseInFlight) {
+        held.releaseInFlight = true;
+        session.post(held.unlock(), reply -> onUnlockAnswered(held, reply));
+      }
+    }
+  }
+
+  private synchronized void onUnlockAnswered(Held held, Reply reply) {
+    held.releaseInFlight = false;
+    if (!(reply instanceof Reply.Refused refused && Caller.passes(refused))) {
+      releasing.remove(held);
+    }
+  }
+
+  @Override
+  public boolean isRelying() {
+    return session.leases.renewsLocks();
+  }
+
+  private void release(Held held, long patienceNanos) {
+    synchronized (this) {
+      if (!open.remove(held)) {
+        return;
+      }
+      updateLease();
+    }
+    try {
+      new Caller(session, patienceNanos).call(held.incarnation.cache, held.unlock());
+    } catch (KeelsonException e) {
+      synchronized (this) {
+        releasing.add(held);
+      }
+    }
+  }
+
+  private Incarnation ownerOr(Incarnation current) {
+    if (owner == null || (!owner.isKnown() && current.isKnown())) {
+      owner = current;
+    }
+    return owner;
+  }
+
+  private void updateLease() {
+    // The newest checkout is the owner's, if any is.
+    Incarnation newest = open.isEmpty() ? null : open.getLast().incarnation;
+    session.leases.renewLocksOf(newest != null && newest.isKnown() ? newest.id : 0);
+  }
+
+  private static boolean isRefused(Reply reply, Reply.Reason reason) {
+    return reply instanceof Reply.Refused refused && refused.reason() == reason;
+  }
+}

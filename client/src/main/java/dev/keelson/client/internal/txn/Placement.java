@@ -1,0 +1,130 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the ids of one transaction's new objects.
+ *
+ * <p>An id must never be given out twice, even if its first transaction aborted, and the servers
+ * never hear of those. So a client creates only in pages that were allocated to it, where it knows
+ * which slots it has given out. An object that is created near one in any other page goes to an
+ * overflow page, which later objects near that page share.
+ */
+final class Placement {
+  /** The home of objects that are created near nothing. No object lies in it. */
+  private static final long NO_HOME = 0;
+
+  private static final class Target {
+    final long page;
+    final boolean wasEmpty;
+    long takenSlots;
+    long bytes;
+
+    Target(long page, boolean wasEmpty) {
+      this.page = page;
+      this.wasEmpty = wasEmpty;
+    }
+
+    boolean hasRoom(int more) {
+      return takenSlots != Ids.ALL_SLOTS && bytes + more <= Limits.PAGE_FILL_BYTES;
+    }
+  }
+
+  private final Tx tx;
+  private final Space space;
+  private final Map<Long, Target> targets = new LinkedHashMap<>();
+  private final Map<Long, Target> overflow = new LinkedHashMap<>();
+
+  Placement(Tx tx, Space space) {
+    this.tx = tx;
+    this.space = space;
+  }
+
+  boolean wasEmpty(long page) {
+    Target target = targets.get(page);
+    return target != null && target.wasEmpty;
+  }
+
+  long apart(int length) {
+    return claim(openEmptyPage(), shipped(length));
+  }
+
+  /** An id close to another, which need not be an object's. */
+  long near(long neighbour, int length) {
+    int bytes = shipped(length);
+    long home = BaseView.isObject(neighbour) ? Ids.page(neighbour) : NO_HOME;
+    long id = claim(borrow(home), bytes);
+    if (id == 0) {
+      id = claim(overflow.get(home), bytes);
+    }
+    while (id == 0) {
+      Long page = space.takeOverflow(home);
+      Target target = page == null ? openEmptyPage() : borrow(page);
+      if (target != null) {
+        overflow.put(home, target);
+        id = claim(target, bytes);
+      }
+    }
+    return id;
+  }
+
+  /** Returns the pages that have room left. */
+  void end(boolean committed) {
+    targets.values().removeIf(target -> !target.hasRoom(1) || (target.wasEmpty && !committed));
+    targets.values().forEach(target -> space.giveBack(target.page, target.takenSlots));
+    overflow.forEach(
+        (home, target) -> {
+          if (targets.containsKey(target.page)) {
+            space.offerOverflow(home, target.page);
+          }
+        });
+  }
+
+  /** What a value adds to its page's shipment. A large one ships alone. */
+  private static int shipped(int length) {
+    return length > Limits.SMALL_OBJECT_BYTES ? 0 : Math.max(0, length);
+  }
+
+  private Target openEmptyPage() {
+    Target target = new Target(space.takeEmptyPage(), true);
+    targets.put(target.page, target);
+    return target;
+  }
+
+  /** The page, if it is this client's and no other transaction is creating in it. */
+  private @Nullable Target borrow(long page) {
+    Target target = targets.get(page);
+    Long takenSlots = target == null && page != NO_HOME ? space.borrow(page) : null;
+    if (takenSlots != null) {
+      target = new Target(page, false);
+      target.takenSlots = takenSlots;
+      for (int slot = 0; slot < Ids.SLOTS; slot++) {
+        target.bytes += shipped(tx.inspect(Ids.of(page, slot)).length);
+      }
+      targets.put(page, target);
+    }
+    return target;
+  }
+
+  /** Takes a slot and reads it as absent (I4), or returns 0 if there is no room. */
+  private long claim(@Nullable Target target, int bytes) {
+    while (target != null && target.hasRoom(bytes)) {
+      int slot = Long.numberOfTrailingZeros(~target.takenSlots);
+      long id = Ids.of(target.page, slot);
+      target.takenSlots |= 1L << slot;
+      if (target.wasEmpty) {
+        tx.readAsUnused(id);
+      } else if (tx.version(id) != 0) {
+        continue;
+      }
+      target.bytes += bytes;
+      return id;
+    }
+    return 0;
+  }
+}

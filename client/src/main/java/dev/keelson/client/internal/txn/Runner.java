@@ -1,0 +1,204 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.client.OverloadedException;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.session.Caller;
+import dev.keelson.client.internal.session.Deadline;
+import dev.keelson.client.internal.session.Session;
+import dev.keelson.client.internal.txn.ConcurrencyLimiter.Visit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the bodies of {@code read} and {@code update} until an attempt stands. */
+public final class Runner {
+  /** However long its body takes, an update gets this many attempts before the timeout counts. */
+  private static final int SURE_ATTEMPTS = 4;
+
+  /** A body's result, and the number of the commit that it led to. */
+  public record Result<T extends @Nullable Object>(T value, long commitNumber) {}
+
+  private record Returned<T extends @Nullable Object>(T value) {}
+
+  private final Transactions shared;
+  private final Session session;
+  private final StartPolicy reads = new StartPolicy();
+  private final StartPolicy updates = new StartPolicy();
+
+  // Apart, so that reads do not wait behind updates of a busy object.
+  private final ConcurrencyLimiter readLimiter;
+  private final ConcurrencyLimiter updateLimiter;
+
+  public Runner(Transactions shared) {
+    this.shared = shared;
+    this.session = shared.session;
+    readLimiter = new ConcurrencyLimiter(session);
+    updateLimiter = new ConcurrencyLimiter(session);
+    session.addTenant(readLimiter);
+    session.addTenant(updateLimiter);
+  }
+
+  public <T extends @Nullable Object> T read(Cache cache, Function<View, T> body) {
+    Deadline deadline = shared.fetcher.newDeadline();
+    try (var permit = readLimiter.enter(deadline)) {
+      return read(cache, body, deadline);
+    }
+  }
+
+  public <T extends @Nullable Object> Result<T> update(Cache cache, Function<? super Tx, T> body) {
+    Deadline deadline = shared.fetcher.newDeadline();
+    try (Visit visit = updateLimiter.enter(deadline)) {
+      return update(cache, body, deadline, visit);
+    }
+  }
+
+  /**
+   * The second attempt starts from a read index sent after the call began, so there is no third.
+   */
+  private <T extends @Nullable Object> T read(
+      Cache cache, Function<View, T> body, Deadline deadline) {
+    long present =
+        asksFirst(reads)
+            ? shared.fetcher.readIndex(cache, cache.favourite(), deadline)
+            : Attempt.NO_READ_INDEX;
+    Attempt earlier = null;
+    while (true) {
+      Attempt attempt = new Attempt(session, shared.fetcher, cache, present);
+      boolean first = earlier == null;
+      if (earlier != null) {
+        attempt.beLastAfter(earlier);
+      }
+      earlier = attempt;
+      Returned<T> returned = run(attempt, body, deadline);
+      if (returned == null || attempt.wasInterrupted()) {
+        present = retry(attempt);
+        continue;
+      }
+      long computeNanos = attempt.computeNanos();
+      boolean committed = attempt.commitReadOnly();
+      if (first) {
+        reads.record(computeNanos, present != Attempt.NO_READ_INDEX, !committed);
+      }
+      if (committed) {
+        session.counters.onCommit();
+        return returned.value();
+      }
+      present = retry(attempt);
+    }
+  }
+
+  private <T extends @Nullable Object> Result<T> update(
+      Cache cache, Function<? super Tx, T> body, Deadline deadline, Visit visit) {
+    long lastAttemptNanos = deadline.endNanos();
+    long present = Attempt.NO_READ_INDEX;
+    boolean askedFirst = asksFirst(updates);
+    if (askedFirst) {
+      shared.fetcher.refresh(cache, cache.favourite(), true, deadline);
+    }
+    Tx.Start start = askedFirst ? Tx.Start.FRESH : Tx.Start.STALE;
+    Needs needs = new Needs();
+    PageMasks lastReads = new PageMasks();
+    Reservation reservation = null;
+    try {
+      for (int attempts = 1; ; attempts++) {
+        boolean mayBeLast = attempts >= SURE_ATTEMPTS;
+        Tx tx = new Tx(shared, cache, present, start, mayBeLast);
+        try {
+          // While others wait, what has gone stale comes in one round trip instead of many.
+          tx.refresh(lastReads);
+          Returned<T> returned = run(tx, body, deadline);
+          if (returned != null) {
+            // Of the commits that wait for a hot object only one can win. The rest would come back
+            // too late for the reservation that they had waited for.
+            if (reservation == null && tx.writesHotObject()) {
+              needs.learnFrom(tx);
+              reservation = reserve(cache, needs, deadline, visit);
+            }
+            boolean stale = !tx.wasRefreshed();
+            long number = tx.tryCommit(reservation);
+            if (attempts == 1) {
+              updates.record(tx.computeNanos(), askedFirst, stale && number == Tx.CONFLICT);
+            }
+            if (number != Tx.CONFLICT) {
+              return new Result<T>(returned.value(), number);
+            }
+          }
+        } finally {
+          tx.abort();
+        }
+        if (mayBeLast && session.platform.nanoTime() - lastAttemptNanos >= 0) {
+          throw tx.conflict();
+        }
+        present = retry(tx);
+        lastReads = tx.reads;
+        needs.onLost(tx);
+        if (reservation == null || reservation.id() == 0 || tx.ranReserved()) {
+          release(reservation);
+          reservation = needs.wantsReservation() ? reserve(cache, needs, deadline, visit) : null;
+        }
+        start = reservation == null ? Tx.Start.FRESH : Tx.Start.RESERVED;
+      }
+    } finally {
+      release(reservation);
+    }
+  }
+
+  /** Returns null if the body threw because of what it had read. */
+  private <R extends Attempt, T extends @Nullable Object> @Nullable Returned<T> run(
+      R attempt, Function<? super R, T> body, Deadline deadline) {
+    T value;
+    try {
+      value = deadline.excluding(() -> shared.bodies.<T>run(attempt, () -> body.apply(attempt)));
+    } catch (Throwable thrown) {
+      attempt.endBy(deadline);
+      if (!attempt.wasInterrupted() && stands(thrown, attempt)) {
+        throw thrown;
+      }
+      return null;
+    }
+    attempt.checkOpen();
+    attempt.endBy(deadline);
+    return new Returned<T>(value);
+  }
+
+  private static void release(@Nullable Reservation reservation) {
+    if (reservation != null) {
+      reservation.release();
+    }
+  }
+
+  private boolean asksFirst(StartPolicy policy) {
+    return policy.asksReadIndexFirst() || !session.isRecent();
+  }
+
+  private @Nullable Reservation reserve(Cache cache, Needs needs, Deadline deadline, Visit visit) {
+    Caller caller = new Caller(session, deadline);
+    Reservation reservation =
+        visit.<@Nullable Reservation>awaitReservation(
+            () -> Reservation.await(session, caller, cache, needs));
+    if (reservation == null) {
+      shared.fetcher.refresh(cache, 0, false, deadline);
+    }
+    return reservation;
+  }
+
+  private long retry(Attempt attempt) {
+    session.counters.onRetry();
+    return attempt.present();
+  }
+
+  /** Whether what a body threw may reach the caller, since it does not come of stale data. */
+  private static boolean stands(Throwable thrown, Attempt attempt) {
+    if (thrown instanceof UnavailableException || thrown instanceof OverloadedException) {
+      return true;
+    }
+    try {
+      return attempt.confirm();
+    } catch (RuntimeException e) {
+      e.addSuppressed(thrown);
+      throw e;
+    }
+  }
+}

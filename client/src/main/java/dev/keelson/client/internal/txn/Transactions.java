@@ -1,0 +1,37 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.client.DatabaseReplacedException;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.session.Session;
+import dev.keelson.client.internal.view.Fetcher;
+import org.jspecify.annotations.Nullable;
+
+/** What all the transactions of one client share. */
+public final class Transactions {
+  final Session session;
+  final Fetcher fetcher;
+  public final Locks locks;
+  public final Committer committer;
+  public final Bodies bodies;
+  private final long timeoutNanos;
+  private @Nullable Space space;
+
+  public Transactions(Session session, Fetcher fetcher, long timeoutNanos) {
+    this.session = session;
+    this.fetcher = fetcher;
+    this.timeoutNanos = timeoutNanos;
+    Registrar registrar = new Registrar(session);
+    locks = new Locks(session, registrar, timeoutNanos);
+    committer = new Committer(session, registrar, locks, timeoutNanos);
+    bodies = new Bodies(session.platform);
+  }
+
+  synchronized Space spaceIn(Cache cache) {
+    if (cache.isVoid()) {
+      throw new DatabaseReplacedException();
+    } else if (space == null || space.isVoid()) {
+      space = new Space(session, cache, timeoutNanos);
+    }
+    return space;
+  }
+}

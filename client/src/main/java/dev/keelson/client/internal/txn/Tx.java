@@ -1,0 +1,373 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.client.ConflictException;
+import dev.keelson.client.DatabaseReplacedException;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.LimitExceededException;
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.OpenTransaction;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.client.internal.cache.Cursor;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.cache.SeenVersions;
+import dev.keelson.client.internal.view.Roots;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Version;
+import dev.keelson.protocol.Write;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An attempt that also writes, and that commits only if all that it read is still current. */
+public final class Tx extends Attempt implements OpenTransaction {
+  /** What {@link #tryCommit} returns after a conflict. */
+  static final long CONFLICT = -1;
+
+  private static final long FRESH_NANOS = 5_000_000;
+  private static final byte[] NO_VALUE = {};
+
+  /** What the cache has heard just before a transaction begins. */
+  public enum Start {
+    STALE,
+    FRESH,
+    /** The grant of its reservation. */
+    RESERVED
+  }
+
+  final WriteSet writes = new WriteSet();
+  final PageMasks created = new PageMasks();
+
+  private final Transactions shared;
+  private final PageMasks overwritten = new PageMasks();
+  private final Start start;
+  private boolean refreshed;
+  private long refreshedNanos;
+  private @Nullable Placement placement;
+  private int readCount;
+  private boolean over;
+
+  /** Null unless conflicts are explained, and once the transaction is closed. */
+  private @Nullable SeenVersions seen;
+
+  /**
+   * Begins where the cache stands.
+   *
+   * @param explainsConflicts whether a {@link ConflictException} may reach the application
+   */
+  public Tx(
+      Transactions shared, Cache cache, long present, Start start, boolean explainsConflicts) {
+    super(shared.session, shared.fetcher, cache, present);
+    this.shared = shared;
+    this.start = start;
+    this.refreshed = start != Start.STALE;
+    this.refreshedNanos = beganNanos;
+    this.seen = explainsConflicts ? cache.takeSeenVersions() : null;
+  }
+
+  @Override
+  public void locate(long id, Need need) {
+    Write write = writes.get(id);
+    if (write == null || (need == Need.VERSION && !created.contains(id))) {
+      super.locate(id, need);
+      return;
+    }
+    checkOpen();
+    boolean exists = write.kind() != Write.Kind.DELETE;
+    long number = need == Need.VERSION ? 0 : UNCOMMITTED;
+    at.pointAt(Copy.of(number, exists, exists ? write.value() : null));
+  }
+
+  @Override
+  public long create(byte[] value) {
+    return create(value, 0);
+  }
+
+  @Override
+  public long create(byte[] value, long near) {
+    try (var guard = viewLock.acquire()) {
+      WriteSet.checkSize(value);
+      return add(placement().near(near, value.length), value);
+    }
+  }
+
+  @Override
+  public long createApart(byte[] value) {
+    try (var guard = viewLock.acquire()) {
+      WriteSet.checkSize(value);
+      return add(placement().apart(value.length), value);
+    }
+  }
+
+  /** Creates an object under an id of the caller's choice, in a page that has been handed out. */
+  public void createAt(long id, byte[] value) {
+    if (version(id) != 0) {
+      throw new KeelsonException("Object " + id + " cannot be restored: its id has been used");
+    }
+    add(id, value);
+  }
+
+  @Override
+  public void put(long id, byte[] value) {
+    try (var guard = viewLock.acquire()) {
+      readExisting(id);
+      writes.put(id, Write.Kind.PUT, value);
+    }
+  }
+
+  @Override
+  public void overwrite(long id, byte[] value) {
+    try (var guard = viewLock.acquire()) {
+      Write earlier = writes.get(id);
+      if (!isObject(id) || !inspect(id).exists()) {
+        readExisting(id); // Finding it absent is a read.
+      }
+      if (earlier == null) {
+        remember(id);
+      }
+      writes.put(id, earlier == null ? Write.Kind.BLIND : earlier.kind(), value);
+      overwritten.add(id);
+    }
+  }
+
+  @Override
+  public void delete(long id) {
+    try (var guard = viewLock.acquire()) {
+      readExisting(id);
+      writes.put(id, Write.Kind.DELETE, NO_VALUE);
+    }
+  }
+
+  @Override
+  public void setRoot(String name, long id) {
+    Roots.checkName(name);
+    if (!isObject(id)) {
+      throw new NoSuchObjectException(id + " is not an object's id");
+    }
+    changeRoots(name, roots -> roots.put(name, id));
+  }
+
+  @Override
+  public void removeRoot(String name) {
+    changeRoots(name, roots -> roots.remove(name));
+  }
+
+  @Override
+  public long commit() {
+    shared.bodies.checkOutside("commit");
+    try (var guard = viewLock.acquire()) {
+      checkOpen();
+      endBy(fetcher.newDeadline());
+      long number = tryCommit(null);
+      if (number == CONFLICT) {
+        throw conflict();
+      }
+      return number;
+    }
+  }
+
+  @Override
+  public boolean isDoomed() {
+    try (var guard = viewLock.acquire()) {
+      checkOpen();
+      try {
+        return isKnownStale() || !catchUp();
+      } catch (DatabaseReplacedException e) {
+        return true;
+      }
+    }
+  }
+
+  @Override
+  public void abort() {
+    try (var guard = viewLock.acquire()) {
+      end(false);
+    }
+  }
+
+  /** Only the application closes one, so nothing looks at what it read after this. */
+  @Override
+  public void close() {
+    try (var guard = viewLock.acquire()) {
+      abort();
+      if (seen != null) {
+        cache.giveBack(reads);
+        cache.giveBack(seen);
+        seen = null;
+      }
+    }
+  }
+
+  /** An ordinary transaction that cannot advance cannot commit, so it needs no old versions. */
+  @Override
+  public boolean needsPin(long nowNanos) {
+    return false;
+  }
+
+  /** Ends a transaction whose reading has ended. Returns its commit number or {@link #CONFLICT}. */
+  long tryCommit(@Nullable Reservation reservation) {
+    long number = CONFLICT;
+    try {
+      if (writes.isEmpty()) {
+        number = !isKnownStale() && catchUp() ? snapshot() : CONFLICT;
+      } else {
+        advance(false);
+        number = isKnownStale() ? CONFLICT : shared.committer.commit(this, reservation);
+      }
+      return number;
+    } finally {
+      end(number != CONFLICT);
+    }
+  }
+
+  /** Whether it met another writer of something that it writes, and not just a stale cache. */
+  boolean lostARaceToWrite() {
+    return refreshed && conflicts.stream().anyMatch(newer -> writes.get(newer.id()) != null);
+  }
+
+  boolean writesHotObject() {
+    return hotReads.pageCount() > 0 && writes.ids().intersects(hotReads.toSet());
+  }
+
+  boolean ranReserved() {
+    return start == Start.RESERVED;
+  }
+
+  /** Whether the cache has heard from its gateway since the update was called. */
+  boolean wasRefreshed() {
+    return refreshed;
+  }
+
+  @Override
+  boolean wasEmpty(long page) {
+    return placement != null && placement.wasEmpty(page);
+  }
+
+  /** Points at an object without reading it. */
+  Cursor inspect(long id) {
+    locate(id, Need.EXISTENCE);
+    return at;
+  }
+
+  /** Reads a slot of a page that is known to be empty. */
+  void readAsUnused(long id) {
+    at.pointAt(Copy.NEVER_USED);
+    onFirstRead(id);
+    reads.add(id);
+  }
+
+  ConflictException conflict() {
+    Version newer = conflicts.getFirst();
+    long versionRead = seen == null ? snapshot() : seen.versionOf(newer.id(), snapshot());
+    return new ConflictException(newer.id(), versionRead, newer.number());
+  }
+
+  @Override
+  void onFirstRead(long id) {
+    countReads(1);
+    remember(id);
+  }
+
+  /** Makes the commit depend on objects that were read elsewhere, at this snapshot or later. */
+  void dependOn(PageMasks objects) {
+    try (var guard = viewLock.acquire()) {
+      checkOpen();
+      countReads(objects.without(reads).size());
+      reads.addAll(objects);
+    }
+  }
+
+  private void countReads(int more) {
+    if (readCount + more > Limits.TRANSACTION_READS) {
+      throw new LimitExceededException(
+          "A transaction that can write reads at most %d objects. Use read or snapshot for more."
+              .formatted(Limits.TRANSACTION_READS));
+    }
+    readCount += more;
+  }
+
+  @Override
+  long slotsThatMustExist(long pageId) {
+    return overwritten.maskOf(pageId);
+  }
+
+  @Override
+  boolean gainsByAdvancing() {
+    return true;
+  }
+
+  @Override
+  boolean movesForHotObject(long id) {
+    if (ranReserved()
+        || (refreshed && session.platform.nanoTime() - refreshedNanos <= FRESH_NANOS)) {
+      return false;
+    }
+    fetcher.refresh(cache, id, false, deadline());
+    refreshed = true;
+    refreshedNanos = session.platform.nanoTime();
+    return true;
+  }
+
+  @Override
+  KeelsonException stuck() {
+    return conflict();
+  }
+
+  private void remember(long id) {
+    if (seen != null) {
+      seen.add(id, at.number);
+    }
+  }
+
+  private void readExisting(long id) {
+    if (isObject(id)) {
+      locate(id, Need.VERSION);
+      Write write = writes.get(id);
+      if (write == null ? at.exists() : write.kind() != Write.Kind.DELETE) {
+        return;
+      }
+    }
+    throw new NoSuchObjectException("Object " + id + " was deleted or never existed");
+  }
+
+  private long add(long id, byte[] value) {
+    writes.put(id, Write.Kind.PUT, value);
+    created.add(id);
+    return id;
+  }
+
+  private void changeRoots(String name, Consumer<Map<String, Long>> change) {
+    try (var guard = viewLock.acquire()) {
+      long id = Roots.bucketOf(name);
+      Map<String, Long> before = bucket(id);
+      Map<String, Long> after = new TreeMap<>(before);
+      change.accept(after);
+      if (!after.equals(before)) {
+        writes.put(id, Write.Kind.PUT, Roots.encode(after));
+      }
+    }
+  }
+
+  private Placement placement() {
+    checkOpen();
+    if (placement == null) {
+      placement = new Placement(this, shared.spaceIn(cache));
+    }
+    return placement;
+  }
+
+  private void end(boolean committed) {
+    endReading();
+    if (over) {
+      return;
+    }
+    over = true;
+    if (placement != null) {
+      placement.end(committed);
+    }
+    if (committed) {
+      session.counters.onCommit();
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.client.LimitExceededException;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Write;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A transaction's writes, the last one for each object, within the limits. */
+final class WriteSet {
+  private final Map<Long, Write> byId = new HashMap<>();
+  private final PageMasks ids = new PageMasks();
+  private long bytes;
+
+  static void checkSize(byte[] value) {
+    if (value.length > Limits.OBJECT_BYTES) {
+      throw new LimitExceededException(
+          "An object holds at most %d bytes, not %d. Split it into several."
+              .formatted(Limits.OBJECT_BYTES, value.length));
+    }
+  }
+
+  boolean isEmpty() {
+    return byId.isEmpty();
+  }
+
+  PageMasks ids() {
+    return ids;
+  }
+
+  @Nullable Write get(long id) {
+    return !byId.isEmpty() && ids.contains(id) ? byId.get(id) : null;
+  }
+
+  /** Adds a write with a copy of the value, or else throws and changes nothing. */
+  void put(long id, Write.Kind kind, byte[] value) {
+    checkSize(value);
+    Write replaced = get(id);
+    long total = bytes + value.length - (replaced == null ? 0 : replaced.value().length);
+    if (total > Limits.TRANSACTION_BYTES) {
+      throw tooMuch(Limits.TRANSACTION_BYTES + " bytes");
+    } else if (replaced == null && byId.size() == Limits.TRANSACTION_WRITES) {
+      throw tooMuch(Limits.TRANSACTION_WRITES + " objects");
+    }
+    byId.put(id, new Write(id, kind, value.clone()));
+    ids.add(id);
+    bytes = total;
+  }
+
+  List<Write> inOrder() {
+    List<Write> writes = new ArrayList<>(byId.values());
+    writes.sort(Comparator.comparingLong(Write::id));
+    return writes;
+  }
+
+  private static LimitExceededException tooMuch(String limit) {
+    return new LimitExceededException(
+        "A transaction writes at most " + limit + ". Split it into several.");
+  }
+}

@@ -1,0 +1,156 @@
+package dev.keelson.client.internal.view;
+
+import dev.keelson.client.Decoder;
+import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.Cursor;
+import dev.keelson.client.internal.cache.Page;
+import dev.keelson.client.internal.session.Session;
+import dev.keelson.protocol.Ids;
+import java.nio.Buffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every way to read, in terms of one: pointing the cursor at an object. Each public method of a
+ * view holds {@link #viewLock}, which is taken before the client's lock.
+ */
+public abstract class BaseView implements View {
+  /** The number at which the cursor shows a value that the transaction itself has written. */
+  public static final long UNCOMMITTED = -1;
+
+  /** How much of an object a caller looks at. */
+  public enum Need {
+    VALUE,
+    VERSION,
+    /** As for a blind write, which does not count as a read. */
+    EXISTENCE
+  }
+
+  public final Session session;
+  public final Cache cache;
+  public final ViewLock viewLock = new ViewLock();
+  public final Cursor at = new Cursor();
+
+  /** The page of the last object located, if it is cached. */
+  @Nullable Page page;
+
+  BaseView(Session session, Cache cache) {
+    this.session = session;
+    this.cache = cache;
+  }
+
+  /** Points the cursor at the object as this view sees it. */
+  public abstract void locate(long id, Need need);
+
+  /** Whether an application's object can have this id. Any other id reads as absent. */
+  public static boolean isObject(long id) {
+    return Ids.isValid(id) && Ids.pageNumber(Ids.page(id)) >= Ids.FIRST_FREE_PAGE;
+  }
+
+  @Override
+  public final byte @Nullable [] get(long id) {
+    try (var guard = viewLock.acquire()) {
+      return find(id) ? at.copyOfValue() : null;
+    }
+  }
+
+  @Override
+  public final int read(long id, byte[] into) {
+    try (var guard = viewLock.acquire()) {
+      if (!find(id)) {
+        return -1;
+      }
+      System.arraycopy(at.bytes, at.offset, into, 0, Math.min(at.length, into.length));
+      return at.length;
+    }
+  }
+
+  @Override
+  public final <T> @Nullable T get(long id, Decoder<T> decoder) {
+    try (var guard = viewLock.acquire()) {
+      return find(id) ? decode(id, decoder) : null;
+    }
+  }
+
+  @Override
+  public List<byte @Nullable []> getMany(long... ids) {
+    try (var guard = viewLock.acquire()) {
+      List<byte @Nullable []> values = new ArrayList<>(ids.length);
+      for (long id : ids) {
+        values.add(get(id));
+      }
+      return values;
+    }
+  }
+
+  @Override
+  public final long version(long id) {
+    try (var guard = viewLock.acquire()) {
+      if (!isObject(id)) {
+        return 0;
+      }
+      locate(id, Need.VERSION);
+      return at.number;
+    }
+  }
+
+  @Override
+  public final OptionalLong root(String name) {
+    try (var guard = viewLock.acquire()) {
+      Long id = bucket(Roots.bucketOf(name)).get(name);
+      return id == null ? OptionalLong.empty() : OptionalLong.of(id);
+    }
+  }
+
+  @Override
+  public final Map<String, Long> roots() {
+    try (var guard = viewLock.acquire()) {
+      Map<String, Long> roots = new TreeMap<>();
+      for (int slot = 0; slot < Ids.SLOTS; slot++) {
+        roots.putAll(bucket(Ids.of(Ids.ROOT_PAGE, slot)));
+      }
+      return Collections.unmodifiableMap(roots);
+    }
+  }
+
+  public final Map<String, Long> bucket(long id) {
+    locate(id, Need.VALUE);
+    return at.exists() ? decode(id, Roots.DECODER) : Map.of();
+  }
+
+  private boolean find(long id) {
+    if (!isObject(id)) {
+      return false;
+    }
+    locate(id, Need.VALUE);
+    return at.exists();
+  }
+
+  @SuppressWarnings("unchecked") // What is kept under a decoder is what that decoder returned.
+  private <T> T decode(long id, Decoder<T> decoder) {
+    long number = at.number;
+    Page holder = number == UNCOMMITTED ? null : page;
+    Object kept = holder == null ? null : holder.decoded(Ids.slot(id), number, decoder);
+    if (kept != null) {
+      return (T) kept;
+    }
+    int reentries = viewLock.reentries();
+    T value = decoder.decode(at.copyOfValue());
+    // A decoder that used the view made its value from more than this one version.
+    if (holder != null && value != null && viewLock.reentries() == reentries && !isMutable(value)) {
+      session.keepDecoded(cache, id, number, decoder, value);
+    }
+    return value;
+  }
+
+  /** Whether the value is of a kind that can never be shared safely. */
+  private static boolean isMutable(Object value) {
+    return value.getClass().isArray() || value instanceof Buffer;
+  }
+}

@@ -1,0 +1,58 @@
+package dev.keelson.client.internal.view;
+
+import dev.keelson.client.UnavailableException;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.client.internal.session.Session;
+import dev.keelson.protocol.Ids;
+
+/**
+ * Reads the cache alone. Its pages may be verified up to different numbers, so the view keeps the
+ * range of numbers at which all that it has read was current, and refuses what would empty it. It
+ * pins the end of that range, so that what other threads replace stays readable.
+ */
+public final class OfflineView extends BaseView {
+  private long earliest;
+  private long latest;
+
+  public OfflineView(Session session, Cache cache) {
+    super(session, cache);
+    session.runInOrder(this::pinPresent);
+  }
+
+  @Override
+  public void locate(long id, Need need) {
+    session.runInOrder(() -> find(id, need));
+  }
+
+  private void pinPresent() {
+    latest = cache.through();
+    cache.offlinePins.renew(latest);
+  }
+
+  private void find(long id, Need need) {
+    page = cache.page(Ids.page(id));
+    long number = page == null ? latest : Math.min(latest, page.verified());
+    Copy copy = number < earliest ? null : cache.find(id, number);
+    if (copy == null || (need == Need.VALUE && copy.isWithheld())) {
+      throw new UnavailableException(
+          "Object " + id + " is not cached as of commit " + latest + ". Read it when connected.");
+    }
+    earliest = Math.max(earliest, copy.number());
+    latest = number;
+    cache.offlinePins.renew(latest);
+    at.pointAt(copy);
+  }
+
+  /** Does nothing, since there is nowhere to fetch from. */
+  @Override
+  public void prefetch(long... ids) {}
+
+  @Override
+  public long commitNumber() {
+    try (var guard = viewLock.acquire()) {
+      earliest = latest;
+      return latest;
+    }
+  }
+}

@@ -1,0 +1,255 @@
+package dev.keelson.client.internal.view;
+
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.Cursor;
+import dev.keelson.client.internal.cache.Packed;
+import dev.keelson.client.internal.cache.Page;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.session.Session;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads at a snapshot (I4): from the cache without a lock if it can, or else by fetching. */
+public abstract class OnlineView extends BaseView implements Cache.Reader {
+  private static final long NO_PAGE = -1;
+
+  /** {@link #getMany} goes in stretches that would fit in this share of the cache. */
+  private static final int STRETCH_SHARE = 16;
+
+  /** After this many reads in a row from one page, the rest of it and the next are read ahead. */
+  private static final int DENSE_READS = 8;
+
+  /** {@link #getMany} has memory work on this many objects at once. */
+  private static final int OVERLAPPED_READS = Long.SIZE;
+
+  public final Fetcher fetcher;
+  public final long beganNanos;
+
+  /** The cache's clock when this view began. */
+  public final long clock;
+
+  private volatile long snapshot;
+  private long pageId = NO_PAGE;
+  private @Nullable FetchedPages fetched;
+  private int readsInPage;
+  private boolean mayBeCold;
+
+  @SuppressWarnings("UnusedVariable") // Storing it is what makes reading ahead happen.
+  private int loaded;
+
+  /** Objects that a prefetch counted as misses, until their first reads, which are no hits. */
+  private @Nullable PageMasks prefetched;
+
+  private boolean ended;
+  private long endedNanos;
+  private long hits;
+  private long misses;
+
+  /** Begins where the cache stands. */
+  public OnlineView(Session session, Fetcher fetcher, Cache cache) {
+    super(session, cache);
+    this.fetcher = fetcher;
+    this.beganNanos = session.platform.nanoTime();
+    this.clock = session.openReader(cache, this);
+  }
+
+  @Override
+  public final long snapshot() {
+    return snapshot;
+  }
+
+  /** Only when it opens, or for a subclass that knows all that was read to be current there. */
+  @Override
+  public final void moveTo(long number) {
+    snapshot = number;
+  }
+
+  /** Makes this the page at hand, and tells whether it was not already. */
+  public final boolean turnTo(long id) {
+    if (Ids.page(id) == pageId) {
+      if (++readsInPage == DENSE_READS) {
+        readAhead();
+      }
+      return false;
+    }
+    checkOpen();
+    pageId = Ids.page(id);
+    page = cache.page(pageId);
+    mayBeCold = page != null && page.lastUsed != clock;
+    if (page != null) {
+      page.touch(clock);
+    } else if (fetched != null) {
+      page = fetched.get(pageId);
+    }
+    if (readsInPage >= DENSE_READS) {
+      readAhead();
+    }
+    readsInPage = 1;
+    return true;
+  }
+
+  /** Points the cursor at an object of the page at hand, if that page has what is needed. */
+  public final boolean isCached(long id, Need need) {
+    Page current = page;
+    return current != null
+        && current.find(Ids.slot(id), snapshot, clock, at)
+        && (at.length != Cursor.WITHHELD || need != Need.VALUE);
+  }
+
+  public final void countHit(long id) {
+    if (prefetched == null || !prefetched.remove(id)) {
+      hits++;
+    }
+  }
+
+  /** Points the cursor at an object of the page at hand, the slow way. */
+  public final void load(long id, Need need) {
+    persist(() -> tryToLoad(id, need));
+  }
+
+  /** Fetches at the snapshot, also while the replicas that have its versions are silent. */
+  final void persist(Runnable fetch) {
+    fetcher.persist(fetch, fetcher::newDeadline, this::escape);
+  }
+
+  /** Tries to leave a snapshot whose versions were not found, and tells whether it did. */
+  public boolean escape() {
+    return false;
+  }
+
+  /** Tells the servers of the view's pin without waiting for the next heartbeat. */
+  public final void announcePin() {
+    session.announcePins();
+  }
+
+  private void tryToLoad(long id, Need need) {
+    Fetcher.Found found = fetcher.load(cache, snapshot, id, need == Need.VALUE);
+    page = found.page();
+    if (page != null && found.waited()) {
+      fetched = fetched == null ? new FetchedPages() : fetched;
+      fetched.add(page);
+    }
+    at.pointAt(found.copy());
+    if (!found.waited()) {
+      countHit(id);
+    } else if (prefetched == null || !prefetched.remove(id)) {
+      misses++;
+    }
+  }
+
+  @Override
+  public final List<byte @Nullable []> getMany(long... ids) {
+    try (var guard = viewLock.acquire()) {
+      long stretchPages = Math.max(1, cache.budgetBytes() / STRETCH_SHARE / Limits.PAGE_FILL_BYTES);
+      List<byte @Nullable []> values = new ArrayList<>(ids.length);
+      while (values.size() < ids.length) {
+        PageMasks wanted = new PageMasks();
+        int end = values.size();
+        for (; end < ids.length && wanted.pageCount() <= stretchPages; end++) {
+          want(wanted, ids[end]);
+        }
+        prefetch(wanted);
+        while (values.size() < end) {
+          int to = Math.min(end, values.size() + OVERLAPPED_READS);
+          readAhead(ids, values.size(), to);
+          while (values.size() < to) {
+            values.add(get(ids[values.size()]));
+          }
+        }
+      }
+      return values;
+    }
+  }
+
+  @Override
+  public final void prefetch(long... ids) {
+    try (var guard = viewLock.acquire()) {
+      PageMasks wanted = new PageMasks();
+      for (long id : ids) {
+        want(wanted, id);
+      }
+      prefetch(wanted);
+    }
+  }
+
+  public void prefetch(PageMasks wanted) {
+    checkOpen();
+    persist(() -> tryToPrefetch(wanted));
+  }
+
+  private void tryToPrefetch(PageMasks wanted) {
+    PageMasks lacking = fetcher.prefetch(cache, snapshot, wanted);
+    if (lacking.pageCount() > 0) {
+      misses += lacking.size();
+      prefetched = prefetched == null ? new PageMasks() : prefetched;
+      prefetched.addAll(lacking);
+    }
+  }
+
+  /** Ends the reading. Does nothing the second time. */
+  public final void endReading() {
+    try (var guard = viewLock.acquire()) {
+      if (!ended) {
+        ended = true;
+        endedNanos = session.platform.nanoTime();
+        pageId = NO_PAGE;
+        page = null;
+        fetched = null;
+        session.closeReader(cache, this);
+        session.counters.onReads(hits, misses);
+      }
+    }
+  }
+
+  /** When the reading ended, or now if it has not. */
+  public final long endedNanos() {
+    return ended ? endedNanos : session.platform.nanoTime();
+  }
+
+  public final void checkOpen() {
+    if (ended) {
+      throw new IllegalStateException("This transaction or snapshot has ended");
+    }
+  }
+
+  /** Memory gives a whole page in the time of a few objects that are read one after another. */
+  private void readAhead() {
+    if (mayBeCold && page != null) {
+      mayBeCold = false;
+      loaded += page.packed().readAhead();
+    }
+  }
+
+  /**
+   * Loads those of these objects that are the first on their pages. Each pass takes one step for
+   * all of them, so that its loads do not wait for one another.
+   */
+  private void readAhead(long[] ids, int from, int to) {
+    long cold = 0;
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      boolean turns = i == from || Ids.page(ids[i]) != Ids.page(ids[i - 1]);
+      if (turns && cache.page(Ids.page(ids[i])) instanceof Page next && next.lastUsed != clock) {
+        cold |= 1L << (i - from);
+        sum += (int) next.packed().entry(Ids.slot(ids[i]));
+      }
+    }
+    for (; cold != 0; cold &= cold - 1) {
+      long id = ids[from + Long.numberOfTrailingZeros(cold)];
+      if (cache.page(Ids.page(id)) instanceof Page next) {
+        Packed packed = next.packed();
+        sum += packed.readAhead(packed.entry(Ids.slot(id)));
+      }
+    }
+    loaded += sum;
+  }
+
+  private static void want(PageMasks wanted, long id) {
+    if (isObject(id)) {
+      wanted.add(id);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package dev.keelson.client.internal.view;
+
+import dev.keelson.client.Decoder;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.LimitExceededException;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Input;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Output;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Named roots, which hash into the 64 objects of {@link Ids#ROOT_PAGE}. Such a bucket is a format
+ * byte and then each name, in UTF-8, with its id.
+ */
+public final class Roots {
+  private static final int FORMAT = 1;
+
+  public static final Decoder<Map<String, Long>> DECODER = Roots::decode;
+
+  private Roots() {}
+
+  public static long bucketOf(String name) {
+    return Ids.of(Ids.ROOT_PAGE, (name.hashCode() * 0x9E3779B9) >>> 26);
+  }
+
+  public static void checkName(String name) {
+    if (name.isEmpty() || !StandardCharsets.UTF_8.newEncoder().canEncode(name)) {
+      throw new IllegalArgumentException("A root's name must be text, and not empty");
+    } else if (name.length() > Limits.NAME_CHARS) {
+      throw new LimitExceededException(
+          "A root's name has at most " + Limits.NAME_CHARS + " characters, not " + name.length());
+    }
+  }
+
+  public static byte[] encode(Map<String, Long> roots) {
+    Output out = new Output();
+    out.writeByte(FORMAT);
+    roots.forEach(
+        (name, id) -> {
+          byte[] text = name.getBytes(StandardCharsets.UTF_8);
+          out.writeBytes(text, 0, text.length);
+          out.writeVarLong(id);
+        });
+    return out.toArray();
+  }
+
+  private static Map<String, Long> decode(byte[] bytes) {
+    Input in = new Input(bytes, 0, bytes.length);
+    int format = in.readByte();
+    if (format != FORMAT) {
+      throw new KeelsonException("The roots are in format " + format + ". Use a newer client.");
+    }
+    Map<String, Long> roots = new TreeMap<>();
+    while (in.remaining() > 0) {
+      roots.put(new String(in.readBytes(), StandardCharsets.UTF_8), in.readVarLong());
+    }
+    return Collections.unmodifiableMap(roots);
+  }
+}

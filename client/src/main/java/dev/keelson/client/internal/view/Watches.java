@@ -1,0 +1,152 @@
+package dev.keelson.client.internal.view;
+
+import dev.keelson.client.LimitExceededException;
+import dev.keelson.client.Watch;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.session.Session;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * The client's watches, indexed by page. A push only moves the cache, which notes the watched
+ * objects that changed. This class hands each to the {@link Watcher}s that it concerns, and tells
+ * the gateway what is watched.
+ */
+public final class Watches implements Session.Tenant {
+  private final Session session;
+  private final Fetcher fetcher;
+  private final long timeoutNanos;
+  private final Set<Watcher> watchers = new LinkedHashSet<>();
+  private final Map<Long, Set<Watcher>> byPage = new HashMap<>();
+  private int watchedObjects;
+  private boolean gatewayTold = true;
+
+  /** The whole set is sent each time, so a burst of new watches shares one message a tick. */
+  private boolean toldSinceTick;
+
+  public Watches(Session session, Fetcher fetcher, long timeoutNanos) {
+    this.session = session;
+    this.fetcher = fetcher;
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  public Watch watch(Cache cache, ObjectSet objects, Consumer<List<Watch.Change>> listener) {
+    long since = fetcher.readIndex(cache, fetcher.newDeadline());
+    Watcher watcher = new Watcher(session, fetcher, timeoutNanos, objects, listener, cache, since);
+    session.runInOrder(() -> add(watcher));
+    session.flush();
+    return () -> {
+      session.runInOrder(() -> remove(watcher));
+      session.flush();
+    };
+  }
+
+  public void close() {
+    session.runInOrder(
+        () -> {
+          watchers.forEach(Watcher::stop);
+          watchers.clear();
+        });
+  }
+
+  @Override
+  public void onOpened() {
+    gatewayTold = watchers.isEmpty();
+    onTick();
+    watchers.forEach(Watcher::checkAll);
+  }
+
+  @Override
+  public void onAnswer() {
+    PageMasks changed = session.cache().takeWatchedChanges();
+    for (int i = 0; changed != null && i < changed.pageCount(); i++) {
+      for (Watcher watcher : byPage.getOrDefault(changed.page(i), Set.of())) {
+        watcher.check(changed.page(i), changed.mask(i));
+      }
+    }
+  }
+
+  @Override
+  public void onTick() {
+    toldSinceTick = false;
+    tellGateway();
+  }
+
+  @Override
+  public boolean isRelying() {
+    return !watchers.isEmpty() || !gatewayTold;
+  }
+
+  private void add(Watcher watcher) {
+    ObjectSet objects = watcher.objects;
+    Cache cache = session.cache();
+    int total = watchedObjects;
+    for (int i = 0; i < objects.pageCount(); i++) {
+      total += Long.bitCount(objects.mask(i) & ~cache.watchedSlots(objects.page(i)));
+    }
+    if (total > Limits.WATCHED_OBJECTS) {
+      throw new LimitExceededException(
+          "A client watches at most " + Limits.WATCHED_OBJECTS + " objects");
+    }
+    watchers.add(watcher);
+    for (int i = 0; i < objects.pageCount(); i++) {
+      long page = objects.page(i);
+      byPage.computeIfAbsent(page, key -> new LinkedHashSet<>()).add(watcher);
+      setWatched(page, cache.watchedSlots(page) | objects.mask(i));
+    }
+    tellGateway();
+    watcher.checkAll();
+  }
+
+  private void remove(Watcher watcher) {
+    if (!watchers.remove(watcher)) {
+      return;
+    }
+    watcher.stop();
+    for (int i = 0; i < watcher.objects.pageCount(); i++) {
+      long page = watcher.objects.page(i);
+      Set<Watcher> others = Objects.requireNonNull(byPage.get(page));
+      others.remove(watcher);
+      if (others.isEmpty()) {
+        byPage.remove(page);
+      }
+      long slots = 0;
+      for (Watcher other : others) {
+        slots |= other.objects.maskOf(page);
+      }
+      setWatched(page, slots);
+    }
+    tellGateway();
+  }
+
+  private void setWatched(long page, long slots) {
+    long before = session.cache().watchedSlots(page);
+    if (slots != before) {
+      watchedObjects += Long.bitCount(slots) - Long.bitCount(before);
+      session.cache().setWatched(page, slots);
+      gatewayTold = false;
+    }
+  }
+
+  /** The answer brings what has changed meanwhile, so telling the gateway late loses nothing. */
+  private void tellGateway() {
+    if (!gatewayTold && !toldSinceTick) {
+      gatewayTold = true;
+      toldSinceTick = true;
+      long[] pages = byPage.keySet().stream().mapToLong(page -> page).toArray();
+      session.post(
+          new Request.Watch(ObjectSet.ofPages(pages, session.cache()::watchedSlots)),
+          reply -> gatewayTold &= reply instanceof Reply.Done);
+    }
+  }
+}

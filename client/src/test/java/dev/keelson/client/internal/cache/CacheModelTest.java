@@ -1,0 +1,261 @@
+package dev.keelson.client.internal.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.client.internal.cache.Cache.Ask;
+import dev.keelson.client.internal.cache.ModelDatabase.ModelSession;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.PageImage;
+import dev.keelson.protocol.PageQuery;
+import dev.keelson.protocol.Version;
+import dev.keelson.protocol.Write;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Drives a cache with random commits, fetches at old snapshots that are answered in any order,
+ * evictions and gaps, and after each step holds all that it claims against the true history.
+ */
+class CacheModelTest {
+  private static final int PAGES = 5;
+
+  @Test
+  void everyCopyIsCurrentThroughoutItsRange() {
+    long served = 0;
+    for (int seed = 0; seed < 60; seed++) {
+      Trial trial = new Trial(seed);
+      for (int step = 0; step < 400; step++) {
+        trial.step();
+        trial.check("seed " + seed + ", step " + step);
+      }
+      served += trial.oldValuesServed;
+    }
+    assertThat(served).isGreaterThan(1000);
+  }
+
+  @Test
+  void thePageTableAgreesWithAMap() {
+    SplittableRandom random = new SplittableRandom(1);
+    PageTable table = new PageTable();
+    Map<Long, Page> expected = new HashMap<>();
+    for (int step = 0; step < 50_000; step++) {
+      long id = random.nextLong(500);
+      Page page = expected.remove(id);
+      assertThat(table.get(id)).isSameAs(page);
+      if (page == null) {
+        expected.put(id, new Page(id, 0, Page.unusedSlots()));
+        table.add(expected.get(id));
+      } else {
+        table.remove(page);
+      }
+    }
+    assertThat(table.all()).containsExactlyInAnyOrderElementsOf(expected.values());
+  }
+
+  private static final class OpenView implements Cache.Reader {
+    long snapshot;
+
+    /** Where the view has found heads, as if it were yet to copy them. */
+    final Map<Long, Cursor> cursors = new HashMap<>();
+
+    OpenView(long snapshot) {
+      this.snapshot = snapshot;
+    }
+
+    @Override
+    public void moveTo(long number) {
+      snapshot = number;
+    }
+
+    @Override
+    public long snapshot() {
+      return snapshot;
+    }
+
+    @Override
+    public boolean needsPin(long nowNanos) {
+      return false;
+    }
+  }
+
+  private record InFlight(long snapshot, Ask ask) {}
+
+  private static final class Trial {
+    final SplittableRandom random;
+    final ModelDatabase model = new ModelDatabase(1);
+    final Cache cache;
+    final List<OpenView> views = new ArrayList<>();
+    final List<InFlight> inFlight = new ArrayList<>();
+    ModelSession session = model.open();
+    long oldValuesServed;
+
+    Trial(int seed) {
+      random = new SplittableRandom(seed);
+      cache = new Cache(new long[] {0, 40_000, 150_000, 10_000_000}[seed % 4]);
+      cache.setWatched(2, 1);
+    }
+
+    void step() {
+      model.pushesValues = random.nextInt(4) > 0;
+      model.tracks = random.nextInt(8) > 0;
+      switch (random.nextInt(12)) {
+        case 0, 1, 2 -> model.commit(someValues(), null);
+        case 3 -> cache.advance(session.takeChanges());
+        case 4, 5 -> ask();
+        case 6, 7 -> answer();
+        case 8 -> openOrCloseView();
+        case 9 -> forget();
+        case 10 -> commitOwn();
+        default -> {
+          if (random.nextInt(4) == 0) {
+            cache.onGap();
+            inFlight.clear();
+            model.sessions.clear();
+            session = model.open();
+            cache.advance(session.takeChanges());
+          }
+        }
+      }
+      cache.trim();
+    }
+
+    long someId() {
+      return Ids.of(2 + random.nextInt(PAGES), random.nextInt(random.nextBoolean() ? 4 : 64));
+    }
+
+    Map<Long, byte[]> someValues() {
+      Map<Long, byte[]> values = new TreeMap<>();
+      for (int i = random.nextInt(8) == 0 ? 150 : 2; i > 0; i--) {
+        long id = someId();
+        byte[] value = new byte[Ids.slot(id) == 1 ? 9000 : Ids.slot(id) == 2 ? 2000 : 20];
+        value[random.nextInt(value.length)] = (byte) random.nextInt();
+        values.put(id, random.nextInt(20) == 0 ? null : value);
+      }
+      return values;
+    }
+
+    void commitOwn() {
+      Map<Long, byte[]> values = someValues();
+      values.values().removeIf(Objects::isNull);
+      long number = model.commit(values, session);
+      if (random.nextBoolean()) {
+        values.keySet().stream()
+            .findFirst()
+            .ifPresent(id -> model.commit(Map.of(id, new byte[3]), null));
+      }
+      cache.advance(session.takeChanges());
+      List<Write> writes = new ArrayList<>();
+      values.forEach((id, value) -> writes.add(new Write(id, Write.Kind.PUT, value)));
+      cache.committed(number, writes, _ -> false);
+    }
+
+    void openOrCloseView() {
+      if (views.isEmpty() || (views.size() < 3 && random.nextBoolean())) {
+        views.add(new OpenView(cache.through()));
+        cache.open(views.getLast());
+      } else {
+        cache.close(views.remove(random.nextInt(views.size())));
+        cache.dropUnneededCopies();
+      }
+    }
+
+    void ask() {
+      long snapshot =
+          views.isEmpty() ? cache.through() : views.get(random.nextInt(views.size())).snapshot;
+      long id = someId();
+      Page page = cache.page(Ids.page(id));
+      Copy base = page == null ? null : page.head(Ids.slot(id)).deltaBase();
+      Ask ask;
+      if (random.nextBoolean()) {
+        long since = page == null ? 0 : Math.min(page.verified(), snapshot);
+        ask = new Ask(new PageQuery(Ids.page(id), Ids.ALL_SLOTS, since, true), null);
+      } else if (base != null && base.number() <= snapshot) {
+        ask = new Ask(new PageQuery(Ids.page(id), Ids.bit(id), base.number(), false), base);
+      } else {
+        long mask = random.nextBoolean() ? Ids.bit(id) : random.nextLong();
+        ask = new Ask(new PageQuery(Ids.page(id), mask, 0, false), null);
+      }
+      inFlight.add(new InFlight(snapshot, ask));
+    }
+
+    void answer() {
+      if (!inFlight.isEmpty()) {
+        InFlight fetch = inFlight.remove(random.nextInt(inFlight.size()));
+        PageImage image = session.fetch(fetch.snapshot, fetch.ask.query());
+        cache.advance(session.takeChanges());
+        cache.install(fetch.snapshot, fetch.ask, image);
+      }
+    }
+
+    void forget() {
+      LongPredicate fetching = id -> inFlight.stream().anyMatch(f -> f.ask.query().page() == id);
+      Arrays.stream(cache.takeForgettable(fetching)).forEach(session.tracked::remove);
+    }
+
+    void check(String when) {
+      long charged = 0;
+      for (Page page : cache.pages()) {
+        require(cache.page(page.id) == page, when);
+        require(!page.isTracked() || session.tracked.contains(page.id), when);
+        require(page.place == Eviction.Place.NOWHERE || page.chargedBytes == page.weight(), when);
+        charged += page.chargedBytes;
+        long newest = 0;
+        long valueBytes = 0;
+        for (int slot = 0; slot < Ids.SLOTS; slot++) {
+          long id = Ids.of(page.id, slot);
+          requireTrueAt(id, page.head(slot), Math.min(page.verified(), cache.through()), when);
+          newest = Math.max(newest, page.number(slot));
+          valueBytes += Math.max(0, page.length(slot));
+        }
+        require(page.newest() == newest && page.weight() > valueBytes, when);
+      }
+      require(charged <= cache.bytes() && cache.bytes() <= cache.budgetBytes(), when);
+      for (OpenView view : views) {
+        for (long id = Ids.of(2, 0); id < Ids.of(2 + PAGES, 0); id++) {
+          checkCursor(view, id, when);
+          Copy copy = cache.find(id, view.snapshot);
+          if (copy != null) {
+            requireTrueAt(id, copy, view.snapshot, when);
+            boolean old = copy.number() < model.at(id, cache.through()).number();
+            oldValuesServed += old && copy.value() != null ? 1 : 0;
+          }
+        }
+      }
+    }
+
+    /** What an open view points at is never written over. */
+    void checkCursor(OpenView view, long id, String when) {
+      Page page = cache.page(Ids.page(id));
+      Cursor at = view.cursors.get(id);
+      if (at != null) {
+        requireTrueAt(id, Copy.of(at.number, true, at.copyOfValue()), view.snapshot, when);
+      } else if (page != null) {
+        at = new Cursor();
+        if (page.find(Ids.slot(id), view.snapshot, 0, at) && at.length >= 0) {
+          view.cursors.put(id, at);
+        }
+      }
+    }
+
+    void requireTrueAt(long id, Copy copy, long number, String when) {
+      Version truth = model.at(id, number);
+      require(copy.number() == truth.number(), when);
+      require(copy.exists() == (truth.kind() == Version.Kind.VALUE), when);
+      require(copy.value() == null || Arrays.equals(copy.value(), truth.bytes()), when);
+    }
+
+    static void require(boolean holds, String when) {
+      if (!holds) {
+        throw new AssertionError(when);
+      }
+    }
+  }
+}

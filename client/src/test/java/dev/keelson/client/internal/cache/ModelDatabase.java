@@ -1,0 +1,124 @@
+package dev.keelson.client.internal.cache;
+
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Delta;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.PageImage;
+import dev.keelson.protocol.PageQuery;
+import dev.keelson.protocol.Version;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Every version of every object, and a gateway's side of the protocol at its plainest. */
+public final class ModelDatabase {
+  public final long identity;
+  final List<ModelSession> sessions = new ArrayList<>();
+  private final NavigableMap<Long, NavigableMap<Long, Version>> objects = new TreeMap<>();
+  public long number = 1;
+
+  /** Snapshots below this are too old. */
+  public long floor;
+
+  public boolean tracks = true;
+  public boolean pushesValues = true;
+
+  public ModelDatabase(long identity) {
+    this.identity = identity;
+  }
+
+  /** Writes these values, or deletes for null. */
+  public long commit(Map<Long, byte[]> values, ModelSession writer) {
+    number++;
+    values.forEach(
+        (id, value) -> {
+          Version version =
+              value == null ? Version.deleted(id, number) : Version.value(id, number, value);
+          objects.computeIfAbsent(id, _ -> new TreeMap<>()).put(number, version);
+          for (ModelSession session : sessions) {
+            if (session.tracked.contains(Ids.page(id))) {
+              boolean push = pushesValues && session != writer && version.bytes().length <= 1024;
+              session.pending.put(id, push ? version : mark(version));
+            }
+          }
+        });
+    return number;
+  }
+
+  /** The object at a snapshot. One that was never used is deleted at 0. */
+  public Version at(long id, long snapshot) {
+    var entry = objects.getOrDefault(id, Collections.emptyNavigableMap()).floorEntry(snapshot);
+    return entry == null ? Version.deleted(id, 0) : entry.getValue();
+  }
+
+  public List<Version> newer(ObjectSet reads, long snapshot) {
+    List<Version> newer = new ArrayList<>();
+    reads.forEach(
+        id -> {
+          if (at(id, number).number() > snapshot) {
+            newer.add(mark(at(id, number)));
+          }
+        });
+    return newer;
+  }
+
+  public ModelSession open() {
+    sessions.add(new ModelSession());
+    return sessions.getLast();
+  }
+
+  private static Version mark(Version version) {
+    return Version.mark(version.id(), version.number(), version.kind() == Version.Kind.DELETED);
+  }
+
+  public final class ModelSession {
+    public final Set<Long> tracked = new HashSet<>();
+    private final Map<Long, Version> pending = new TreeMap<>();
+
+    public Answer.Changes takeChanges() {
+      Answer.Changes changes = new Answer.Changes(1, number, List.copyOf(pending.values()));
+      pending.clear();
+      return changes;
+    }
+
+    public PageImage fetch(long snapshot, PageQuery query) {
+      boolean track = query.track() && tracks;
+      List<Version> versions = new ArrayList<>();
+      List<Version> later = new ArrayList<>();
+      for (int slot = 0; slot < Ids.SLOTS; slot++) {
+        long id = Ids.of(query.page(), slot);
+        Version version = at(id, snapshot);
+        if ((query.mask() & Ids.bit(id)) != 0 && version.number() > query.since()) {
+          boolean large = version.bytes().length > Limits.SMALL_OBJECT_BYTES;
+          boolean alone = Long.bitCount(query.mask()) == 1;
+          versions.add(alone ? shortened(version, query.since()) : large ? mark(version) : version);
+        }
+        if (track && at(id, number).number() > snapshot) {
+          later.add(mark(at(id, number)));
+        }
+      }
+      if (track) {
+        tracked.add(query.page());
+      }
+      return new PageImage(query.page(), versions, track, later);
+    }
+
+    public Version shortened(Version version, long held) {
+      Version base = at(version.id(), held);
+      byte[] delta =
+          base.number() == held && base.bytes().length > 0 && version.bytes().length > 1024
+              ? Delta.between(base.bytes(), version.bytes())
+              : null;
+      return delta == null
+          ? version
+          : new Version(version.id(), version.number(), Version.Kind.DELTA, delta);
+    }
+  }
+}

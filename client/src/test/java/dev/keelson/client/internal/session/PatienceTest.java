@@ -1,0 +1,36 @@
+package dev.keelson.client.internal.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.protocol.Reply;
+import org.junit.jupiter.api.Test;
+
+class PatienceTest {
+  private final Liveness liveness = new Liveness();
+
+  @Test
+  void growsWhileEveryGatewayIsSlow() {
+    int first = ticksUntilVerdict();
+    assertThat(ticksUntilVerdict()).isGreaterThan(first);
+  }
+
+  @Test
+  void returnsAfterASecondOfPromptAnswers() {
+    int first = ticksUntilVerdict();
+    liveness.onConnecting();
+    for (long nanos = 0; nanos < 1_000_000_000; nanos += Liveness.TICK_NANOS) {
+      liveness.onReply(new Reply.Committed(1));
+      assertThat(liveness.tick(true, true)).isNull();
+    }
+    assertThat(ticksUntilVerdict()).isEqualTo(first);
+  }
+
+  private int ticksUntilVerdict() {
+    liveness.onConnecting();
+    int ticks = 1;
+    while (liveness.tick(true, true) == null) {
+      ticks++;
+    }
+    return ticks;
+  }
+}

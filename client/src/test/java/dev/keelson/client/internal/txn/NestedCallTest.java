@@ -1,0 +1,91 @@
+package dev.keelson.client.internal.txn;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.Database;
+import dev.keelson.client.OpenTransaction;
+import dev.keelson.client.internal.ScriptedCluster;
+import dev.keelson.client.internal.ScriptedTest;
+import dev.keelson.protocol.Request;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class NestedCallTest extends ScriptedTest {
+  private final Database db =
+      cluster.connect(ScriptedCluster.options().withTimeout(Duration.ofSeconds(10)));
+
+  @ParameterizedTest
+  @ValueSource(strings = {"write", "update", "begin", "commit", "lock", "watch"})
+  void whatMustNotHappenTwiceIsRefusedInABody(String call) {
+    OpenTransaction open = db.begin();
+    open.put(Y, bytes(1));
+    Runnable nested =
+        switch (call) {
+          case "write" -> () -> increment(db, X);
+          case "update" -> () -> db.update(tx -> tx.create(bytes(1)));
+          case "begin" -> db::begin;
+          case "commit" -> open::commit;
+          case "lock" -> () -> db.lock(X);
+          default -> () -> db.watch(new long[] {X}, _ -> {});
+        };
+    Runnable inRead =
+        () ->
+            db.read(
+                view -> {
+                  nested.run();
+                  return value(view, X);
+                });
+    assertRefused(() -> db.write(_ -> nested.run()));
+    assertRefused(inRead);
+    assertRefused(() -> db.write(_ -> inRead.run()));
+    assertThat(cluster.seen(Request.Commit.class)).isEmpty();
+    open.commit();
+    assertThat(read(db, Y)).isEqualTo(1);
+  }
+
+  @Test
+  void aBodyCannotCommitItsOwnTransaction() {
+    assertRefused(
+        () ->
+            db.write(
+                tx -> {
+                  tx.put(X, bytes(1));
+                  ((OpenTransaction) tx).commit();
+                }));
+    assertThat(read(db, X)).isZero();
+  }
+
+  @Test
+  void whatAnUpdateLearnsFromANestedReadIsValidated() {
+    AtomicBoolean raced = new AtomicBoolean();
+    db.write(
+        tx -> {
+          long x = read(db, X);
+          if (!raced.getAndSet(true)) {
+            set(5, X);
+          }
+          tx.put(Y, bytes(x + 1));
+        });
+    assertThat(read(db, Y)).isEqualTo(6);
+  }
+
+  @Test
+  void aNestedReadSeesNoUncommittedWrite() {
+    db.write(
+        tx -> {
+          tx.put(X, bytes(1));
+          assertThat(read(db, X)).isZero();
+        });
+    assertThat(read(db, X)).isEqualTo(1);
+  }
+
+  private static void assertRefused(Runnable call) {
+    assertThatThrownBy(call::run)
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("inside the body");
+  }
+}
