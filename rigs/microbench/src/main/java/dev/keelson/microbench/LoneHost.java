@@ -4,6 +4,7 @@ import dev.keelson.protocol.Output;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.Host;
+import dev.keelson.server.host.Mailbox;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.WalRecord;
@@ -40,6 +41,11 @@ final class LoneHost implements Host {
     if (message instanceof PeerMessage.CommitResult verdict) {
       lastVerdict = verdict.reply();
     }
+  }
+
+  @Override
+  public <T> Mailbox<T> mailbox(int agent, Consumer<T> receiver) {
+    throw new AssertionError();
   }
 
   @Override

@@ -96,7 +96,8 @@ final class Scene {
             1 << 20,
             1 << 30,
             300 * second,
-            64);
+            64,
+            1);
     cluster = new Cluster(world, Conditions.CALM, tuning);
     cluster.found(nodes, 2, 3);
     await(

@@ -2,19 +2,21 @@ package dev.keelson.server.core;
 
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.gateway.Gateway;
-import dev.keelson.server.host.ClientLink;
+import dev.keelson.server.gateway.ToGateway;
 import dev.keelson.server.host.Host;
 import dev.keelson.server.host.NodeLogic;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.replication.QuorumRead;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.sequencer.Sequencer;
 import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.shard.Shards;
 import dev.keelson.server.shard.ShardsImage;
+import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
@@ -29,8 +31,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's whole logic, as one deterministic state machine. Events only change memory and queue
- * messages; {@link #step} then does the work that they made due, once for all of them.
+ * A node's core agent: the log, the sequencer and the replicas, as one deterministic state machine.
+ * They stay together because they share a write-ahead log, and a checkpoint cuts them at one
+ * instant. Events only change memory and queue messages; {@link #step} then does the work that they
+ * made due, once for all of them.
  */
 public final class NodeCore implements NodeLogic {
   private static final Logger LOG = LoggerFactory.getLogger(NodeCore.class);
@@ -42,7 +46,7 @@ public final class NodeCore implements NodeLogic {
   private final QuorumRead quorumRead;
   private final ShardReader reader;
   private final Shards shards;
-  private final Gateway gateway;
+  private final Gateways gateways;
   private final Checkpointer checkpointer;
   private final Period ticking = new Period(Context.TICK_MICROS);
   private final Period reporting = new Period(REPORT_MICROS);
@@ -74,12 +78,12 @@ public final class NodeCore implements NodeLogic {
     }
 
     shards = new Shards(context, feed, reader, recovered.objects(), shardsImage, staged);
-    gateway = new Gateway(context, raft, quorumRead, feed, shards, reader, this::status);
+    gateways = new Gateways(context, raft, quorumRead, feed, shards, this::status);
     checkpointer = new Checkpointer(context, raft, shards);
     feed.subscribe(shards);
-    feed.subscribe(gateway);
+    feed.subscribe(gateways);
     feed.subscribe(
-        new Feed.Listener() {
+        new LedgerView.Listener() {
           @Override
           public void onRearranged() {
             locate(feed.ledger().topology());
@@ -102,9 +106,10 @@ public final class NodeCore implements NodeLogic {
       case PeerMessage.ToQuorumRead toRead -> quorumRead.onMessage(from, toRead);
       case PeerMessage.ToShards toShards -> shards.onMessage(from, toShards);
       case PeerMessage.Hurry _ -> context.host().hurry();
-      case PeerMessage.Preview preview -> gateway.onPreview(preview);
-      case PeerMessage.Shed shed -> gateway.onShed(shed);
-      case PeerMessage.StageResult staged -> gateway.onStaged(from, staged);
+      case PeerMessage.Preview preview -> gateways.publish(new ToGateway.Received(from, preview));
+      case PeerMessage.Shed shed -> gateways.onShed(from, shed);
+      case PeerMessage.Result result when AgentContext.callerOf(result) != CORE ->
+          gateways.onResult(from, result);
       case PeerMessage.Result result -> context.onResult(from, result);
       case PeerMessage.ToSequencer request -> {
         if (sequencer() instanceof Sequencer current) {
@@ -120,15 +125,15 @@ public final class NodeCore implements NodeLogic {
   public void onLinkDown(int node) {
     raft.onLinkDown(node);
     reader.onLinkDown(node);
-    gateway.onLinkDown(node);
+    gateways.publish(new ToGateway.LinkDown(node));
     if (sequencer() instanceof Sequencer current) {
       current.onLinkDown(node);
     }
   }
 
   @Override
-  public ClientLink.Listener onConnect(ClientLink link) {
-    return gateway.onConnect(link);
+  public List<Gateway> gateways() {
+    return gateways.agents();
   }
 
   @Override
@@ -142,17 +147,19 @@ public final class NodeCore implements NodeLogic {
       tick();
     }
     deliverOwnMessages();
-    raft.applyCommitted();
+    if (!gateways.isBackedUp()) {
+      raft.applyCommitted();
+    }
     do {
       shards.step();
       raft.runWaiters();
       if (sequencer() instanceof Sequencer current) {
         current.step();
       }
-      gateway.step();
       quorumRead.step();
     } while (deliverOwnMessages());
     raft.flush();
+    gateways.publishLogState();
     context.wakeBy(raft.hasWorkDue() ? context.now() : ticking.nextMicros());
     return context.takeWakeTime();
   }
@@ -183,11 +190,14 @@ public final class NodeCore implements NodeLogic {
               notes.nextPage(),
               notes.bytes()));
     }
-    List<NodeStatus.Measure> gauges = new ArrayList<>(gateway.gauges());
+    List<NodeStatus.Measure> gauges = new ArrayList<>(gateways.gauges());
     gauges.addAll(shards.gauges());
+    gauges.add(new NodeStatus.Measure("restoring", ledger.isRestoring() ? 1 : 0));
     gauges.add(new NodeStatus.Measure("unsettled_batches", feed.unsettledBatches()));
     gauges.addAll(context.host().gauges());
-    List<NodeStatus.Measure> counters = new ArrayList<>(context.counters());
+    List<AgentContext> agents = new ArrayList<>(gateways.contexts());
+    agents.add(context);
+    List<NodeStatus.Measure> counters = new ArrayList<>(AgentContext.totals(agents));
     counters.addAll(context.host().counters());
     return new NodeStatus(
         context.node(),
@@ -200,7 +210,7 @@ public final class NodeCore implements NodeLogic {
         placed,
         counters,
         gauges,
-        gateway.contended());
+        gateways.contended());
   }
 
   private boolean isRevoked(int node) {
@@ -239,13 +249,13 @@ public final class NodeCore implements NodeLogic {
     raft.tick();
     reader.tick();
     shards.tick();
-    gateway.tick();
+    gateways.tick();
     checkpointer.tick();
     if (sequencer() instanceof Sequencer current) {
       current.tick();
     }
     if (offering.isDue(context.now()) && announcedReady) {
-      gateway.offerRoom();
+      gateways.offerRoom();
     }
     if (reporting.isDue(context.now())) {
       announceChanges();

@@ -1,6 +1,6 @@
 package dev.keelson.server.gateway;
 
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -34,7 +34,7 @@ final class Admission {
 
   private record Waiter(long arrivedMicros, Consumer<Pass> onAdmitted) {}
 
-  private final Context context;
+  private final AgentContext context;
   private final int least;
 
   /** The room that a quiet gateway has for a sudden burst. */
@@ -52,7 +52,7 @@ final class Admission {
   private final LongArrayList syncMicros = new LongArrayList();
   private int mostPasses;
 
-  Admission(Context context) {
+  Admission(AgentContext context) {
     this.context = context;
     least = context.tuning().leastUpdates();
     burst = 2 * least;

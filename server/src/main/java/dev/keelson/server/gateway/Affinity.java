@@ -2,9 +2,8 @@ package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.gateway.Stager.Part;
-import dev.keelson.server.ledger.Feed;
-import dev.keelson.server.replication.Raft;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -26,16 +25,16 @@ final class Affinity {
   private static final int AGAINST = 3;
   private static final int NODES_TO_SPARE_LEADER = 6;
 
-  private final Context context;
-  private final Raft raft;
-  private final Feed feed;
+  private final AgentContext context;
+  private final CoreLink core;
+  private final LedgerView feed;
   private final Sessions sessions;
   private final Int2IntOpenHashMap referredTo = new Int2IntOpenHashMap();
   private int referred;
 
-  Affinity(Context context, Raft raft, Feed feed, Sessions sessions) {
+  Affinity(AgentContext context, CoreLink core, LedgerView feed, Sessions sessions) {
     this.context = context;
-    this.raft = raft;
+    this.core = core;
     this.feed = feed;
     this.sessions = sessions;
   }
@@ -83,7 +82,7 @@ final class Affinity {
 
   /** With fewer nodes, the others would gain more work than the leader's turns are worth. */
   private boolean sendsWritersAway() {
-    return raft.leader() == context.node()
+    return core.leader() == context.node()
         && feed.ledger().topology().nodes().size() >= NODES_TO_SPARE_LEADER;
   }
 
@@ -92,7 +91,7 @@ final class Affinity {
     Topology topology = feed.ledger().topology();
     int share = 1 + (sessions.all().size() + referred) / topology.nodes().size();
     home.holders()
-        .filter(node -> node != raft.leader())
+        .filter(node -> node != core.leader())
         .filter(node -> sendsWritersAway() || referredTo.get(node) < share)
         .boxed()
         .flatMap(node -> topology.node(node).stream())

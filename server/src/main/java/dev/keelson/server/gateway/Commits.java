@@ -10,9 +10,8 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.gateway.Stager.Part;
-import dev.keelson.server.ledger.Feed;
-import dev.keelson.server.replication.Raft;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
@@ -55,6 +54,8 @@ final class Commits {
   private static final int MAX_PER_SHARD = MAX_IN_FLIGHT * 2 / 3;
   private static final int MAX_PER_SESSION = 256;
 
+  private static final int MAX_REPORTED_CONFLICTS = 1 << 12;
+
   private enum Phase {
     QUEUED,
     STAGING,
@@ -62,12 +63,11 @@ final class Commits {
     ASKED
   }
 
-  private final Context context;
-  private final Raft raft;
-  private final Feed feed;
+  private final AgentContext context;
+  private final CoreLink core;
+  private final LedgerView feed;
   private final Sessions sessions;
   private final Forwarder forwarder;
-  private final Contention contention;
   private final Admission admission;
   private final Stager stager;
   private final Affinity affinity;
@@ -87,25 +87,24 @@ final class Commits {
 
   private final int[] inFlightByShard = new int[Ids.MAX_SHARDS];
 
+  private final LongArrayList conflicts = new LongArrayList();
   private long bytesInFlight;
 
   Commits(
-      Context context,
-      Raft raft,
-      Feed feed,
+      AgentContext context,
+      CoreLink core,
+      LedgerView feed,
       Sessions sessions,
       Forwarder forwarder,
-      Contention contention,
       Admission admission,
       Affinity affinity,
       Previews previews) {
     this.admission = admission;
     this.context = context;
-    this.raft = raft;
+    this.core = core;
     this.feed = feed;
     this.sessions = sessions;
     this.forwarder = forwarder;
-    this.contention = contention;
     this.stager = new Stager(context);
     this.affinity = affinity;
     this.previews = previews;
@@ -113,6 +112,13 @@ final class Commits {
 
   int inFlight() {
     return inFlight.size();
+  }
+
+  /** The objects that commits have lost on since the last call. */
+  long[] takeConflicts() {
+    long[] ids = conflicts.toLongArray();
+    conflicts.clear();
+    return ids;
   }
 
   /** The session that made the commit, if it is one of this gateway's. */
@@ -202,7 +208,9 @@ final class Commits {
   private void answer(Session session, long call, Reply reply) {
     if (reply instanceof Reply.Conflict conflict) {
       context.count(Counter.CONFLICTS);
-      contention.note(conflict.newer());
+      if (conflicts.size() < MAX_REPORTED_CONFLICTS) {
+        conflict.newer().forEach(newer -> conflicts.add(newer.id()));
+      }
       sessions.answer(
           session,
           call,
@@ -302,7 +310,7 @@ final class Commits {
 
     void tick(long now) {
       if (phase == Phase.ASKED) {
-        if (now >= deadlineMicros || (raft.leader() != 0 && raft.term() != askedTerm)) {
+        if (now >= deadlineMicros || (core.leader() != 0 && core.term() != askedTerm)) {
           resolve();
         }
       } else if (phase == Phase.QUEUED) {
@@ -364,7 +372,7 @@ final class Commits {
     private void onCommitResult(CommitResult verdict) {
       end();
       decided.put(key, session);
-      raft.whenApplied(
+      core.whenApplied(
           verdict.index(),
           () -> {
             decided.remove(key);
@@ -373,12 +381,12 @@ final class Commits {
     }
 
     private void ask() {
-      if (raft.leader() == 0) {
+      if (core.leader() == 0) {
         return;
       }
       phase = Phase.ASKED;
-      askedTerm = raft.term();
-      askedNode = raft.leader();
+      askedTerm = core.term();
+      askedNode = core.leader();
       deadlineMicros = context.now() + VERDICT_MICROS + request.reads().pageCount();
       long placements = 0;
       for (Part part : parts) {

@@ -8,9 +8,9 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
-import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.shard.ShardReader;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
@@ -35,8 +35,8 @@ final class Fetches {
   /** About what one answer to a scan holds. */
   private static final int SCAN_PAGES = 40;
 
-  private final Context context;
-  private final Feed feed;
+  private final AgentContext context;
+  private final LedgerView feed;
   private final Sessions sessions;
   private final Values values;
   private final ShardReader reader;
@@ -44,8 +44,8 @@ final class Fetches {
   private final ReadQueue queue;
 
   Fetches(
-      Context context,
-      Feed feed,
+      AgentContext context,
+      LedgerView feed,
       Sessions sessions,
       Values values,
       ShardReader reader,
@@ -169,7 +169,11 @@ final class Fetches {
           && changed(queries.getFirst()) instanceof List<Version> marks
           && !marks.isEmpty()
           && values.filled(marks.getFirst(), Integer.MAX_VALUE).kind() == Version.Kind.WITHHELD) {
-        values.load(marks.getFirst().id(), marks.getFirst().number(), this::plan);
+        values.load(
+            marks.getFirst().id(),
+            marks.getFirst().number(),
+            queries.getFirst().since(),
+            this::plan);
       } else {
         plan();
       }

@@ -2,8 +2,7 @@ package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
-import dev.keelson.server.replication.Raft;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.CommitResult;
 import dev.keelson.server.wire.PeerMessage.Forward;
@@ -18,13 +17,13 @@ final class Forwarder {
   private static final long SILENT_MICROS = 400_000;
   private static final int MAX_IN_FLIGHT = 1 << 15;
 
-  private final Context context;
-  private final Raft raft;
+  private final AgentContext context;
+  private final CoreLink core;
   private final Set<Forwarded> inFlight = new LinkedHashSet<>();
 
-  Forwarder(Context context, Raft raft) {
+  Forwarder(AgentContext context, CoreLink core) {
     this.context = context;
-    this.raft = raft;
+    this.core = core;
   }
 
   boolean isFull() {
@@ -40,8 +39,8 @@ final class Forwarder {
 
   /** Sends something that may be lost at no more cost than a wait. */
   void hint(PeerMessage.ToSequencer message) {
-    if (raft.leader() != 0) {
-      context.send(raft.leader(), message);
+    if (core.leader() != 0) {
+      context.send(core.leader(), message);
     }
   }
 
@@ -79,12 +78,12 @@ final class Forwarder {
     }
 
     void sendIfDue() {
-      if (raft.leader() != 0
-          && (raft.term() != sentTerm || context.now() >= resendMicros)
+      if (core.leader() != 0
+          && (core.term() != sentTerm || context.now() >= resendMicros)
           && !reservesForSilentClient()) {
-        sentTerm = raft.term();
+        sentTerm = core.term();
         resendMicros = context.now() + RESEND_MICROS;
-        context.send(raft.leader(), message);
+        context.send(core.leader(), message);
       }
     }
 
@@ -99,7 +98,7 @@ final class Forwarder {
         resendMicros = context.now();
       } else {
         end();
-        raft.whenApplied(verdict.index(), () -> then.accept(verdict.reply()));
+        core.whenApplied(verdict.index(), () -> then.accept(verdict.reply()));
       }
     }
 

@@ -10,41 +10,47 @@ import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Request.Admin;
 import dev.keelson.protocol.Version;
+import dev.keelson.protocol.Write;
 import dev.keelson.server.host.ClientLink;
+import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.ledger.Decision;
-import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
-import dev.keelson.server.replication.QuorumRead;
-import dev.keelson.server.replication.Raft;
+import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.shard.ShardReader;
-import dev.keelson.server.shard.Shards;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
+import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Principal.Role;
 import dev.keelson.server.wire.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
-import java.util.function.Supplier;
 
-/** Takes workstations' calls, checks who may make them, and hands each to the part that does it. */
-public final class Gateway implements Feed.Listener {
+/**
+ * An agent that serves some of a node's workstations. It takes their calls, checks who may make
+ * them, and hands each to the part that does it. It has its own place in the feed, a little behind
+ * the core's.
+ */
+public final class Gateway implements GatewayLogic, LedgerView.Listener {
   private static final int MAX_SESSIONS = 20_000;
   private static final int MAX_WANTED = 64;
 
-  private final Context context;
-  private final Raft raft;
-  private final Feed feed;
-  private final Supplier<NodeStatus> status;
+  private static final long REPORT_MICROS = 100_000;
+
+  private final GatewayContext context;
+  private final CoreLink core;
+  private final LedgerView feed;
+  private final ShardReader reader;
   private final Values values;
   private final Previews previews;
   private final Sessions sessions;
   private final Forwarder forwarder;
   private final RemotePages remotePages;
   private final Fetches fetches;
-  private final Contention contention = new Contention();
   private final Affinity affinity;
   private final Admission admission;
   private final Commits commits;
@@ -52,38 +58,62 @@ public final class Gateway implements Feed.Listener {
   private final Heartbeats heartbeats;
   private final Revocations revocations;
   private final Period housekeeping = new Period(1_000_000);
-  private final Period fading = new Period(10_000_000);
+  private final Period ticking = new Period(AgentContext.TICK_MICROS);
+  private final Period reporting = new Period(REPORT_MICROS);
+
+  /** The writes of the decisions that are left in the batch that is being applied. */
+  private Iterator<List<Write>> batchWrites = Collections.emptyIterator();
+
   private List<String> announcedGateways = List.of();
   private boolean draining;
 
-  public Gateway(
-      Context context,
-      Raft raft,
-      QuorumRead quorumRead,
-      Feed feed,
-      Shards shards,
-      ShardReader reader,
-      Supplier<NodeStatus> status) {
+  public Gateway(GatewayContext context, Ledger.Image ledger) {
     this.context = context;
-    this.raft = raft;
-    this.feed = feed;
-    this.status = status;
-    this.values = new Values(context, shards, reader);
+    this.core = new CoreLink(context, context.core);
+    this.feed = new LedgerView(context.tuning().rememberedChanges());
+    feed.skipTo(new Ledger(ledger));
+    this.reader = new ShardReader(context, feed);
+    this.values = new Values(context, feed, reader);
     this.previews = new Previews(context, feed, values);
     this.sessions = new Sessions(context, feed, values);
     this.revocations = new Revocations(feed, sessions);
-    this.forwarder = new Forwarder(context, raft);
-    this.remotePages = new RemotePages(feed, shards, context.tuning().valueCacheBytes());
+    this.forwarder = new Forwarder(context, core);
+    this.remotePages = new RemotePages(feed, context.node(), context.tuning().valueCacheBytes());
     this.fetches = new Fetches(context, feed, sessions, values, reader, remotePages);
-    this.affinity = new Affinity(context, raft, feed, sessions);
+    this.affinity = new Affinity(context, core, feed, sessions);
     this.admission = new Admission(context);
     this.commits =
-        new Commits(
-            context, raft, feed, sessions, forwarder, contention, admission, affinity, previews);
-    this.readIndex = new ReadIndex(context, quorumRead, sessions, admission::onSynced);
+        new Commits(context, core, feed, sessions, forwarder, admission, affinity, previews);
+    this.readIndex = new ReadIndex(context, core, sessions, admission::onSynced);
     this.heartbeats = new Heartbeats(context, feed, sessions, forwarder);
+    feed.subscribe(this);
   }
 
+  /** Takes a message from the core. */
+  public void onMessage(ToGateway message) {
+    switch (message) {
+      case ToGateway.Applied(Batch batch, List<List<Write>> writes) -> {
+        batchWrites = writes.iterator();
+        feed.apply(batch);
+        AgentContext.check(!batchWrites.hasNext(), "each decision comes with its writes");
+      }
+      case ToGateway.Restored(Ledger.Image ledger) -> feed.skipTo(new Ledger(ledger));
+      case ToGateway.LogState state -> core.onLogState(state);
+      case ToGateway.Present(long ticket) -> core.onPresent(ticket);
+      case ToGateway.Received(int from, PeerMessage received) -> onReceived(from, received);
+      case ToGateway.LinkDown(int node) -> {
+        reader.onLinkDown(node);
+        commits.onLinkDown(node);
+      }
+    }
+  }
+
+  @Override
+  public boolean isBackedUp() {
+    return context.core.isFull();
+  }
+
+  @Override
   public ClientLink.Listener onConnect(ClientLink link) {
     Session session = sessions.connect(link);
     return new ClientLink.Listener() {
@@ -112,7 +142,7 @@ public final class Gateway implements Feed.Listener {
   public void onDecision(Decision decision) {
     revocations.catchUp();
     previews.onDecision(decision);
-    sessions.onDecision(decision, commits.writerOf(decision.commit()));
+    sessions.onDecision(decision, batchWrites.next(), commits.writerOf(decision.commit()));
   }
 
   @Override
@@ -149,39 +179,41 @@ public final class Gateway implements Feed.Listener {
     sessions.closeAll(session -> session.open && !session.operator, Counter.SESSIONS_DROPPED);
   }
 
-  public void onLinkDown(int node) {
-    commits.onLinkDown(node);
-  }
-
-  public void onStaged(int from, PeerMessage.StageResult result) {
-    commits.onStaged(from, result);
-  }
-
-  /** Tells the sequencer how busy this gateway is, which lets it send more workstations here. */
-  public void offerRoom() {
-    if (!draining) {
-      forwarder.hint(new PeerMessage.LoadReport(sessions.all().size()));
+  @Override
+  public long step() {
+    if (ticking.isDue(context.now())) {
+      tick();
     }
-  }
-
-  public void onPreview(PeerMessage.Preview preview) {
-    previews.onPreview(preview);
-  }
-
-  public void onShed(PeerMessage.Shed shed) {
-    affinity.shed(shed.toNode(), shed.sessions());
-  }
-
-  public void step() {
     revocations.catchUp();
+    core.runWaiters();
     commits.step();
     admission.step();
     sessions.step();
     fetches.step();
     values.step();
+    core.flush();
+    context.wakeBy(ticking.nextMicros());
+    return context.takeWakeTime();
   }
 
-  public void tick() {
+  /** What the node's status shows of this gateway. */
+  public ToCore.Report takeReport() {
+    return new ToCore.Report(sessions.all().size(), gauges(), commits.takeConflicts());
+  }
+
+  private void onReceived(int from, PeerMessage message) {
+    switch (message) {
+      case PeerMessage.StageResult staged -> commits.onStaged(from, staged);
+      case PeerMessage.Result result -> context.onResult(from, result);
+      case PeerMessage.Preview preview -> previews.onPreview(preview);
+      case PeerMessage.Shed shed -> affinity.shed(shed.toNode(), shed.sessions());
+      default -> throw new IllegalStateException("A gateway was sent " + message.getClass());
+    }
+  }
+
+  private void tick() {
+    reader.tick();
+    values.tick();
     long now = context.now();
     sessions.tick();
     previews.tick();
@@ -194,23 +226,18 @@ public final class Gateway implements Feed.Listener {
       revocations.endSessions();
       heartbeats.renewPins();
     }
-    if (fading.isDue(now)) {
-      contention.fade();
+    if (reporting.isDue(now)) {
+      context.core.send(takeReport());
     }
   }
 
-  public List<NodeStatus.Contended> contended() {
-    return contention.worst(feed.ledger());
-  }
-
-  public List<NodeStatus.Measure> gauges() {
+  private List<NodeStatus.Measure> gauges() {
     return List.of(
         new NodeStatus.Measure(
             "sessions", sessions.all().stream().filter(session -> session.open).count()),
         new NodeStatus.Measure("interest_bytes", sessions.interest().bytes()),
         new NodeStatus.Measure("value_cache_bytes", values.bytes() + remotePages.bytes()),
         new NodeStatus.Measure("commits_in_flight", commits.inFlight()),
-        new NodeStatus.Measure("restoring", feed.ledger().isRestoring() ? 1 : 0),
         new NodeStatus.Measure("update_limit", admission.limit()));
   }
 
@@ -254,16 +281,13 @@ public final class Gateway implements Feed.Listener {
 
   private void serve(Session session, long call, Request request) {
     switch (request) {
-      case Admin.Status _ -> sessions.answer(session, call, new Reply.Status(status.get()));
+      case Admin.Status _ -> {
+        context.core.send(takeReport());
+        core.ask(ToCore.AskStatus::new, reply -> sessions.answer(session, call, reply));
+      }
       case Admin.RevokedNodes _ -> sessions.answer(session, call, revocations.nodes());
       case Admin.Vouch _ ->
-          sessions.answer(
-              session,
-              call,
-              raft.vouch()
-                  ? Reply.DONE
-                  : new Reply.Refused(
-                      Reason.INVALID, "This node's disk is empty, so nobody can vouch for it"));
+          core.ask(ToCore.Vouch::new, reply -> sessions.answer(session, call, reply));
       case Request.Open open when !session.open -> open(session, call, open);
       case Request.Describe _ when session.open -> sessions.answer(session, call, describe());
       case Request.Sync sync when session.open -> sync(session, call, sync);

@@ -5,8 +5,8 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
-import dev.keelson.server.ledger.Feed;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.wire.PeerMessage;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
@@ -19,14 +19,14 @@ final class Heartbeats {
   private static final long RENEW_MICROS = 250_000;
   private static final int NO_RELAY = -1;
 
-  private final Context context;
-  private final Feed feed;
+  private final AgentContext context;
+  private final LedgerView feed;
   private final Sessions sessions;
   private final Forwarder forwarder;
   private final LongOpenHashSet announcedPins = new LongOpenHashSet();
   private int relayTurn;
 
-  Heartbeats(Context context, Feed feed, Sessions sessions, Forwarder forwarder) {
+  Heartbeats(AgentContext context, LedgerView feed, Sessions sessions, Forwarder forwarder) {
     this.context = context;
     this.feed = feed;
     this.sessions = sessions;

@@ -5,8 +5,8 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.Decision;
-import dev.keelson.server.ledger.Feed;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.PeerMessage;
@@ -35,8 +35,8 @@ final class Previews {
 
   private static final long PERIOD_MICROS = 200_000;
 
-  private final Context context;
-  private final Feed feed;
+  private final AgentContext context;
+  private final LedgerView feed;
   private final Values values;
   private final Long2ObjectLinkedOpenHashMap<List<Write>> byStageKey =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -48,7 +48,7 @@ final class Previews {
   private long periodNumber;
   private long recentNumber;
 
-  Previews(Context context, Feed feed, Values values) {
+  Previews(AgentContext context, LedgerView feed, Values values) {
     this.context = context;
     this.feed = feed;
     this.values = values;

@@ -1,7 +1,6 @@
 package dev.keelson.server.gateway;
 
-import dev.keelson.server.replication.QuorumRead;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
 import java.util.function.LongConsumer;
@@ -16,8 +15,8 @@ final class ReadIndex {
   /** The same while it hears the voters, who may just be holding an election. */
   private static final long STALLED_MICROS = 1_000_000;
 
-  private final Context context;
-  private final QuorumRead quorumRead;
+  private final AgentContext context;
+  private final CoreLink core;
   private final Sessions sessions;
 
   /** Hears how many microseconds each wait for the present took. */
@@ -28,10 +27,10 @@ final class ReadIndex {
   /** When the unanswered probe was sent, or never. */
   private long probeMicros = Long.MAX_VALUE;
 
-  ReadIndex(Context context, QuorumRead quorumRead, Sessions sessions, LongConsumer onSynced) {
+  ReadIndex(AgentContext context, CoreLink core, Sessions sessions, LongConsumer onSynced) {
     this.onSynced = onSynced;
     this.context = context;
-    this.quorumRead = quorumRead;
+    this.core = core;
     this.sessions = sessions;
   }
 
@@ -64,7 +63,7 @@ final class ReadIndex {
 
   private void timeWait(Runnable task) {
     long startMicros = context.now();
-    quorumRead.whenPresent(
+    core.whenPresent(
         () -> {
           onSynced.accept(context.now() - startMicros);
           task.run();
@@ -73,6 +72,6 @@ final class ReadIndex {
 
   private boolean isStalled(long now) {
     return probeMicros < now - CUT_OFF_MICROS
-        && (probeMicros < now - STALLED_MICROS || quorumRead.isCutOff());
+        && (probeMicros < now - STALLED_MICROS || core.isCutOff());
   }
 }

@@ -1,6 +1,6 @@
 package dev.keelson.server.gateway;
 
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.AgentContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +49,7 @@ final class ReadQueue {
     }
   }
 
-  private final Context context;
+  private final AgentContext context;
   private final ArrayDeque<Read> modest = new ArrayDeque<>();
   private final ArrayDeque<Read> greedy = new ArrayDeque<>();
   private final List<Read> window = new ArrayList<>();
@@ -57,7 +57,7 @@ final class ReadQueue {
   private int passes;
   private int reads;
 
-  ReadQueue(Context context) {
+  ReadQueue(AgentContext context) {
     this.context = context;
   }
 

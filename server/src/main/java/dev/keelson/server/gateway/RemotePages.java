@@ -4,8 +4,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.ledger.ChangeLog;
-import dev.keelson.server.ledger.Feed;
-import dev.keelson.server.shard.Shards;
+import dev.keelson.server.ledger.LedgerView;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,15 +20,15 @@ final class RemotePages {
 
   private record Copy(long snapshot, List<Version> versions, long bytes) {}
 
-  private final Feed feed;
-  private final Shards shards;
+  private final LedgerView feed;
+  private final int node;
   private final long capacityBytes;
   private final Long2ObjectLinkedOpenHashMap<Copy> leastRecentFirst =
       new Long2ObjectLinkedOpenHashMap<>();
   private long bytes;
 
-  RemotePages(Feed feed, Shards shards, long capacityBytes) {
-    this.shards = shards;
+  RemotePages(LedgerView feed, int node, long capacityBytes) {
+    this.node = node;
     this.feed = feed;
     this.capacityBytes = capacityBytes;
   }
@@ -60,7 +59,8 @@ final class RemotePages {
 
   /** Keeps a replica's answer, if it is the whole page with all its values. */
   void offer(PageQuery query, long snapshot, List<Version> versions) {
-    if (!query.wantsWholePage() || shards.hosts(Ids.shardOfPage(query.page()))) {
+    if (!query.wantsWholePage()
+        || feed.ledger().topology().places(Ids.shardOfPage(query.page()), node)) {
       return;
     }
     long size = OVERHEAD_BYTES;

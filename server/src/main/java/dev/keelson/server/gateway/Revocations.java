@@ -2,12 +2,12 @@ package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Reply;
-import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.ledger.LedgerView;
 import java.util.List;
 
 /** Ends the sessions of revoked names, and tells the others which nodes not to trust. */
 final class Revocations {
-  private final Feed feed;
+  private final LedgerView feed;
   private final Sessions sessions;
 
   /** How many names were revoked at the last look. No revocation is ever undone. */
@@ -15,7 +15,7 @@ final class Revocations {
 
   private Reply.RevokedNodes nodes = new Reply.RevokedNodes(List.of());
 
-  Revocations(Feed feed, Sessions sessions) {
+  Revocations(LedgerView feed, Sessions sessions) {
     this.feed = feed;
     this.sessions = sessions;
   }

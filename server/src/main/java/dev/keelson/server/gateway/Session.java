@@ -2,7 +2,7 @@ package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.server.host.ClientLink;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,10 @@ final class Session {
   final ArrayDeque<Admission.Pass> passes = new ArrayDeque<>(1);
 
   /** By object, the newest change that it has not been told of; null for none. */
-  @Nullable Long2LongOpenHashMap pending;
+  @Nullable Long2ObjectOpenHashMap<Sessions.Change> pending;
+
+  /** The size of the values among those. */
+  int pendingBytes;
 
   /**
    * The shard that it seems to work in or -1, how strongly so, and whether it has been referred.

@@ -7,19 +7,21 @@ import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Version;
+import dev.keelson.protocol.Write;
 import dev.keelson.server.host.ClientLink;
 import dev.keelson.server.ledger.Decision;
-import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -36,13 +38,19 @@ final class Sessions {
   private static final long ACTIVE_MICROS = 2_000_000;
   private static final long LEASE_MICROS = Limits.SESSION_LEASE_MILLIS * 1000;
 
-  // A pending change is its commit number, shifted, and these.
-  private static final int FLAG_BITS = 2;
-  private static final long DELETED = 1;
-  private static final long OWN = 2;
+  /**
+   * A change that waits to be told, shared by all the sessions that it waits for.
+   *
+   * @param own whether the session made it, and so needs no value
+   */
+  record Change(Version version, int valueBytes, boolean own) {
+    Change(Version version, boolean own) {
+      this(version, version.bytes().length, own);
+    }
+  }
 
-  private final Context context;
-  private final Feed feed;
+  private final AgentContext context;
+  private final LedgerView feed;
   private final Values values;
   private final Int2ObjectLinkedOpenHashMap<Session> byNumber = new Int2ObjectLinkedOpenHashMap<>();
   private final Interest interest;
@@ -55,11 +63,16 @@ final class Sessions {
   /** The most pending changes, and the most watched pages, of all sessions together. */
   private final long capacity;
 
+  /** The sessions that track the page whose changes are being told. */
+  private final List<Session> holders = new ArrayList<>();
+
+  private final Consumer<Session> addHolder = holders::add;
   private long pendingChanges;
+  private long pendingBytes;
   private long watchedPages;
   private int lastNumber;
 
-  Sessions(Context context, Feed feed, Values values) {
+  Sessions(AgentContext context, LedgerView feed, Values values) {
     this.context = context;
     this.feed = feed;
     this.values = values;
@@ -114,23 +127,32 @@ final class Sessions {
     }
   }
 
-  /** Tells the holders of a commit's pages, except that its writer needs no values. */
-  void onDecision(Decision decision, @Nullable Session writer) {
-    long activeSince = context.now() - ACTIVE_MICROS;
+  /**
+   * Tells the holders of a commit's pages, except that its writer needs no values.
+   *
+   * @param writes those of the commit's writes that are at hand, in ascending order of id
+   */
+  void onDecision(Decision decision, List<Write> writes, @Nullable Session writer) {
+    long page = -1;
+    int next = 0;
     for (long id : decision.commit().written()) {
-      interest.forEachHolder(
-          Ids.page(id),
-          session -> {
-            boolean own = session.equals(writer);
-            note(session, id, decision.number() << FLAG_BITS | (own ? OWN : 0));
-            if (!own && (session.activeMicros > activeSince || session.pushDue)) {
-              values.prefetch(id, decision.number());
-            }
-          });
+      if (Ids.page(id) != page) {
+        page = Ids.page(id);
+        holders.clear();
+        interest.forEachHolder(page, addHolder);
+      }
+      while (next < writes.size() && writes.get(next).id() < id) {
+        next++;
+      }
+      if (!holders.isEmpty()) {
+        boolean atHand = next < writes.size() && writes.get(next).id() == id;
+        tellHolders(id, decision.number(), atHand ? writes.get(next).value() : null, writer);
+      }
     }
+    holders.clear();
     for (long id : decision.commit().deleted()) {
-      interest.forEachHolder(
-          Ids.page(id), session -> note(session, id, decision.number() << FLAG_BITS | DELETED));
+      Change deletion = new Change(Version.deleted(id, decision.number()), false);
+      interest.forEachHolder(Ids.page(id), session -> note(session, deletion));
     }
   }
 
@@ -188,11 +210,44 @@ final class Sessions {
     closeAll(session -> session.heardMicros < since, Counter.SESSIONS_LAPSED);
   }
 
-  private void note(Session session, long id, long change) {
-    if (session.pending == null) {
-      session.pending = new Long2LongOpenHashMap(8);
+  private void tellHolders(
+      long id, long number, byte @Nullable [] value, @Nullable Session writer) {
+    Change bare = new Change(Version.withheld(id, number), false);
+    Change full = bare;
+    if (value != null) {
+      values.offerIfHot(id, number, value);
+      if (value.length <= Limits.SMALL_OBJECT_BYTES
+          && pendingBytes < context.tuning().valueCacheBytes()) {
+        full = new Change(Version.value(id, number, value), false);
+      }
     }
-    if (session.pending.put(id, change) == 0) {
+    boolean awaited = false;
+    long activeSince = value == null ? context.now() - ACTIVE_MICROS : Long.MAX_VALUE;
+    for (Session session : holders) {
+      if (session.equals(writer)) {
+        note(session, new Change(bare.version, true));
+      } else {
+        note(session, session.pendingBytes < 2 * PUSHED_BYTES_PER_ANSWER ? full : bare);
+        awaited |= session.activeMicros > activeSince || session.pushDue;
+      }
+    }
+    if (value == null && awaited) {
+      values.prefetch(id, number);
+    }
+  }
+
+  private void note(Session session, Change change) {
+    long id = change.version.id();
+    if (session.closed) {
+      return;
+    } else if (session.pending == null) {
+      session.pending = new Long2ObjectOpenHashMap<>(12);
+    }
+    Change replaced = session.pending.put(id, change);
+    int moreBytes = change.valueBytes - (replaced == null ? 0 : replaced.valueBytes);
+    session.pendingBytes += moreBytes;
+    pendingBytes += moreBytes;
+    if (replaced == null) {
       int size = session.pending.size();
       // No push can leave in the middle of a commit. The client checks its cache in a new session.
       if (++pendingChanges > capacity && size > capacity / byNumber.size()) {
@@ -217,6 +272,8 @@ final class Sessions {
 
   private void clearPending(Session session) {
     pendingChanges -= session.pending == null ? 0 : session.pending.size();
+    pendingBytes -= session.pendingBytes;
+    session.pendingBytes = 0;
     session.pending = null;
   }
 
@@ -244,27 +301,30 @@ final class Sessions {
   }
 
   private List<Version> takePending(Session session, int valueBytes, LongPredicate wanted) {
-    Long2LongOpenHashMap pending = session.pending;
+    Long2ObjectOpenHashMap<Change> pending = session.pending;
     if (pending == null) {
       return List.of();
     }
     clearPending(session);
     List<Version> versions = new ArrayList<>(pending.size());
-    for (var changes = pending.long2LongEntrySet().fastIterator(); changes.hasNext(); ) {
-      var change = changes.next();
-      long id = change.getLongKey();
-      Version version =
-          Version.mark(
-              id, change.getLongValue() >>> FLAG_BITS, (change.getLongValue() & DELETED) != 0);
-      if ((change.getLongValue() & OWN) == 0 && valueBytes > 0) {
+    for (Change change : pending.values()) {
+      Version version = change.version;
+      long id = version.id();
+      boolean small =
+          version.kind() == Version.Kind.VALUE && change.valueBytes <= Values.PUSHED_BYTES;
+      if (valueBytes <= 0 || change.own) {
+        version = Version.mark(id, version.number(), version.kind() == Version.Kind.DELETED);
+      } else if (!small) {
+        int longest =
+            session.watched.contains(id) || wanted.test(id)
+                ? Limits.SMALL_OBJECT_BYTES
+                : Values.PUSHED_BYTES;
         version =
-            values.filled(
-                version,
-                session.watched.contains(id) || wanted.test(id)
-                    ? Limits.SMALL_OBJECT_BYTES
-                    : Values.PUSHED_BYTES);
-        valueBytes -= version.bytes().length;
+            change.valueBytes > longest
+                ? Version.withheld(id, version.number())
+                : values.filled(version, longest);
       }
+      valueBytes -= version.bytes().length;
       versions.add(version);
     }
     context.count(Counter.CHANGES_SENT, versions.size());

@@ -3,7 +3,7 @@ package dev.keelson.server.gateway;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.Ledger;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.StageResult;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * answering, since nobody is in a hurry for them and a repair would cost as much again.
  */
 final class Stager {
-  private final Context context;
+  private final AgentContext context;
 
   /** By node, its window for small writes and its window for bulk. */
   private final Int2ObjectOpenHashMap<StageWindow[]> windows = new Int2ObjectOpenHashMap<>();
@@ -175,7 +175,7 @@ final class Stager {
     }
   }
 
-  Stager(Context context) {
+  Stager(AgentContext context) {
     this.context = context;
   }
 

@@ -3,10 +3,11 @@ package dev.keelson.server.gateway;
 import dev.keelson.protocol.Delta;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
+import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.shard.ShardReader;
-import dev.keelson.server.shard.Shards;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
+import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.PeerMessage.Exactly;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,8 +19,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The values of recent versions that the gateway has at hand: in this node's own replicas, or in a
- * cache that reads each version from its shard once, however many workstations want it.
+ * A gateway's cache of the recent versions that many workstations may want: those of hot objects,
+ * and those from other nodes' shards. It reads each from its shard once at most.
  */
 final class Values {
   /** Up to this size a changed value is sent unasked. Above it, a delta is worth trying. */
@@ -28,22 +29,31 @@ final class Values {
   private static final int ENTRY_BYTES = 128;
   private static final int MAX_LOADING = 1 << 16;
   private static final int LOAD_IDS = 1024;
+
+  /** An object that changes twice within one to two such periods is hot. */
+  private static final long HOT_MICROS = 2_000_000;
+
   private static final byte[] NO_DELTA = {};
 
   /** A value or, with a base, the delta to it from that version. */
   private record Key(long id, long number, long base) {}
 
-  private final Context context;
-  private final Shards shards;
+  private final AgentContext context;
+  private final LedgerView feed;
   private final ShardReader reader;
   private final LinkedHashMap<Key, byte[]> cache = new LinkedHashMap<>();
   private final Map<Key, List<Runnable>> loading = new HashMap<>();
   private final Map<Integer, List<Key>> unsent = new TreeMap<>();
+  private final Period period = new Period(HOT_MICROS);
   private long bytes;
 
-  Values(Context context, Shards shards, ShardReader reader) {
+  // The commit numbers at which this period and the last began.
+  private long periodNumber;
+  private long recentNumber;
+
+  Values(AgentContext context, LedgerView feed, ShardReader reader) {
     this.context = context;
-    this.shards = shards;
+    this.feed = feed;
     this.reader = reader;
   }
 
@@ -53,18 +63,7 @@ final class Values {
 
   /** The version's value, if it is at hand and no longer than this. */
   byte @Nullable [] peek(long id, long number, int longest) {
-    byte[] value = shards.peek(id, number, Math.min(longest, PUSHED_BYTES));
-    if (value != null) {
-      return value;
-    }
-    Key key = new Key(id, number, 0);
-    value = cache.get(key);
-    if (value == null && longest > PUSHED_BYTES) {
-      value = shards.peek(id, number, longest);
-      if (value != null) {
-        keepValue(key, value);
-      }
-    }
+    byte[] value = cache.get(new Key(id, number, 0));
     return value != null && value.length <= longest ? value : null;
   }
 
@@ -96,7 +95,7 @@ final class Values {
 
   /** Starts to read a version from another node, since a workstation will soon want it. */
   void prefetch(long id, long number) {
-    if (!shards.hosts(Ids.shard(id)) && loading.size() < MAX_LOADING) {
+    if (!isLocal(id) && loading.size() < MAX_LOADING) {
       Key key = new Key(id, number, 0);
       if (!cache.containsKey(key)) {
         waitersFor(key);
@@ -109,9 +108,34 @@ final class Values {
     keep(new Key(id, number, 0), value);
   }
 
-  /** Reads a version into the cache, and runs the task when that has worked or failed. */
-  void load(long id, long number, Runnable then) {
+  /** Takes a value that was committed on this node's replicas, if it is large and hot. */
+  void offerIfHot(long id, long number, byte[] value) {
+    if (value.length > PUSHED_BYTES
+        && feed.changes()
+                .newest(Ids.page(id), Ids.bit(id), recentNumber, number - 1, new ArrayList<>(1))
+            != 0) {
+      offer(id, number, value);
+    }
+  }
+
+  /**
+   * Reads a version into the cache, and runs the task when that has worked or failed.
+   *
+   * @param heldNumber the version that a delta would start from, or 0
+   */
+  void load(long id, long number, long heldNumber, Runnable then) {
+    Key base = new Key(id, heldNumber, 0);
+    if (heldNumber != 0 && isLocal(id) && !cache.containsKey(base)) {
+      waitersFor(base);
+    }
     waitersFor(new Key(id, number, 0)).add(then);
+  }
+
+  void tick() {
+    if (period.isDue(context.now())) {
+      recentNumber = periodNumber;
+      periodNumber = feed.ledger().commitNumber();
+    }
   }
 
   /** Sends the step's loads, together by shard. */
@@ -123,6 +147,10 @@ final class Values {
           }
         });
     unsent.clear();
+  }
+
+  private boolean isLocal(long id) {
+    return feed.ledger().topology().places(Ids.shard(id), context.node());
   }
 
   private void send(int shard, List<Key> keys) {

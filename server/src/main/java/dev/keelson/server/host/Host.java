@@ -8,12 +8,15 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
-/** What a node's logic may do to the world. Every call comes from its one thread and is quick. */
+/** What a node's core may do to the world. Every call comes from its thread and is quick. */
 public interface Host {
-  /** Monotonic time. It decides when to stop waiting, never what is right. */
+  /** Monotonic time. It decides when to stop waiting, never what is right. Any agent may ask. */
   long nowMicros();
 
   RandomGenerator random();
+
+  /** A mailbox for one sender. The receiver runs as part of the agent with this number. */
+  <T> Mailbox<T> mailbox(int agent, Consumer<T> receiver);
 
   /**
    * Queues a message to another node, to leave after the current {@link NodeLogic#step}. It may be

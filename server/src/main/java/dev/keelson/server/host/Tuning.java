@@ -17,6 +17,7 @@ import dev.keelson.protocol.Limits;
  * @param shardBytes a shard's soft size cap
  * @param deadNodeMicros the silence after which a node's replicas are rebuilt on others
  * @param leastUpdates how many updates a gateway lets run at once, however slow the cluster is
+ * @param gateways how many gateway agents the node has
  */
 public record Tuning(
     long checkpointBytes,
@@ -29,10 +30,21 @@ public record Tuning(
     long valueCacheBytes,
     long shardBytes,
     long deadNodeMicros,
-    int leastUpdates) {
+    int leastUpdates,
+    int gateways) {
+  /** More would only wait for the core. */
+  private static final int MAX_GATEWAYS = 4;
 
-  /** The defaults for a node with this much heap. */
+  /** Each gateway needs room for the largest request and the largest answers. */
+  private static final long HEAP_BYTES_PER_GATEWAY = 1L << 30;
+
+  /** The defaults for a node with this much heap, and one gateway. */
   public static Tuning forHeap(long heapBytes) {
+    return forMachine(heapBytes, 1);
+  }
+
+  /** The defaults for a node with this much heap and this many cores. */
+  public static Tuning forMachine(long heapBytes, int cores) {
     return new Tuning(
         Math.min(256L << 20, heapBytes / 24),
         30_000_000,
@@ -44,7 +56,26 @@ public record Tuning(
         heapBytes / 32,
         8L << 30,
         300_000_000,
-        64);
+        64,
+        Math.clamp(Math.min(cores / 2, heapBytes / HEAP_BYTES_PER_GATEWAY), 1, MAX_GATEWAYS));
+  }
+
+  /** One gateway's share. What bounds only a burst is cut less than what is always in use. */
+  public Tuning forOneGateway() {
+    int halves = Math.max(1, gateways / 2);
+    return new Tuning(
+        checkpointBytes,
+        checkpointMicros,
+        historyBytes,
+        historyMicros,
+        Integer.highestOneBit(rememberedChanges / halves),
+        retainedLogBytes,
+        stagedBytes / gateways,
+        valueCacheBytes / halves,
+        shardBytes,
+        deadNodeMicros,
+        Math.ceilDiv(leastUpdates, halves),
+        gateways);
   }
 
   /** Room for three of the largest transactions, or on a small heap for one and a half. */

@@ -2,16 +2,19 @@ package dev.keelson.server.node;
 
 import dev.keelson.server.core.Genesis;
 import dev.keelson.server.core.NodeCore;
+import dev.keelson.server.host.Agent;
 import dev.keelson.server.host.Host;
 import dev.keelson.server.host.NodeLogic;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.node.disk.Disk;
 import dev.keelson.server.node.disk.UnusableFolderException;
+import dev.keelson.server.node.loop.Scheduler;
+import dev.keelson.server.node.loop.Threading;
 import dev.keelson.server.node.net.Addresses;
-import dev.keelson.server.node.net.Loop;
 import dev.keelson.server.node.net.Network;
 import dev.keelson.server.node.net.Tls;
+import dev.keelson.server.node.net.Transport;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.WalRecord;
@@ -36,7 +39,7 @@ public final class Node implements AutoCloseable {
 
   private final NodeConfig config;
   private final Thread thread;
-  private final Loop loop;
+  private final Scheduler scheduler;
   private final CompletableFuture<Boolean> started = new CompletableFuture<>();
 
   /** The first reason to stop: a failure, or nothing if the node was closed. */
@@ -44,7 +47,8 @@ public final class Node implements AutoCloseable {
 
   private final CompletableFuture<Optional<Throwable>> stopped = new CompletableFuture<>();
 
-  private Node(NodeConfig config, BiFunction<Host, Recovered, NodeLogic> logic) {
+  private Node(
+      NodeConfig config, Threading threading, BiFunction<Host, Recovered, NodeLogic> logic) {
     this.config = config;
     Network.Settings port = portOf(config);
     thread =
@@ -52,7 +56,7 @@ public final class Node implements AutoCloseable {
             .name("keelson-node-" + config.node())
             .daemon(false)
             .unstarted(() -> live(port, logic));
-    loop = new Loop(thread);
+    scheduler = new Scheduler(thread, Transport.handlers(), threading, this::halt);
   }
 
   /**
@@ -85,16 +89,21 @@ public final class Node implements AutoCloseable {
    * @throws StartupException if its settings, credentials, folder or port do not allow that
    */
   public static Node start(NodeConfig config) {
-    return start(config, Tuning.forHeap(Runtime.getRuntime().maxMemory()));
+    Runtime runtime = Runtime.getRuntime();
+    return start(config, Tuning.forMachine(runtime.maxMemory(), runtime.availableProcessors()));
   }
 
   /** Like {@link #start(NodeConfig)}, for a node that does not have the heap to itself. */
   public static Node start(NodeConfig config, Tuning tuning) {
-    return start(config, (host, disk) -> new NodeCore(config.node(), tuning, host, disk));
+    return start(
+        config,
+        Threading.ofThisProcess(),
+        (host, disk) -> new NodeCore(config.node(), tuning, host, disk));
   }
 
-  static Node start(NodeConfig config, BiFunction<Host, Recovered, NodeLogic> logic) {
-    Node node = new Node(config, logic);
+  static Node start(
+      NodeConfig config, Threading threading, BiFunction<Host, Recovered, NodeLogic> logic) {
+    Node node = new Node(config, threading, logic);
     node.thread.start();
     if (!node.started.join()) {
       throw cannotStart(config, node.awaitStop().orElseThrow());
@@ -115,17 +124,17 @@ public final class Node implements AutoCloseable {
   }
 
   private void live(Network.Settings port, BiFunction<Host, Recovered, NodeLogic> logic) {
-    try (RealHost host = new RealHost(folderOf(config), port, loop, this::halt)) {
+    try (RealHost host = new RealHost(folderOf(config), port, scheduler, this::halt)) {
       host.start(logic);
       LOG.info("Node {} is listening on {}", config.node(), config.listen());
       started.complete(true);
-      host.run(() -> !stopping.isDone());
+      scheduler.run(() -> !stopping.isDone());
     } catch (Throwable e) {
       halt(e);
     } finally {
       started.complete(false);
       stopped.complete(stopping.getNow(Optional.empty()));
-      loop.stop();
+      scheduler.stop();
     }
   }
 
@@ -142,7 +151,7 @@ public final class Node implements AutoCloseable {
 
   private boolean stop(Optional<Throwable> reason) {
     boolean first = stopping.complete(reason);
-    loop.submit(() -> {});
+    scheduler.runner(Agent.CORE).submit(() -> {});
     return first;
   }
 

@@ -1,13 +1,17 @@
 package dev.keelson.server.node;
 
 import dev.keelson.protocol.NodeStatus.Measure;
+import dev.keelson.server.host.Agent;
 import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.host.Host;
+import dev.keelson.server.host.Mailbox;
 import dev.keelson.server.host.NodeLogic;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.node.disk.Disk;
-import dev.keelson.server.node.net.Loop;
+import dev.keelson.server.node.loop.AgentRunner;
+import dev.keelson.server.node.loop.Scheduler;
 import dev.keelson.server.node.net.Network;
 import dev.keelson.server.node.web.ClusterHealth;
 import dev.keelson.server.node.web.Site;
@@ -25,24 +29,19 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The host of a real node. It belongs to the logic's thread, whose every turn polls the sockets,
- * delivers the events, calls {@link NodeLogic#step}, and then flushes the log and the sockets.
- */
+/** The host of a real node. Only its clock may be used by any agent but the core. */
 final class RealHost implements Host, Closeable {
-  private static final long MAX_SLEEP_MICROS = 1_000_000;
   private static final long IDENTITY_CHECK_MICROS = 250_000;
 
-  private final long startNanos = System.nanoTime();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-  private final Loop loop;
+  private final Scheduler scheduler;
+  private final AgentRunner core;
   private final Consumer<Throwable> halt;
   private final boolean usesTls;
   private final ClusterHealth health;
@@ -55,14 +54,16 @@ final class RealHost implements Host, Closeable {
   private long nextIdentityCheckMicros;
 
   /** Opens the data folder. {@code halt} hears of other threads' fatal failures. */
-  RealHost(Disk.Settings folder, Network.Settings port, Loop loop, Consumer<Throwable> halt)
+  RealHost(
+      Disk.Settings folder, Network.Settings port, Scheduler scheduler, Consumer<Throwable> halt)
       throws IOException {
-    this.loop = loop;
+    this.scheduler = scheduler;
+    core = scheduler.runner(Agent.CORE);
     this.halt = halt;
     usesTls = port.tls() != null;
     health = new ClusterHealth(port);
-    disk = Disk.open(folder, ticket -> loop.submit(() -> logic().onDurable(ticket)), halt);
-    network = new Network(port, loop, this::logic);
+    disk = Disk.open(folder, ticket -> core.submit(() -> logic().onDurable(ticket)), halt);
+    network = new Network(port, core, this::logic);
     readers =
         Executors.newFixedThreadPool(
             Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 16),
@@ -72,23 +73,22 @@ final class RealHost implements Host, Closeable {
   /** Has the logic recover from the disk, and then opens the port. */
   void start(BiFunction<Host, Recovered, NodeLogic> factory) throws IOException {
     logic = factory.apply(this, disk.recovered());
+    core.start(logic, this::flush);
+    List<? extends GatewayLogic> gateways = logic.gateways();
+    for (int i = 0; i < gateways.size(); i++) {
+      network.addGateway(scheduler.runner(i + 1), gateways.get(i), gateways.size());
+    }
     network.listen(this::serveWeb);
   }
 
-  /** Takes turns for as long as the node is running. */
-  void run(BooleanSupplier running) {
-    while (running.getAsBoolean()) {
-      long dueMicros = logic().step();
-      disk.endStep();
-      network.flush();
-      noteIdentity();
-      loop.turn(startNanos + 1000 * Math.clamp(dueMicros, 0, nowMicros() + MAX_SLEEP_MICROS));
-    }
+  @Override
+  public <T> Mailbox<T> mailbox(int agent, Consumer<T> receiver) {
+    return scheduler.runner(agent).mailbox(receiver);
   }
 
   @Override
   public long nowMicros() {
-    return (System.nanoTime() - startNanos) / 1000;
+    return scheduler.clock().nowMicros();
   }
 
   @Override
@@ -113,7 +113,7 @@ final class RealHost implements Host, Closeable {
 
   @Override
   public void hurry() {
-    loop.hurry();
+    scheduler.hurry();
     disk.hurry();
   }
 
@@ -124,7 +124,7 @@ final class RealHost implements Host, Closeable {
 
   @Override
   public void checkpoint(Checkpoint checkpoint, Consumer<StoredObjects> done) {
-    disk.checkpoint(checkpoint, picture -> loop.submit(() -> done.accept(picture)));
+    disk.checkpoint(checkpoint, picture -> core.submit(() -> done.accept(picture)));
   }
 
   @Override
@@ -133,7 +133,7 @@ final class RealHost implements Host, Closeable {
         () -> {
           try {
             T result = work.get();
-            loop.submit(() -> then.accept(result));
+            core.submit(() -> then.accept(result));
           } catch (Throwable e) {
             halt.accept(e);
           }
@@ -152,14 +152,16 @@ final class RealHost implements Host, Closeable {
 
   @Override
   public List<Measure> counters() {
-    return Stream.of(loop.counters(), network.counters(), disk.counters(), jvm.counters())
+    return Stream.of(scheduler.counters(), network.counters(), disk.counters(), jvm.counters())
         .flatMap(List::stream)
         .toList();
   }
 
   @Override
   public List<Measure> gauges() {
-    return Stream.of(network.gauges(), disk.gauges(), jvm.gauges()).flatMap(List::stream).toList();
+    return Stream.of(scheduler.gauges(), network.gauges(), disk.gauges(), jvm.gauges())
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** Stops as a crash would, except that every thread, socket and file is freed. */
@@ -168,16 +170,23 @@ final class RealHost implements Host, Closeable {
     try (disk;
         readers) {
       network.close();
-      loop.stop();
+      scheduler.stop();
       readers.shutdownNow();
     }
+  }
+
+  private void flush() {
+    disk.endStep();
+    network.flush();
+    noteIdentity();
   }
 
   private void serveWeb(Channel channel, Principal principal) {
     Site.serve(
         channel,
         usesTls,
-        onReply -> loop.submit(() -> onReply.accept(StatusQuery.ask(logic(), principal))),
+        onReply ->
+            StatusQuery.ask(scheduler.runner(1), logic().gateways().getFirst(), principal, onReply),
         health);
   }
 

@@ -1,6 +1,6 @@
 package dev.keelson.server.replication;
 
-import static dev.keelson.server.support.Context.check;
+import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.PeerMessage.Append;

@@ -1,7 +1,5 @@
 package dev.keelson.server.shard;
 
-import dev.keelson.protocol.Ids;
-import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.support.Context;
@@ -144,39 +142,6 @@ final class History {
   /** The picture with every object's newest version. */
   Picture newest() {
     return picture(spans.size() - 1);
-  }
-
-  /** A recent version's value, if it is in memory and no longer than this. Never waits. */
-  byte @Nullable [] peek(long id, long number, int longest) {
-    Peek peek = new Peek(id, number, longest);
-    for (int i = spans.size() - 1; i >= 0 && !peek.done; i--) {
-      spans.get(i).generation.chain(Ids.page(id)).walk(peek);
-    }
-    return peek.value;
-  }
-
-  private static final class Peek implements ObjectVisitor {
-    private final long id;
-    private final long number;
-    private final int longest;
-    private byte @Nullable [] value;
-    private boolean done;
-
-    Peek(long id, long number, int longest) {
-      this.id = id;
-      this.number = number;
-      this.longest = longest;
-    }
-
-    @Override
-    public boolean visit(long seenId, long seenNumber, byte[] bytes, int offset, int length) {
-      boolean found = seenId == id && seenNumber == number;
-      if (found && length != DELETED && length <= longest) {
-        value = Arrays.copyOfRange(bytes, offset, offset + length);
-      }
-      done = found || seenNumber < number;
-      return !done;
-    }
   }
 
   /** Ends the current generation at these numbers, by shard, and returns it to be stored. */

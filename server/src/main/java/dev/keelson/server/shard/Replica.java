@@ -1,6 +1,6 @@
 package dev.keelson.server.shard;
 
-import static dev.keelson.server.support.Context.check;
+import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;

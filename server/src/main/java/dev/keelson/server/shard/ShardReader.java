@@ -1,7 +1,7 @@
 package dev.keelson.server.shard;
 
-import dev.keelson.server.ledger.Feed;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Query;
@@ -34,13 +34,13 @@ public final class ShardReader {
   private static final long DEADLINE_MICROS = 3_000_000;
   private static final long NEVER = Long.MAX_VALUE;
 
-  private final Context context;
-  private final Feed feed;
+  private final AgentContext context;
+  private final LedgerView feed;
   private final Set<Operation> operations = new LinkedHashSet<>();
   private final Int2LongOpenHashMap suspectedUntil = new Int2LongOpenHashMap();
   private int rotation;
 
-  public ShardReader(Context context, Feed feed) {
+  public ShardReader(AgentContext context, LedgerView feed) {
     this.context = context;
     this.feed = feed;
     suspectedUntil.defaultReturnValue(Long.MIN_VALUE);

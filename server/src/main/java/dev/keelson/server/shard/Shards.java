@@ -8,6 +8,7 @@ import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.shard.ShardsImage.ReplicaImage;
 import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Counter;
@@ -29,10 +30,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** The shard replicas on one node, with the staging area and the history that they share. */
-public final class Shards implements Feed.Listener {
+public final class Shards implements LedgerView.Listener {
   private static final int VERSIONS_PER_STEP = 10_000;
   private static final long MAX_LOG_BACKLOG_BYTES = 2L * Limits.TRANSACTION_BYTES;
   private static final long PIN_MICROS = Limits.SESSION_LEASE_MILLIS * 1000;
@@ -99,13 +100,22 @@ public final class Shards implements Feed.Listener {
     hasSeenPresent = true;
   }
 
-  public boolean hosts(int shard) {
+  private boolean hosts(int shard) {
     return replicas.containsKey(shard);
   }
 
-  /** A recent version's value, if it is in this node's memory and no longer than this. */
-  public byte @Nullable [] peek(long id, long number, int longest) {
-    return hosts(Ids.shard(id)) ? history.peek(id, number, longest) : null;
+  /** Those of a new decision's writes that are staged on this node, in ascending order of id. */
+  public List<Write> stagedWrites(Decision decision) {
+    List<Write> writes = List.of();
+    for (int shard : decision.shards()) {
+      if (staging.get(shard, decision.commit().stageKey()) instanceof Staged staged) {
+        writes =
+            writes.isEmpty()
+                ? staged.writes()
+                : Stream.concat(writes.stream(), staged.writes().stream()).toList();
+      }
+    }
+    return writes;
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.WalRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,10 @@ final class Staging {
 
   boolean has(int shard, long key) {
     return on(shard).containsKey(key);
+  }
+
+  @Nullable Staged get(int shard, long key) {
+    return byShard.get(shard) instanceof Long2ObjectMap<Staged> waiting ? waiting.get(key) : null;
   }
 
   @Nullable Staged take(int shard, long key) {

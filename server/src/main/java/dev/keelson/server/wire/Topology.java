@@ -46,6 +46,11 @@ public record Topology(List<Node> nodes, List<Placement> shards, int replication
     return shard >= 0 && shard < shards.size();
   }
 
+  /** Whether the node keeps a copy of the shard. */
+  public boolean places(int shard, int node) {
+    return hasShard(shard) && shards.get(shard).isOn(node);
+  }
+
   /** This topology with a shard placed anew, or opened if it is the next. */
   public Topology with(int shard, Placement placement) {
     List<Placement> changed = new ArrayList<>(shards);

@@ -47,7 +47,7 @@ final class Client implements ClientLink {
     this.cluster = cluster;
     this.gateway = gateway;
     this.name = name;
-    this.listener = cluster.node(gateway).logic().onConnect(this);
+    this.listener = cluster.node(gateway).logic().gateways().getFirst().onConnect(this);
   }
 
   static Write put(long id, String value) {

@@ -66,7 +66,8 @@ final class Cluster extends ScriptedNetwork<NodeCore> {
           1 << 20,
           1 << 30,
           300_000_000,
-          64);
+          64,
+          1);
 
   final long a;
   final long b;

@@ -115,6 +115,7 @@ class RecoveryGuardsTest {
     cluster.hold(Stage.class, 2, 3);
     Decide second = cluster.stageOnly(writer, writer.transaction(put(cluster.b, "2")));
     var repairs = cluster.hold(Read.class, 3, ANY);
+    cluster.node(1).checkpointsStalled = true; // Or the batch could be settled, and be copied.
     cluster.node(1).logic().onMessage(STRANGER, first);
     cluster.decide(second);
     cluster.awaitCheckpoint(3);

@@ -270,9 +270,9 @@ class SequencerGuardsTest {
     Decide request = stage(put(a, "1"));
     var cut = cluster.isolate(1);
     cluster.deliver(STRANGER, 1, request);
-    cluster.nominate(3);
-    cluster.runUntil(() -> cluster.status(3).leader() == 3);
-    cluster.connect(3).commit(put(b, "1"));
+    cluster.nominate(2); // Of two equal candidates, the higher-numbered one gives way.
+    cluster.runUntil(() -> cluster.status(2).leader() == 2);
+    cluster.connect(2).commit(put(b, "1"));
     cut.discard();
     cluster.run(1000);
 

@@ -8,9 +8,11 @@ import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.host.ClientLink;
+import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.host.Host;
 import dev.keelson.server.host.NodeLogic;
 import dev.keelson.server.host.Recovered;
+import dev.keelson.server.node.loop.Threading;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.WalRecord;
 import java.io.IOException;
@@ -36,7 +38,7 @@ import java.util.stream.Stream;
  * A real node whose logic a test plays. It records what the host tells it, and answers each call
  * with {@link #answerer}.
  */
-final class Puppet implements NodeLogic, AutoCloseable {
+final class Puppet implements NodeLogic, GatewayLogic, AutoCloseable {
   record Message(int from, PeerMessage message) {}
 
   final NodeConfig config;
@@ -60,6 +62,7 @@ final class Puppet implements NodeLogic, AutoCloseable {
     node =
         Node.start(
             config,
+            Threading.SHARED,
             (host, recovered) -> {
               this.host = host;
               this.recovered = recovered;
@@ -135,6 +138,16 @@ final class Puppet implements NodeLogic, AutoCloseable {
         closed.add(link);
       }
     };
+  }
+
+  @Override
+  public List<GatewayLogic> gateways() {
+    return List.of(this);
+  }
+
+  @Override
+  public boolean isBackedUp() {
+    return false;
   }
 
   @Override

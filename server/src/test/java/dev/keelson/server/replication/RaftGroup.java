@@ -3,7 +3,7 @@ package dev.keelson.server.replication;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.keelson.protocol.NodeStatus;
-import dev.keelson.server.host.ClientLink;
+import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.host.NodeLogic;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.Tuning;
@@ -80,8 +80,8 @@ final class RaftGroup extends ScriptedNetwork<RaftGroup.Member> {
     }
 
     @Override
-    public ClientLink.Listener onConnect(ClientLink link) {
-      throw new UnsupportedOperationException();
+    public List<GatewayLogic> gateways() {
+      return List.of();
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.keelson.server.support;
 
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.Host;
+import dev.keelson.server.host.Mailbox;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.wire.PeerMessage;
@@ -32,6 +33,11 @@ public final class ManualHost implements Host {
 
   @Override
   public void send(int node, PeerMessage message) {
+    throw new AssertionError();
+  }
+
+  @Override
+  public <T> Mailbox<T> mailbox(int agent, Consumer<T> receiver) {
     throw new AssertionError();
   }
 

@@ -2,8 +2,10 @@ package dev.keelson.server.support;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
+import dev.keelson.server.host.Agent;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.Host;
+import dev.keelson.server.host.Mailbox;
 import dev.keelson.server.host.NodeLogic;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.Recovered;
@@ -50,6 +52,7 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
   private final Program<L> program;
   private final SplittableRandom random;
   private final ArrayDeque<Runnable> work = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> mail = new ArrayDeque<>();
   private final List<WalRecord> unsynced = new ArrayList<>();
   private final List<WalRecord> log = new ArrayList<>();
   private final NavigableMap<Long, Version> store = new TreeMap<>();
@@ -98,6 +101,7 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
     checkpointing = null;
     unsynced.clear();
     work.clear();
+    mail.clear();
   }
 
   public void restart() {
@@ -123,7 +127,12 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
 
   /** Takes a step, lets the disk and the workers finish, and says whether they had work. */
   boolean step() {
-    boolean again = logic().step() <= nowMicros();
+    boolean again = false;
+    do {
+      deliverMail();
+      logic().gateways().forEach(Agent::step);
+      again |= logic().step() <= nowMicros();
+    } while (!mail.isEmpty());
     if (!logStalled && !unsynced.isEmpty()) {
       syncAllBut(0);
       again = true;
@@ -153,6 +162,21 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
   @Override
   public void send(int node, PeerMessage message) {
     network.send(id, node, message);
+  }
+
+  @Override
+  public <T> Mailbox<T> mailbox(int agent, Consumer<T> receiver) {
+    return new Mailbox<>() {
+      @Override
+      public void send(T message) {
+        mail.add(() -> receiver.accept(message));
+      }
+
+      @Override
+      public boolean isFull() {
+        return false;
+      }
+    };
   }
 
   @Override
@@ -199,6 +223,12 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
   @Override
   public long storedBytes(int shard) {
     return 0;
+  }
+
+  private void deliverMail() {
+    while (!mail.isEmpty()) {
+      mail.remove().run();
+    }
   }
 
   private boolean store(long object, long number, byte[] bytes, int offset, int length) {

@@ -199,6 +199,7 @@ public final class Connection {
 
   private final class GatewayEnd implements ClientLink {
     private final SimulatedHost host;
+    private final SimulatedAgent agent;
     private final Principal principal;
     private @Nullable Listener listener;
     private boolean closed;
@@ -206,7 +207,7 @@ public final class Connection {
     GatewayEnd(SimulatedHost host, Principal principal) {
       this.host = host;
       this.principal = principal;
-      host.post(() -> listener = host.logic.onConnect(this));
+      this.agent = host.connect(this, connected -> listener = connected);
     }
 
     @Override
@@ -221,7 +222,7 @@ public final class Connection {
       }
       byte[] encoded = Wire.ANSWER.encode(answer);
       Request request = unanswered.remove(answer.id());
-      host.afterStep(
+      agent.afterStep(
           () -> {
             if (request != null) {
               cluster.tap().onAnswer(Connection.this, request, answer);
@@ -233,12 +234,12 @@ public final class Connection {
     @Override
     public void close() {
       closed = true;
-      host.afterStep(() -> down.send(client::onClosed));
+      agent.afterStep(() -> down.send(client::onClosed));
       onClosed();
     }
 
     void onProgress() {
-      host.post(
+      agent.post(
           () -> {
             if (listener != null && !closed) {
               listener.onProgress();
@@ -250,7 +251,7 @@ public final class Connection {
       if (host.program.isGone() && gateway.isUp()) {
         down.send(client::onClosed);
       }
-      host.post(
+      agent.post(
           () -> {
             if (listener != null && !closed) {
               Call call = Wire.CALL.decode(encoded);
@@ -262,7 +263,7 @@ public final class Connection {
     }
 
     void onClosed() {
-      host.post(
+      agent.post(
           () -> {
             Listener last = listener;
             listener = null;

@@ -7,6 +7,7 @@ import dev.keelson.server.core.NodeCore;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.ClientLink;
 import dev.keelson.server.host.Host;
+import dev.keelson.server.host.Mailbox;
 import dev.keelson.server.host.NodeLogic;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.wire.PeerMessage;
@@ -34,10 +35,9 @@ final class SimulatedHost implements Host {
   private final Disk disk;
   private final RandomGenerator random;
   private final Set<Integer> knownNodes = new HashSet<>();
-  private final List<Runnable> inbox = new ArrayList<>();
-  private final List<Runnable> outbox = new ArrayList<>();
-  private boolean turnIsDue;
-  private long alarmMicros = Long.MAX_VALUE;
+  private final List<SimulatedAgent> agents = new ArrayList<>();
+  private final SimulatedAgent core;
+  private final int mailboxCapacity;
   private long appendedTicket;
   private long durableTicket;
   private boolean syncing;
@@ -50,17 +50,32 @@ final class SimulatedHost implements Host {
     this.disk = machine.disk();
     this.random = world.random().split();
     this.program = new Program(world, cluster.network().conditions().drift());
+    this.mailboxCapacity = random.nextBoolean() ? Mailbox.CAPACITY : random.nextInt(4, 64);
+    this.core = new SimulatedAgent(world, program, () -> cluster.network().vary(LOOP_MICROS));
+    agents.add(core);
+    for (int i = 0; i < cluster.tuning().gateways(); i++) {
+      // A gateway shares the core's thread, or has one that may be far slower.
+      long micros = random.nextBoolean() ? 1 : LOOP_MICROS << random.nextInt(6);
+      agents.add(new SimulatedAgent(world, program, () -> cluster.network().vary(micros)));
+    }
     this.logic = new NodeCore(machine.id(), cluster.tuning(), this, disk.recover());
-    post(() -> {});
+    core.start(logic, this::startSync);
+    for (int i = 0; i < logic.gateways().size(); i++) {
+      agents.get(i + 1).start(logic.gateways().get(i), () -> {});
+    }
   }
 
-  /** Hands an event to the logic's thread. */
+  /** Hands an event to the core. */
   void post(Runnable event) {
-    inbox.add(event);
-    if (!turnIsDue) {
-      turnIsDue = true;
-      program.after(cluster.network().vary(LOOP_MICROS), this::turn);
-    }
+    core.post(event);
+  }
+
+  /** Gives a client to a gateway, and returns that agent. */
+  SimulatedAgent connect(ClientLink link, Consumer<ClientLink.Listener> onConnected) {
+    int index = random.nextInt(logic.gateways().size());
+    SimulatedAgent agent = agents.get(index + 1);
+    agent.post(() -> onConnected.accept(logic.gateways().get(index).onConnect(link)));
+    return agent;
   }
 
   /** Makes a request as an operator at the machine would, and ignores the answer. */
@@ -78,16 +93,12 @@ final class SimulatedHost implements Host {
           @Override
           public void close() {}
         };
-    post(
-        () -> {
-          ClientLink.Listener listener = logic.onConnect(console);
+    connect(
+        console,
+        listener -> {
           listener.onCall(new Call(1, request));
           listener.onClosed();
         });
-  }
-
-  void afterStep(Runnable action) {
-    outbox.add(action);
   }
 
   void receive(int from, byte[] encoded) {
@@ -98,29 +109,6 @@ final class SimulatedHost implements Host {
           knownNodes.add(from);
           logic.onMessage(from, message);
         });
-  }
-
-  private void turn() {
-    turnIsDue = false;
-    List<Runnable> events = List.copyOf(inbox);
-    inbox.clear();
-    events.forEach(Runnable::run);
-    long dueMicros = logic.step();
-    outbox.forEach(Runnable::run);
-    outbox.clear();
-    startSync();
-    long trueDueMicros = world.nowMicros() + program.trueMicros(dueMicros - nowMicros());
-    if (trueDueMicros < alarmMicros) {
-      alarmMicros = trueDueMicros;
-      program.after(trueDueMicros - world.nowMicros(), () -> ring(trueDueMicros));
-    }
-  }
-
-  private void ring(long setForMicros) {
-    if (setForMicros == alarmMicros) {
-      alarmMicros = Long.MAX_VALUE;
-      post(() -> {});
-    }
   }
 
   private void startSync() {
@@ -165,10 +153,15 @@ final class SimulatedHost implements Host {
   }
 
   @Override
+  public <T> Mailbox<T> mailbox(int agent, Consumer<T> receiver) {
+    return agents.get(agent).mailbox(mailboxCapacity, receiver);
+  }
+
+  @Override
   public void send(int node, PeerMessage message) {
     if (knownNodes.contains(node)) {
       byte[] encoded = PeerMessage.CODEC.encode(message);
-      afterStep(() -> machine.send(node, message, encoded));
+      core.afterStep(() -> machine.send(node, message, encoded));
     }
   }
 
@@ -208,7 +201,7 @@ final class SimulatedHost implements Host {
                 done.accept(picture);
               });
         };
-    afterStep(
+    core.afterStep(
         () -> {
           long ticket = appendedTicket;
           onDisk(

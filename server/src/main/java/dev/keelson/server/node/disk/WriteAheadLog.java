@@ -1,7 +1,7 @@
 package dev.keelson.server.node.disk;
 
 import dev.keelson.protocol.Output;
-import dev.keelson.server.node.time.Pace;
+import dev.keelson.server.node.loop.Pace;
 import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.WalRecord;
 import java.io.Closeable;

@@ -5,6 +5,7 @@ import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Wire;
+import dev.keelson.server.node.loop.AgentRunner;
 import dev.keelson.server.wire.Principal;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -40,10 +41,10 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 final class Acceptor implements AutoCloseable {
   /** Takes accepted connections. */
   interface Inside {
-    /** On the logic's thread. */
-    Connection addClient(Channel channel, Principal principal);
+    /** On an acceptor thread. */
+    Greeting.Arrival addClient(Channel channel, Principal principal);
 
-    /** On the logic's thread. */
+    /** On the core's thread. */
     Connection addPeer(Channel channel, Hello.Peer hello);
 
     /** On an acceptor thread. */
@@ -56,15 +57,16 @@ final class Acceptor implements AutoCloseable {
   private static final Duration DIALER_PATIENCE = Duration.ofSeconds(3);
 
   private final Network.Settings settings;
-  private final Loop loop;
+  private final AgentRunner core;
   private final Complaints complaints;
   private final ConnectionLimit limit;
   private final EventLoopGroup threads;
 
-  Acceptor(Network.Settings settings, Loop loop, Complaints complaints, ConnectionLimit limit) {
+  Acceptor(
+      Network.Settings settings, AgentRunner core, Complaints complaints, ConnectionLimit limit) {
     this.limit = limit;
     this.settings = settings;
-    this.loop = loop;
+    this.core = core;
     this.complaints = complaints;
     int cores = Runtime.getRuntime().availableProcessors();
     threads =
@@ -95,8 +97,8 @@ final class Acceptor implements AutoCloseable {
   }
 
   /**
-   * Makes one attempt to reach a node. One of the callbacks follows, on the logic's thread, and
-   * that of a failure is told why.
+   * Makes one attempt to reach a node. One of the callbacks follows, on the core's thread, and that
+   * of a failure is told why.
    *
    * @param failures how many attempts have failed, which picks among a host's IP addresses
    */
@@ -110,7 +112,7 @@ final class Acceptor implements AutoCloseable {
     Dialing greeting = new Dialing(node, bulk, onConnected);
     Consumer<String> onClosed =
         why ->
-            loop.submit(
+            core.submit(
                 () -> {
                   if (!greeting.connected) {
                     onFailed.accept(why);
@@ -208,7 +210,7 @@ final class Acceptor implements AutoCloseable {
     private final Inside inside;
 
     Answering(Inside inside) {
-      super(loop, complaints, CALLER_PATIENCE);
+      super(complaints, CALLER_PATIENCE);
       this.inside = inside;
     }
 
@@ -227,12 +229,12 @@ final class Acceptor implements AutoCloseable {
     }
 
     @Override
-    Supplier<Connection> onHello(Channel channel, Hello hello) throws IOException {
+    Arrival onHello(Channel channel, Hello hello) throws IOException {
       return switch (hello) {
         case Hello.Client client -> {
           Principal principal = principalOf(channel, client.name());
           limit.onGreeted(channel);
-          yield () -> inside.addClient(channel, principal);
+          yield inside.addClient(channel, principal);
         }
         case Hello.Peer peer -> {
           checkCertified(channel, peer.node());
@@ -242,11 +244,13 @@ final class Acceptor implements AutoCloseable {
             throw new MalformedException("the caller's address is not host:port");
           }
           limit.onGreeted(channel);
-          yield () -> {
-            // Only now, so that of two connections the one that carries messages is the later.
-            send(channel, ownHello(peer.bulk()));
-            return inside.addPeer(channel, peer);
-          };
+          yield new Arrival(
+              core,
+              () -> {
+                // Only now, so that of two connections the one that carries messages is the later.
+                send(channel, ownHello(peer.bulk()));
+                return inside.addPeer(channel, peer);
+              });
         }
       };
     }
@@ -257,11 +261,11 @@ final class Acceptor implements AutoCloseable {
     private final boolean bulk;
     private final Function<Channel, Connection> onConnected;
 
-    /** Of the logic's thread. */
+    /** Of the core's thread. */
     boolean connected;
 
     Dialing(int node, boolean bulk, Function<Channel, Connection> onConnected) {
-      super(loop, complaints, DIALER_PATIENCE);
+      super(complaints, DIALER_PATIENCE);
       this.node = node;
       this.bulk = bulk;
       this.onConnected = onConnected;
@@ -279,15 +283,17 @@ final class Acceptor implements AutoCloseable {
     }
 
     @Override
-    Supplier<Connection> onHello(Channel channel, Hello hello) throws IOException {
+    Arrival onHello(Channel channel, Hello hello) throws IOException {
       checkCertified(channel, node);
       if (!(hello instanceof Hello.Peer peer) || peer.node() != node) {
         throw new MalformedException("node " + node + " should be there, but found " + hello);
       }
-      return () -> {
-        connected = true;
-        return onConnected.apply(channel);
-      };
+      return new Arrival(
+          core,
+          () -> {
+            connected = true;
+            return onConnected.apply(channel);
+          });
     }
   }
 }

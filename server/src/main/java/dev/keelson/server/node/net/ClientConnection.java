@@ -10,7 +10,7 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TooLargeException;
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.host.ClientLink;
-import dev.keelson.server.host.NodeLogic;
+import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.wire.Principal;
 import io.netty.channel.Channel;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -42,7 +42,7 @@ final class ClientConnection extends Connection implements ClientLink {
     this.principal = principal;
   }
 
-  void introduceTo(NodeLogic logic) {
+  void introduceTo(GatewayLogic logic) {
     listener = logic.onConnect(this);
   }
 
@@ -128,7 +128,7 @@ final class ClientConnection extends Connection implements ClientLink {
   @Override
   void onEnd() {
     clients.remove(this);
-    traffic.loop.post(
+    traffic.runner.post(
         () -> {
           changeCallBytes(-callBytes);
           Objects.requireNonNull(listener).onClosed();
@@ -168,7 +168,7 @@ final class ClientConnection extends Connection implements ClientLink {
     if (hasEnded()) {
       return;
     }
-    traffic.loop.post(
+    traffic.runner.post(
         () -> {
           if (!closedByLogic) {
             event.accept(Objects.requireNonNull(listener));

@@ -2,58 +2,70 @@ package dev.keelson.server.node.net;
 
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
-import dev.keelson.server.host.NodeLogic;
+import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.wire.Principal;
 import io.netty.channel.Channel;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** The connected clients, and the bounds on the memory that they can tie up. */
+/** One gateway's clients, and the bounds on the memory that they can tie up. */
 final class Clients {
   /** Room for several of the largest answers. */
   private static final long BACKLOG_BYTES = 96 << 20;
 
   private static final int SILENCE_SECONDS = 30;
-  private static final int SWEEP_SECONDS = 1;
+  private static final long SWEEP_NANOS = 1_000_000_000;
 
   private final Traffic traffic;
-  private final Supplier<NodeLogic> logic;
+  private final GatewayLogic logic;
   private final Set<ClientConnection> connections = new HashSet<>();
+  private final AtomicInteger assigned = new AtomicInteger();
   private final FrameBudget frames;
   private final CallBudget calls;
   private final int maxClients;
   private final long maxTotalBacklogBytes;
   private long totalBacklogBytes;
 
-  Clients(Traffic traffic, Supplier<NodeLogic> logic, long heapBytes, int maxClients) {
+  Clients(Traffic traffic, GatewayLogic logic, long heapBytes, int maxClients) {
     this.maxClients = maxClients;
     this.traffic = traffic;
     this.logic = logic;
     frames = new FrameBudget(Math.max(Limits.FRAME_BYTES, heapBytes / 16), heapBytes / 32);
     calls = new CallBudget(heapBytes);
     maxTotalBacklogBytes = Math.max(BACKLOG_BYTES, heapBytes / 4);
-    var _ =
-        traffic
-            .loop
-            .io()
-            .scheduleWithFixedDelay(frames::sweep, SWEEP_SECONDS, SWEEP_SECONDS, TimeUnit.SECONDS);
+    sweep();
   }
 
-  Connection add(Channel channel, Principal principal) {
+  /** Counts a client that is on its way here. Any thread may call this. */
+  Greeting.Arrival expect(Channel channel, Principal principal) {
+    assigned.incrementAndGet();
+    channel.closeFuture().addListener(_ -> assigned.decrementAndGet());
+    return new Greeting.Arrival(traffic.runner, () -> add(channel, principal));
+  }
+
+  /** The clients that are here or on their way. Any thread may call this. */
+  int assigned() {
+    return assigned.get();
+  }
+
+  Traffic traffic() {
+    return traffic;
+  }
+
+  private Connection add(Channel channel, Principal principal) {
     Transport.breakAfterSilence(channel, SILENCE_SECONDS);
     ClientConnection client = new ClientConnection(channel, traffic, this, principal);
     connections.add(client);
-    traffic.loop.post(() -> client.introduceTo(logic.get()));
+    traffic.runner.post(() -> client.introduceTo(logic));
     if (connections.size() > maxClients) {
       client.turnAway(
           Reply.Reason.OVERLOADED,
-          "the node has "
+          "its gateway has "
               + maxClients
-              + " clients, which is all that its heap and open files allow");
+              + " clients, which is all that the node's heap and open files allow");
     }
     return client;
   }
@@ -92,5 +104,10 @@ final class Clients {
       Collections.max(connections, Comparator.comparingLong(Connection::backlogBytes))
           .drop("clients have too many unread answers, and this one has the most");
     }
+  }
+
+  private void sweep() {
+    frames.sweep();
+    traffic.runner.schedule(this::sweep, SWEEP_NANOS);
   }
 }

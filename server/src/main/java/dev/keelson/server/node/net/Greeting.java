@@ -4,13 +4,13 @@ import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Output;
 import dev.keelson.protocol.Wire;
+import dev.keelson.server.node.loop.AgentRunner;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,12 +23,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The start of a connection, at either end: the preamble and the hello, under a deadline. It runs
  * on an acceptor thread, as the TLS handshake does, so that strangers and crowds cannot stall the
- * logic. It ends by moving the connection to the logic's thread.
+ * logic. It ends by handing the connection to an agent.
  */
 abstract class Greeting extends ChannelInboundHandlerAdapter {
   private static final int MAX_HELLO_BYTES = 2048;
 
-  private final EventLoop destination;
+  /** The agent that takes a connection, and what makes the connection on that agent's thread. */
+  record Arrival(AgentRunner agent, Supplier<Connection> connection) {}
+
   private final Complaints complaints;
   private final Duration patience;
   private final ByteBuf received = Unpooled.buffer(64);
@@ -36,8 +38,7 @@ abstract class Greeting extends ChannelInboundHandlerAdapter {
   private boolean heardPreamble;
   private boolean heardHello;
 
-  Greeting(Loop loop, Complaints complaints, Duration patience) {
-    this.destination = loop.io();
+  Greeting(Complaints complaints, Duration patience) {
     this.complaints = complaints;
     this.patience = patience;
   }
@@ -45,10 +46,8 @@ abstract class Greeting extends ChannelInboundHandlerAdapter {
   /** The other side's first bytes are here. Returns false if they were given to another handler. */
   abstract boolean onPreamble(ChannelHandlerContext context, ByteBuf received) throws IOException;
 
-  /**
-   * Throws to refuse the other side, or returns what makes the connection on the logic's thread.
-   */
-  abstract Supplier<Connection> onHello(Channel channel, Hello hello) throws IOException;
+  /** Throws to refuse the other side. */
+  abstract Arrival onHello(Channel channel, Hello hello) throws IOException;
 
   static void send(Channel channel, byte[] bytes) {
     var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(bytes));
@@ -111,23 +110,20 @@ abstract class Greeting extends ChannelInboundHandlerAdapter {
       return;
     }
     byte[] frame = ByteBufUtil.getBytes(received.skipBytes(Integer.BYTES).readSlice(length));
-    Supplier<Connection> connection = onHello(channel, Wire.HELLO.decode(frame));
+    Arrival arrival = onHello(channel, Wire.HELLO.decode(frame));
     heardHello = true;
     Objects.requireNonNull(deadline).cancel(false);
     channel.config().setAutoRead(false);
-    channel
-        .deregister()
-        .addListener(
-            _ -> destination.register(channel).addListener(_ -> arrive(channel, connection)));
+    arrival.agent.adopt(channel, () -> arrive(channel, arrival));
   }
 
-  /** On the logic's thread. What came behind the hello is the connection's first input. */
-  private void arrive(Channel channel, Supplier<Connection> connection) {
+  /** On the agent's thread. What came behind the hello is the connection's first input. */
+  private void arrive(Channel channel, Arrival arrival) {
     if (channel.isActive()) {
-      Connection opened = connection.get();
+      Connection opened = arrival.connection.get();
       channel.pipeline().replace(this, null, opened);
       channel.config().setAutoRead(true);
-      Tls.onExpiry(channel, opened::onExpired);
+      Tls.onExpiry(channel, why -> arrival.agent.submit(() -> opened.onExpired(why)));
       opened.read(received);
     }
   }

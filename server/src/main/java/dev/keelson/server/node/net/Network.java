@@ -2,18 +2,24 @@ package dev.keelson.server.node.net;
 
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.NodeStatus.Measure;
+import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.host.NodeLogic;
+import dev.keelson.server.node.loop.AgentRunner;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Principal;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A node's connections, as the logic's thread sees them. */
+/** A node's connections, to other nodes on the core's thread, and to clients on their gateways'. */
 public final class Network implements AutoCloseable {
   /**
    * Who the node is, and where.
@@ -26,19 +32,27 @@ public final class Network implements AutoCloseable {
   private final Supplier<NodeLogic> logic;
   private final Traffic traffic;
   private final Acceptor acceptor;
-  private final Clients clients;
+  private final List<Clients> gateways = new ArrayList<>();
+  private final ConnectionLimit limit;
+  private final long heapBytes = Runtime.getRuntime().maxMemory();
   private final Peers peers;
 
-  /** The logic is asked for only by events of the loop, so it need not exist yet. */
-  public Network(Settings settings, Loop loop, Supplier<NodeLogic> logic) {
+  /** The logic is asked for only by events, so it need not exist yet. */
+  public Network(Settings settings, AgentRunner core, Supplier<NodeLogic> logic) {
     node = settings.node();
     this.logic = logic;
-    traffic = new Traffic(loop, new Complaints(node));
-    long heapBytes = Runtime.getRuntime().maxMemory();
-    ConnectionLimit limit = new ConnectionLimit(heapBytes, traffic.complaints);
-    acceptor = new Acceptor(settings, loop, traffic.complaints, limit);
-    clients = new Clients(traffic, logic, heapBytes, limit.maxClients());
+    traffic = new Traffic(core, new Complaints(node));
+    limit = new ConnectionLimit(heapBytes, traffic.complaints);
+    acceptor = new Acceptor(settings, core, traffic.complaints, limit);
     peers = new Peers(traffic, logic, acceptor);
+  }
+
+  /** Gives a gateway its share of the clients, which must be done before listening. */
+  public void addGateway(AgentRunner runner, GatewayLogic gateway, int gatewayCount) {
+    Traffic own = new Traffic(runner, traffic.complaints);
+    int maxClients = Math.max(1, limit.maxClients() / gatewayCount);
+    gateways.add(new Clients(own, gateway, heapBytes / gatewayCount, maxClients));
+    runner.start(gateway, own::flush);
   }
 
   /** Binds the port. {@code web} sets up the connections that turn out to speak HTTP. */
@@ -46,8 +60,9 @@ public final class Network implements AutoCloseable {
     acceptor.listen(
         new Acceptor.Inside() {
           @Override
-          public Connection addClient(Channel channel, Principal principal) {
-            return clients.add(channel, principal);
+          public Greeting.Arrival addClient(Channel channel, Principal principal) {
+            return Collections.min(gateways, Comparator.comparingInt(Clients::assigned))
+                .expect(channel, principal);
           }
 
           @Override
@@ -64,7 +79,7 @@ public final class Network implements AutoCloseable {
 
   public void send(int to, PeerMessage message) {
     if (to == node) {
-      traffic.loop.post(() -> logic.get().onMessage(node, message));
+      traffic.runner.post(() -> logic.get().onMessage(node, message));
     } else {
       peers.send(to, message);
     }
@@ -74,7 +89,7 @@ public final class Network implements AutoCloseable {
     peers.locate(peer, address);
   }
 
-  /** Sends what this step has queued. */
+  /** Sends what the core has queued. */
   public void flush() {
     traffic.flush();
   }
@@ -82,25 +97,34 @@ public final class Network implements AutoCloseable {
   /** Bytes are those of frames, before TLS. */
   public List<Measure> counters() {
     return List.of(
-        new Measure("bytes_sent", traffic.bytesSent),
-        new Measure("bytes_received", traffic.bytesReceived),
-        new Measure("socket_writes", traffic.sends),
+        new Measure("bytes_sent", total(each -> each.bytesSent)),
+        new Measure("bytes_received", total(each -> each.bytesReceived)),
+        new Measure("socket_writes", total(each -> each.sends)),
         new Measure("connections_dropped", traffic.complaints.count()),
         new Measure("peer_messages_dropped", peers.droppedMessages()));
   }
 
   public List<Measure> gauges() {
     return List.of(
-        new Measure("client_connections", clients.count()),
-        new Measure("client_backlog_bytes", clients.backlogBytes()),
-        new Measure("client_call_bytes", clients.calls().usedBytes()),
-        new Measure("client_frames_waiting", clients.frames().waitingCount()),
+        new Measure("client_connections", ofClients(Clients::count)),
+        new Measure("client_backlog_bytes", ofClients(Clients::backlogBytes)),
+        new Measure("client_call_bytes", ofClients(each -> each.calls().usedBytes())),
+        new Measure("client_frames_waiting", ofClients(each -> each.frames().waitingCount())),
         new Measure("peer_backlog_bytes", peers.backlogBytes()));
   }
 
-  /** Closes the port. The connections end with the loop, which must stop after this. */
+  /** Closes the port. The connections end with the scheduler, which must stop after this. */
   @Override
   public void close() {
     acceptor.close();
+  }
+
+  private long total(ToLongFunction<Traffic> measure) {
+    return measure.applyAsLong(traffic) + ofClients(each -> measure.applyAsLong(each.traffic()));
+  }
+
+  /** Reads other threads' figures, so it may be a moment out of date. */
+  private long ofClients(ToLongFunction<Clients> measure) {
+    return gateways.stream().mapToLong(measure).sum();
   }
 }

@@ -6,7 +6,6 @@ import dev.keelson.server.wire.PeerMessage;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,7 +94,7 @@ final class PeerLane {
       dialing = true;
       long delay = Math.max(0, lastDialNanos + REDIAL_NANOS - System.nanoTime());
       lastDialNanos = System.nanoTime() + delay;
-      var _ = traffic.loop.io().schedule(() -> dialer.dial(this), delay, TimeUnit.NANOSECONDS);
+      traffic.runner.schedule(() -> dialer.dial(this), delay);
     }
   }
 

@@ -132,7 +132,7 @@ final class Peers {
     }
 
     void reportDown() {
-      traffic.loop.post(() -> logic.get().onLinkDown(node));
+      traffic.runner.post(() -> logic.get().onLinkDown(node));
     }
   }
 
@@ -147,7 +147,7 @@ final class Peers {
     @Override
     void onFrame(byte[] bytes, int length) {
       PeerMessage message = PeerMessage.CODEC.decode(bytes, 0, length);
-      traffic.loop.post(() -> logic.get().onMessage(peer.node, message));
+      traffic.runner.post(() -> logic.get().onMessage(peer.node, message));
     }
 
     @Override

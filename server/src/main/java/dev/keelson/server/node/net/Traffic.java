@@ -2,14 +2,17 @@ package dev.keelson.server.node.net;
 
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Output;
+import dev.keelson.server.node.loop.AgentRunner;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** What the connections on the logic's thread share: buffers, totals, and the list to flush. */
+/** What the connections of one agent share: buffers, totals, and the list to flush. */
 final class Traffic {
-  final Loop loop;
+  final AgentRunner runner;
   final Complaints complaints;
   final byte[] scratch = new byte[64 << 10];
+
+  // Other threads may read these, for metrics.
   long bytesSent;
   long bytesReceived;
   long sends;
@@ -18,8 +21,8 @@ final class Traffic {
   private final Output frame = new Output();
   private @Nullable Object encoded;
 
-  Traffic(Loop loop, Complaints complaints) {
-    this.loop = loop;
+  Traffic(AgentRunner runner, Complaints complaints) {
+    this.runner = runner;
     this.complaints = complaints;
   }
 
@@ -34,13 +37,8 @@ final class Traffic {
     return frame;
   }
 
-  /** Nodes go first, since many clients wait for what one of them is sent. */
   void flushLater(Connection connection) {
-    if (connection instanceof ClientConnection) {
-      unflushed.addLast(connection);
-    } else {
-      unflushed.addFirst(connection);
-    }
+    unflushed.add(connection);
   }
 
   void flush() {

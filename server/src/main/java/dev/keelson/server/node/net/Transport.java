@@ -17,12 +17,12 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import jdk.net.ExtendedSocketOptions;
 
 /** Sockets on epoll where there is epoll, and on NIO elsewhere. */
-final class Transport {
+public final class Transport {
   private static final boolean EPOLL = Epoll.isAvailable();
 
   private Transport() {}
 
-  static IoHandlerFactory handlers() {
+  public static IoHandlerFactory handlers() {
     return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 

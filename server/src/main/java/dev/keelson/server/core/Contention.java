@@ -1,7 +1,6 @@
-package dev.keelson.server.gateway;
+package dev.keelson.server.core;
 
 import dev.keelson.protocol.NodeStatus;
-import dev.keelson.protocol.Version;
 import dev.keelson.server.ledger.Ledger;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.List;
@@ -15,9 +14,9 @@ final class Contention {
 
   private final Long2LongOpenHashMap conflicts = new Long2LongOpenHashMap();
 
-  void note(List<Version> newer) {
-    for (Version version : newer) {
-      conflicts.addTo(version.id(), 1);
+  void note(long[] ids) {
+    for (long id : ids) {
+      conflicts.addTo(id, 1);
     }
     while (conflicts.size() > MAX_OBJECTS) {
       fade();

@@ -1,4 +1,4 @@
-package dev.keelson.server.node.time;
+package dev.keelson.server.node.loop;
 
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;

@@ -1,0 +1,92 @@
+package dev.keelson.simulation.world;
+
+import dev.keelson.server.host.Agent;
+import dev.keelson.server.host.Mailbox;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One of a node's agents. Each waits for its thread on its own, so their steps interleave. */
+final class SimulatedAgent {
+  private final World world;
+  private final Program program;
+  private final LongSupplier waitMicros;
+  private final List<Runnable> inbox = new ArrayList<>();
+  private final List<Runnable> outbox = new ArrayList<>();
+  private @Nullable Agent agent;
+  private Runnable afterEachStep = () -> {};
+  private boolean stepIsDue;
+  private long alarmMicros = Long.MAX_VALUE;
+
+  SimulatedAgent(World world, Program program, LongSupplier waitMicros) {
+    this.world = world;
+    this.program = program;
+    this.waitMicros = waitMicros;
+  }
+
+  void start(Agent agent, Runnable afterEachStep) {
+    this.agent = agent;
+    this.afterEachStep = afterEachStep;
+    post(() -> {});
+  }
+
+  /** Hands an event to the agent's thread. */
+  void post(Runnable event) {
+    inbox.add(event);
+    if (!stepIsDue) {
+      stepIsDue = true;
+      program.after(waitMicros.getAsLong(), this::step);
+    }
+  }
+
+  /** Does something when the present step's output is flushed. */
+  void afterStep(Runnable action) {
+    outbox.add(action);
+  }
+
+  <T> Mailbox<T> mailbox(int capacity, Consumer<T> receiver) {
+    return new Mailbox<>() {
+      private int undelivered;
+
+      @Override
+      public void send(T message) {
+        undelivered++;
+        post(
+            () -> {
+              undelivered--;
+              receiver.accept(message);
+            });
+      }
+
+      @Override
+      public boolean isFull() {
+        return undelivered >= capacity;
+      }
+    };
+  }
+
+  private void step() {
+    stepIsDue = false;
+    List<Runnable> events = List.copyOf(inbox);
+    inbox.clear();
+    events.forEach(Runnable::run);
+    long dueMicros = agent == null ? Long.MAX_VALUE : agent.step();
+    outbox.forEach(Runnable::run);
+    outbox.clear();
+    afterEachStep.run();
+    long trueDueMicros = world.nowMicros() + program.trueMicros(dueMicros - program.nowMicros());
+    if (trueDueMicros < alarmMicros) {
+      alarmMicros = trueDueMicros;
+      program.after(trueDueMicros - world.nowMicros(), () -> ring(trueDueMicros));
+    }
+  }
+
+  private void ring(long setForMicros) {
+    if (setForMicros == alarmMicros) {
+      alarmMicros = Long.MAX_VALUE;
+      post(() -> {});
+    }
+  }
+}

@@ -1,0 +1,215 @@
+package dev.keelson.server.core;
+
+import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Write;
+import dev.keelson.server.gateway.Gateway;
+import dev.keelson.server.gateway.GatewayContext;
+import dev.keelson.server.gateway.ToCore;
+import dev.keelson.server.gateway.ToGateway;
+import dev.keelson.server.host.Agent;
+import dev.keelson.server.host.Host;
+import dev.keelson.server.host.Mailbox;
+import dev.keelson.server.ledger.Decision;
+import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.replication.QuorumRead;
+import dev.keelson.server.replication.Raft;
+import dev.keelson.server.shard.Shards;
+import dev.keelson.server.support.AgentContext;
+import dev.keelson.server.support.Context;
+import dev.keelson.server.support.Period;
+import dev.keelson.server.wire.Batch;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.Topology;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * The core's end of its gateways' mailboxes. It publishes the feed to them, passes their messages
+ * to and from the nodes, and adds up their reports. It never calls a gateway.
+ */
+final class Gateways implements LedgerView.Listener {
+  private static final long FADE_MICROS = 10_000_000;
+
+  private final Context context;
+  private final Raft raft;
+  private final QuorumRead quorumRead;
+  private final Feed feed;
+  private final Shards shards;
+  private final Supplier<NodeStatus> status;
+  private final List<Link> links = new ArrayList<>();
+  private final Contention contention = new Contention();
+  private final Period fading = new Period(FADE_MICROS);
+
+  /** For each decision of the batch that is being applied, its writes that are staged here. */
+  private List<List<Write>> writes = new ArrayList<>();
+
+  private ToGateway.LogState published = new ToGateway.LogState(0, 0, 0, false);
+  private boolean cutOff;
+
+  Gateways(
+      Context context,
+      Raft raft,
+      QuorumRead quorumRead,
+      Feed feed,
+      Shards shards,
+      Supplier<NodeStatus> status) {
+    this.context = context;
+    this.raft = raft;
+    this.quorumRead = quorumRead;
+    this.feed = feed;
+    this.shards = shards;
+    this.status = status;
+    for (int agent = 1; agent <= context.tuning().gateways(); agent++) {
+      links.add(new Link(agent));
+    }
+  }
+
+  /** The agents, for the host to run. */
+  List<Gateway> agents() {
+    return links.stream().map(link -> link.gateway).toList();
+  }
+
+  List<AgentContext> contexts() {
+    return links.stream().<AgentContext>map(link -> link.own).toList();
+  }
+
+  /** Whether a gateway is so far behind that the feed must wait for it. */
+  boolean isBackedUp() {
+    for (Link link : links) {
+      if (link.mailbox.isFull()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public void onDecision(Decision decision) {
+    writes.add(shards.stagedWrites(decision));
+  }
+
+  @Override
+  public void onBatch(Batch batch) {
+    publish(new ToGateway.Applied(batch, writes));
+    writes = new ArrayList<>();
+  }
+
+  @Override
+  public void onGap(long lastNumber) {
+    publish(new ToGateway.Restored(feed.ledger().image()));
+  }
+
+  /** A result may be for a gateway that an earlier run of the node had, and this one has not. */
+  void onResult(int from, PeerMessage.Result result) {
+    int index = AgentContext.callerOf(result) - 1;
+    if (index < links.size()) {
+      links.get(index).mailbox.send(new ToGateway.Received(from, result));
+    }
+  }
+
+  /** Shares the workstations that are to leave among the gateways. */
+  void onShed(int from, PeerMessage.Shed shed) {
+    for (int i = 0; i < links.size(); i++) {
+      PeerMessage share = new PeerMessage.Shed(shed.toNode(), (shed.sessions() + i) / links.size());
+      links.get(i).mailbox.send(new ToGateway.Received(from, share));
+    }
+  }
+
+  void publish(ToGateway message) {
+    for (Link link : links) {
+      link.mailbox.send(message);
+    }
+  }
+
+  /** Ends a step of the core. */
+  void publishLogState() {
+    var state = new ToGateway.LogState(raft.term(), raft.leader(), raft.appliedIndex(), cutOff);
+    if (!state.equals(published)) {
+      published = state;
+      publish(state);
+    }
+  }
+
+  void tick() {
+    cutOff = quorumRead.isCutOff();
+    if (fading.isDue(context.now())) {
+      contention.fade();
+    }
+  }
+
+  /** Tells the sequencer how busy this node is, which lets it send more workstations here. */
+  void offerRoom() {
+    Topology topology = feed.ledger().topology();
+    if (raft.leader() != 0
+        && !topology.node(context.node()).map(Topology.Node::draining).orElse(false)) {
+      int sessions = links.stream().mapToInt(link -> link.report.sessions()).sum();
+      context.send(raft.leader(), new PeerMessage.LoadReport(sessions));
+    }
+  }
+
+  List<NodeStatus.Contended> contended() {
+    return contention.worst(feed.ledger());
+  }
+
+  List<NodeStatus.Measure> gauges() {
+    Map<String, Long> totals = new LinkedHashMap<>();
+    for (Link link : links) {
+      link.report.gauges().forEach(gauge -> totals.merge(gauge.name(), gauge.value(), Long::sum));
+    }
+    return totals.entrySet().stream()
+        .map(total -> new NodeStatus.Measure(total.getKey(), total.getValue()))
+        .toList();
+  }
+
+  private final class Link {
+    final GatewayContext own;
+    final Gateway gateway;
+    final Mailbox<ToGateway> mailbox;
+    ToCore.Report report;
+
+    Link(int agent) {
+      Host host = context.host();
+      own =
+          new GatewayContext(
+              context.node(),
+              agent,
+              context.tuning().forOneGateway(),
+              context.randomId(),
+              host::nowMicros,
+              host.mailbox(Agent.CORE, this::onMessage));
+      gateway = new Gateway(own, feed.ledger().image());
+      mailbox = host.mailbox(agent, gateway::onMessage);
+      report = gateway.takeReport();
+    }
+
+    private void onMessage(ToCore message) {
+      switch (message) {
+        case ToCore.Send(int to, PeerMessage sent) -> context.send(to, sent);
+        case ToCore.AwaitPresent(long ticket) ->
+            quorumRead.whenPresent(() -> mailbox.send(new ToGateway.Present(ticket)));
+        case ToCore.AskStatus(long call) -> answer(call, new Reply.Status(status.get()));
+        case ToCore.Vouch(long call) -> answer(call, vouch());
+        case ToCore.Report latest -> {
+          report = latest;
+          contention.note(latest.conflicts());
+        }
+      }
+    }
+
+    private Reply vouch() {
+      return raft.vouch()
+          ? Reply.DONE
+          : new Reply.Refused(
+              Reply.Reason.INVALID, "This node's disk is empty, so nobody can vouch for it");
+    }
+
+    private void answer(long call, Reply reply) {
+      onResult(context.node(), new PeerMessage.CommitResult(call, 0, reply));
+    }
+  }
+}

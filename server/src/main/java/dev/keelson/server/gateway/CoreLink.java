@@ -1,0 +1,84 @@
+package dev.keelson.server.gateway;
+
+import dev.keelson.protocol.Reply;
+import dev.keelson.server.host.Mailbox;
+import dev.keelson.server.support.AgentContext;
+import dev.keelson.server.support.Waiters;
+import dev.keelson.server.wire.PeerMessage.CommitResult;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+
+/** What a gateway has heard of the log from its node's core, and what it waits to hear. */
+final class CoreLink {
+  private final AgentContext context;
+  private final Mailbox<ToCore> core;
+  private final Waiters awaitingIndex = new Waiters();
+  private final Waiters awaitingPresent = new Waiters();
+  private ToGateway.LogState log = new ToGateway.LogState(0, 0, 0, false);
+  private long lastTicket;
+  private long sentTicket;
+  private long answeredTicket;
+
+  CoreLink(AgentContext context, Mailbox<ToCore> core) {
+    this.context = context;
+    this.core = core;
+  }
+
+  long term() {
+    return log.term();
+  }
+
+  /** The leader as far as this node knows, or 0. */
+  int leader() {
+    return log.leader();
+  }
+
+  boolean isCutOff() {
+    return log.cutOff();
+  }
+
+  /** Runs the task in a later step, once the gateway's feed has reached this index of the log. */
+  void whenApplied(long index, Runnable task) {
+    awaitingIndex.add(index, task);
+  }
+
+  /** Runs the task once the gateway's feed has every commit acknowledged before this call (I3). */
+  void whenPresent(Runnable task) {
+    lastTicket = sentTicket + 1;
+    awaitingPresent.add(lastTicket, task);
+  }
+
+  /** Asks the core something that it answers alone. */
+  void ask(LongFunction<ToCore> question, Consumer<Reply> then) {
+    long call =
+        context.openCall(
+            (_, result) -> {
+              context.closeCall(result.call());
+              then.accept(((CommitResult) result).reply());
+            });
+    core.send(question.apply(call));
+  }
+
+  void onLogState(ToGateway.LogState state) {
+    AgentContext.check(state.appliedIndex() >= log.appliedIndex(), "the feed never goes back");
+    log = state;
+  }
+
+  void onPresent(long ticket) {
+    AgentContext.check(ticket <= sentTicket, "the core answers only what it was asked");
+    answeredTicket = Math.max(answeredTicket, ticket);
+  }
+
+  void runWaiters() {
+    awaitingIndex.runThrough(log.appliedIndex());
+    awaitingPresent.runThrough(answeredTicket);
+  }
+
+  /** Asks for the present, once for all who have begun to wait in this step. */
+  void flush() {
+    if (lastTicket > sentTicket) {
+      sentTicket = lastTicket;
+      core.send(new ToCore.AwaitPresent(sentTicket));
+    }
+  }
+}

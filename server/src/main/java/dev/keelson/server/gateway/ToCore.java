@@ -1,0 +1,28 @@
+package dev.keelson.server.gateway;
+
+import dev.keelson.protocol.NodeStatus;
+import dev.keelson.server.wire.PeerMessage;
+import java.util.List;
+
+/** What a gateway asks of its node's core. */
+public sealed interface ToCore {
+  /** Sends a message to a node, which may be this one. */
+  record Send(int to, PeerMessage message) implements ToCore {}
+
+  /** Asks to be told once the gateway has been sent every commit acknowledged before now. */
+  record AwaitPresent(long ticket) implements ToCore {}
+
+  /** Answered {@link PeerMessage.CommitResult}. */
+  record AskStatus(long call) implements ToCore {}
+
+  /** An operator's word for this node's disk. Answered {@link PeerMessage.CommitResult}. */
+  record Vouch(long call) implements ToCore {}
+
+  /**
+   * The gateway's part of the node's status.
+   *
+   * @param conflicts the objects that commits have lost on since the last report
+   */
+  record Report(int sessions, List<NodeStatus.Measure> gauges, long[] conflicts)
+      implements ToCore {}
+}

@@ -1,0 +1,38 @@
+package dev.keelson.server.gateway;
+
+import dev.keelson.protocol.Write;
+import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.wire.Batch;
+import dev.keelson.server.wire.PeerMessage;
+import java.util.List;
+
+/** What a node's core tells its gateways. */
+public sealed interface ToGateway {
+  /**
+   * The next batch of the feed.
+   *
+   * @param writes for each commit of the batch, those of its writes that this node has at hand, in
+   *     ascending order of id
+   */
+  record Applied(Batch batch, List<List<Write>> writes) implements ToGateway {}
+
+  /** A snapshot has replaced the ledger. */
+  record Restored(Ledger.Image ledger) implements ToGateway {}
+
+  /**
+   * How the log stands. Every batch up to the index has been sent.
+   *
+   * @param leader 0 if none is known
+   * @param cutOff whether most voters have left a quorum read unanswered
+   */
+  record LogState(long term, int leader, long appliedIndex, boolean cutOff) implements ToGateway {}
+
+  /** Answers {@link ToCore.AwaitPresent}, and all of the gateway's earlier ones. */
+  record Present(long ticket) implements ToGateway {}
+
+  /** A message from a node, which may be this one. */
+  record Received(int from, PeerMessage message) implements ToGateway {}
+
+  /** A link to or from that node broke, so messages may have been lost. */
+  record LinkDown(int node) implements ToGateway {}
+}

@@ -1,0 +1,94 @@
+package dev.keelson.server.ledger;
+
+import dev.keelson.server.wire.Batch;
+import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.Topology;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The ledger and the recent changes at one agent's place in the feed. The core has one, and so has
+ * each gateway, which the core sends the same batches.
+ */
+public class LedgerView {
+  /** Follows the feed. The ledger already holds what is being reported. */
+  public interface Listener {
+    default void onDecision(Decision decision) {}
+
+    /** A whole batch has been applied, and its decisions reported. */
+    default void onBatch(Batch batch) {}
+
+    /** The topology has changed. */
+    default void onRearranged() {}
+
+    /** A restore has begun. */
+    default void onRestoring() {}
+
+    /** A snapshot has replaced the ledger, so decisions after this number were missed. */
+    default void onGap(long lastNumber) {}
+  }
+
+  private final ChangeLog changes;
+  private final List<Listener> listeners = new ArrayList<>();
+  private Ledger ledger =
+      new Ledger(Ledger.Image.founded(0, new Topology(List.of(), List.of(), 0)));
+
+  /** A view of no database yet, which will remember this many changes, a power of two. */
+  public LedgerView(int rememberedChanges) {
+    changes = new ChangeLog(rememberedChanges, 0);
+  }
+
+  public final void subscribe(Listener listener) {
+    listeners.add(listener);
+  }
+
+  /** The ledger as of the last applied entry. A snapshot replaces it, so do not keep it. */
+  public final Ledger ledger() {
+    return ledger;
+  }
+
+  public final ChangeLog changes() {
+    return changes;
+  }
+
+  public final long identity() {
+    return ledger.identity();
+  }
+
+  public final List<Integer> members() {
+    return ledger.topology().nodes().stream().map(Topology.Node::id).toList();
+  }
+
+  public final void apply(Batch batch) {
+    ledger.advanceTo(batch.timeMillis());
+    boolean rearranged = false;
+    for (Command command : batch.commands()) {
+      ledger.apply(command);
+      if (command instanceof Command.Commit commit) {
+        Decision decision = new Decision(ledger.commitNumber(), batch.timeMillis(), commit);
+        changes.add(commit, decision.number());
+        for (Listener listener : listeners) {
+          listener.onDecision(decision);
+        }
+      } else if (command instanceof Command.Restoring && ledger.isRestoring()) {
+        listeners.forEach(Listener::onRestoring);
+      }
+      rearranged |= command instanceof Command.Rearrange;
+    }
+    for (Listener listener : listeners) {
+      listener.onBatch(batch);
+    }
+    if (rearranged) {
+      listeners.forEach(Listener::onRearranged);
+    }
+  }
+
+  /** Jumps to a later state of the ledger, which becomes this view's own. */
+  public final void skipTo(Ledger later) {
+    long lastNumber = ledger.commitNumber();
+    ledger = later;
+    changes.skipTo(ledger.commitNumber());
+    listeners.forEach(listener -> listener.onGap(lastNumber));
+    listeners.forEach(Listener::onRearranged);
+  }
+}

@@ -1,0 +1,167 @@
+package dev.keelson.server.node.loop;
+
+import dev.keelson.server.host.Agent;
+import dev.keelson.server.host.GatewayLogic;
+import dev.keelson.server.host.Mailbox;
+import io.netty.channel.Channel;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An agent with its events and its sockets, which all move between threads together. "The agent's
+ * thread" is that of the {@link Loop} that has it at the moment.
+ *
+ * <p>Handlers of sockets never call the agent. They post events, which run after the poll. So an
+ * agent is never re-entered, and none of its exceptions can be swallowed by a pipeline.
+ */
+public final class AgentRunner {
+  private static final long MAX_WAIT_MICROS = 1_000_000;
+
+  private final Clock clock;
+  private final ArrayDeque<Runnable> posted = new ArrayDeque<>();
+  private final Queue<Runnable> submitted = new ConcurrentLinkedQueue<>();
+  private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
+  private volatile Loop loop;
+  private @Nullable Agent agent;
+  private Runnable flush = () -> {};
+  private long dueNanos = System.nanoTime();
+
+  AgentRunner(Clock clock, Loop loop) {
+    this.clock = clock;
+    this.loop = loop;
+  }
+
+  /** Gives it its agent, and what sends off the agent's output after each iteration. */
+  public void start(Agent agent, Runnable flush) {
+    this.agent = agent;
+    this.flush = flush;
+  }
+
+  /** Queues an event, from the agent's thread. */
+  public void post(Runnable event) {
+    posted.add(event);
+  }
+
+  /** Queues an event from any thread. It never runs if the node has stopped. */
+  public void submit(Runnable event) {
+    submitted.add(event);
+    loop.wake();
+  }
+
+  /** Submits an event after a while. */
+  public void schedule(Runnable event, long nanos) {
+    var _ = loop.io().schedule(() -> submit(event), nanos, TimeUnit.NANOSECONDS);
+  }
+
+  /** A mailbox for one sender, whose messages are handed to the receiver on the agent's thread. */
+  public <T> Mailbox<T> mailbox(Consumer<T> receiver) {
+    return new Mailbox<>() {
+      private final AtomicLong taken = new AtomicLong();
+      private long sent;
+
+      @Override
+      public void send(T message) {
+        long number = ++sent;
+        submit(
+            () -> {
+              taken.lazySet(number);
+              receiver.accept(message);
+            });
+      }
+
+      @Override
+      public boolean isFull() {
+        return sent - taken.get() >= CAPACITY;
+      }
+    };
+  }
+
+  /** Takes over a channel from the calling thread, and then runs the task on the agent's. */
+  public void adopt(Channel channel, Runnable then) {
+    channel
+        .deregister()
+        .addListener(
+            _ -> {
+              Loop target = loop;
+              target.io().register(channel).addListener(_ -> arrive(channel, target, then));
+            });
+  }
+
+  Loop loop() {
+    return loop;
+  }
+
+  /** Moves the agent to another thread. Call it on the agent's thread, between iterations. */
+  void moveTo(Loop target) {
+    Loop source = loop;
+    loop = target;
+    source.remove(this);
+    target.execute(
+        () -> {
+          target.add(this);
+          for (Channel channel : List.copyOf(channels)) {
+            // Flushing again makes the new thread wait for room for what is unsent.
+            target.io().register(channel).addListener(_ -> channel.flush());
+          }
+        });
+  }
+
+  void deregisterChannels() {
+    for (Channel channel : channels) {
+      var _ = channel.deregister();
+    }
+  }
+
+  boolean hasEvents() {
+    return !posted.isEmpty() || !submitted.isEmpty();
+  }
+
+  boolean isBackedUp() {
+    return agent instanceof GatewayLogic gateway && gateway.isBackedUp();
+  }
+
+  long nanosUntilDue(long nowNanos) {
+    return dueNanos - nowNanos;
+  }
+
+  /** Delivers the events, and has the agent take a step. */
+  void run() {
+    for (int i = 0; i < Mailbox.CAPACITY && submitted.poll() instanceof Runnable event; i++) {
+      event.run();
+    }
+    for (Runnable event; (event = posted.poll()) != null; ) {
+      event.run();
+    }
+    long dueMicros = agent == null ? Long.MAX_VALUE : agent.step();
+    dueNanos = clock.toNanos(Math.clamp(dueMicros, 0, clock.nowMicros() + MAX_WAIT_MICROS));
+  }
+
+  void flush() {
+    flush.run();
+  }
+
+  /** Closes the sockets that were between two threads when the node stopped. */
+  void closeStrayChannels() {
+    channels.forEach(channel -> channel.unsafe().closeForcibly());
+  }
+
+  private void arrive(Channel channel, Loop target, Runnable then) {
+    if (!channel.isActive()) {
+      return;
+    } else if (!target.has(this)) {
+      adopt(channel, then); // The agent has moved meanwhile.
+      return;
+    }
+    channels.add(channel);
+    channel.closeFuture().addListener(_ -> channels.remove(channel));
+    then.run();
+  }
+}

@@ -1,0 +1,233 @@
+package dev.keelson.server.node.loop;
+
+import dev.keelson.protocol.NodeStatus.Measure;
+import dev.keelson.server.host.Agent;
+import io.netty.channel.IoHandlerFactory;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Puts a node's agents on as few threads as its load allows.
+ *
+ * <p>Every thread costs wake-ups, and every message between threads a wait. So all agents start on
+ * the main thread, which the core never leaves. While that thread is nearly full, one gateway after
+ * another moves to a thread of its own, sockets and all. It moves back once it would have fitted
+ * with room to spare for some seconds. Load is measured in CPU time, so a node that is short of
+ * cores does not add threads.
+ */
+public final class Scheduler {
+  private static final long SAMPLE_MICROS = 100_000;
+
+  // Shares of a core. The gap between them keeps a gateway from going back and forth.
+  private static final double SPREAD_ABOVE = 0.8;
+  private static final double GATHER_BELOW = 0.65;
+
+  private static final int SAMPLES_TO_SPREAD = 2;
+  private static final int SAMPLES_TO_GATHER = 20;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  /** A loop, and how much of a core it used in the last sample. */
+  private static final class Metered {
+    final Loop loop;
+    long cpuNanos;
+    double load;
+
+    /** Whether its gateway is to go back to the main thread. */
+    volatile boolean recalled;
+
+    Metered(Loop loop) {
+      this.loop = loop;
+    }
+
+    void sample(long micros) {
+      long now = THREADS.getThreadCpuTime(loop.thread.threadId());
+      load = (now - cpuNanos) / (1000.0 * micros);
+      cpuNanos = now;
+    }
+  }
+
+  /** A gateway, and the thread that it has when it is not on the main one. */
+  private record Seat(AgentRunner runner, Metered own) {}
+
+  private final Clock clock = new Clock();
+  private final IoHandlerFactory handlers;
+  private final Threading threading;
+  private final Consumer<Throwable> halt;
+  private final Metered main;
+  private final AgentRunner core;
+  private final List<Seat> seats = new ArrayList<>();
+  private volatile boolean stopping;
+  private long sampledMicros;
+  private int fullSamples;
+  private int roomySamples;
+  private long moves;
+
+  /**
+   * The main thread must call {@link #run} and {@link #stop}. {@code halt} hears the others die.
+   */
+  public Scheduler(
+      Thread mainThread, IoHandlerFactory handlers, Threading threading, Consumer<Throwable> halt) {
+    this.handlers = handlers;
+    this.threading = threading;
+    this.halt = halt;
+    main = new Metered(new Loop(mainThread, handlers));
+    core = new AgentRunner(clock, main.loop);
+    main.loop.add(core);
+  }
+
+  public Clock clock() {
+    return clock;
+  }
+
+  /** The runner of the agent with this number. Gateways must be asked for before {@link #run}. */
+  public AgentRunner runner(int agent) {
+    while (seats.size() < agent) {
+      addSeat();
+    }
+    return agent == Agent.CORE ? core : seats.get(agent - 1).runner;
+  }
+
+  public void run(BooleanSupplier running) {
+    seats.forEach(seat -> seat.own.loop.thread.start());
+    while (running.getAsBoolean()) {
+      main.loop.iterate();
+      long now = clock.nowMicros();
+      if (now - sampledMicros >= SAMPLE_MICROS) {
+        balance(now - sampledMicros);
+        sampledMicros = now;
+      }
+    }
+  }
+
+  public void hurry() {
+    main.loop.hurry();
+  }
+
+  /** Ends every thread but the main one, and closes all connections. */
+  public void stop() {
+    if (stopping) {
+      return;
+    }
+    stopping = true;
+    for (Seat seat : seats) {
+      Thread thread = seat.own.loop.thread;
+      if (thread.getState() == Thread.State.NEW) {
+        thread.start(); // Only it can free its loop.
+      }
+      seat.own.loop.execute(() -> {});
+      joinUninterruptibly(thread);
+    }
+    main.loop.stop();
+    seats.forEach(seat -> seat.runner.closeStrayChannels());
+  }
+
+  public List<Measure> counters() {
+    long iterations = main.loop.iterations;
+    long slow = main.loop.slowIterations;
+    for (Seat seat : seats) {
+      iterations += seat.own.loop.iterations;
+      slow += seat.own.loop.slowIterations;
+    }
+    return List.of(
+        new Measure("loop_turns", iterations),
+        new Measure("loop_slow_turns", slow),
+        new Measure("gateway_moves", moves));
+  }
+
+  public List<Measure> gauges() {
+    return List.of(new Measure("agent_threads", 1 + seats.stream().filter(this::isApart).count()));
+  }
+
+  private void addSeat() {
+    int index = seats.size();
+    Thread thread =
+        Thread.ofPlatform()
+            .name("keelson-gateway-" + (index + 1))
+            .daemon()
+            .unstarted(() -> serve(seats.get(index)));
+    AgentRunner runner = new AgentRunner(clock, main.loop);
+    main.loop.add(runner);
+    seats.add(new Seat(runner, new Metered(new Loop(thread, handlers))));
+  }
+
+  private void serve(Seat seat) {
+    Loop loop = seat.own.loop;
+    try {
+      while (!stopping) {
+        loop.iterate();
+        if (seat.own.recalled && loop.has(seat.runner)) {
+          seat.runner.moveTo(main.loop);
+        }
+      }
+    } catch (Throwable e) {
+      halt.accept(e);
+    } finally {
+      loop.stop();
+    }
+  }
+
+  private void balance(long micros) {
+    main.sample(micros);
+    List<Seat> apart = seats.stream().filter(this::isApart).toList();
+    apart.forEach(seat -> seat.own.sample(micros));
+    Seat idlest =
+        apart.stream().min(Comparator.comparingDouble(seat -> seat.own.load)).orElse(null);
+    fullSamples = main.load > SPREAD_ABOVE ? fullSamples + 1 : 0;
+    roomySamples =
+        idlest != null && main.load + idlest.own.load < GATHER_BELOW ? roomySamples + 1 : 0;
+    boolean spread =
+        switch (threading) {
+          case ADAPTIVE -> fullSamples >= SAMPLES_TO_SPREAD;
+          case SHARED -> false;
+          case DEDICATED -> true;
+          case RESTLESS -> ThreadLocalRandom.current().nextBoolean();
+        };
+    boolean gather =
+        threading == Threading.ADAPTIVE
+            ? roomySamples >= SAMPLES_TO_GATHER
+            : threading == Threading.RESTLESS;
+    if (spread) {
+      seats.stream().filter(seat -> main.loop.has(seat.runner)).findAny().ifPresent(this::spread);
+    } else if (gather && idlest != null) {
+      idlest.own.recalled = true;
+      idlest.own.loop.execute(() -> {});
+      onMoved();
+    }
+  }
+
+  private void spread(Seat seat) {
+    seat.own.recalled = false;
+    seat.runner.moveTo(seat.own.loop);
+    onMoved();
+  }
+
+  private void onMoved() {
+    moves++;
+    fullSamples = 0;
+    roomySamples = 0;
+  }
+
+  private boolean isApart(Seat seat) {
+    return seat.runner.loop().equals(seat.own.loop) && !seat.own.recalled;
+  }
+
+  private static void joinUninterruptibly(Thread thread) {
+    boolean interrupted = false;
+    while (thread.isAlive()) {
+      try {
+        thread.join();
+      } catch (InterruptedException e) {
+        interrupted = true;
+      }
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

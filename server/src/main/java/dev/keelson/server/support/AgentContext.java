@@ -1,0 +1,119 @@
+package dev.keelson.server.support;
+
+import dev.keelson.protocol.NodeStatus;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.Result;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BiConsumer;
+
+/** What the parts of one agent share: its clock, its calls to nodes, and its counters. */
+@SuppressWarnings("EnumOrdinal") // Counts are indexed by it, and never stored or sent.
+public abstract class AgentContext {
+  /** How often timeouts are looked at. */
+  public static final long TICK_MICROS = 10_000;
+
+  /** A call's number ends in the number of the agent that made it. */
+  public static final int MAX_AGENTS = 8;
+
+  private final int node;
+  private final Tuning tuning;
+  private final Long2ObjectOpenHashMap<BiConsumer<Integer, Result>> calls =
+      new Long2ObjectOpenHashMap<>();
+
+  /** Only this agent writes them. Any may read them, and find them a moment out of date. */
+  private final long[] counts = new long[Counter.values().length];
+
+  private long lastCall;
+  private long wakeMicros = Long.MAX_VALUE;
+
+  /**
+   * Starts an agent's run.
+   *
+   * @param random a positive number that no other agent, node or run has
+   */
+  protected AgentContext(int node, int agent, Tuning tuning, long random) {
+    check(agent < MAX_AGENTS, "a call's number has room for the agent's");
+    this.node = node;
+    this.tuning = tuning;
+    this.lastCall = random - random % MAX_AGENTS + agent;
+  }
+
+  /** Monotonic microseconds. They decide when to stop waiting, never what is right. */
+  public abstract long now();
+
+  /** Sends to any node, including this one. The receiver never runs inside this call. */
+  public abstract void send(int to, PeerMessage message);
+
+  public final int node() {
+    return node;
+  }
+
+  public final Tuning tuning() {
+    return tuning;
+  }
+
+  /** Asks for another step by this time. */
+  public final void wakeBy(long micros) {
+    wakeMicros = Math.min(wakeMicros, micros);
+  }
+
+  /** The earliest time asked for since the last call. */
+  public final long takeWakeTime() {
+    long micros = wakeMicros;
+    wakeMicros = Long.MAX_VALUE;
+    return micros;
+  }
+
+  /** Opens a call, whose results go to the handler with their sender until it is closed. */
+  public final long openCall(BiConsumer<Integer, Result> handler) {
+    lastCall += MAX_AGENTS;
+    calls.put(lastCall, handler);
+    return lastCall;
+  }
+
+  public final void closeCall(long call) {
+    calls.remove(call);
+  }
+
+  /** The number of the agent that a result is for. */
+  public static int callerOf(Result result) {
+    return Math.floorMod(result.call(), MAX_AGENTS);
+  }
+
+  public final void onResult(int from, Result result) {
+    BiConsumer<Integer, Result> handler = calls.get(result.call());
+    if (handler != null) {
+      handler.accept(from, result);
+    }
+  }
+
+  public final void count(Counter counter) {
+    count(counter, 1);
+  }
+
+  public final void count(Counter counter, long amount) {
+    counts[counter.ordinal()] += amount;
+  }
+
+  /** Each counter's total over these agents. */
+  public static List<NodeStatus.Measure> totals(List<AgentContext> agents) {
+    return Arrays.stream(Counter.values())
+        .map(
+            counter ->
+                new NodeStatus.Measure(
+                    counter.name().toLowerCase(Locale.ROOT),
+                    agents.stream().mapToLong(agent -> agent.counts[counter.ordinal()]).sum()))
+        .toList();
+  }
+
+  /** Stops the node rather than let it go on with a broken invariant. */
+  public static void check(boolean holds, String invariant) {
+    if (!holds) {
+      throw new IllegalStateException(invariant);
+    }
+  }
+}
