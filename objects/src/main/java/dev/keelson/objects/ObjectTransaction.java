@@ -78,7 +78,7 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
       }
       List<PartlyKnown> removed = new ArrayList<>();
       view().put(ref.id(), encodeOver(ref, value, stored, seen, removed::add));
-      moves.wrote(ref.id());
+      moves.wrote(ref.id(), stored);
       moves.removed(ref, removed);
     }
   }

@@ -275,6 +275,39 @@ class OlderToolTest {
   }
 
   @Test
+  void aRecordThatIsEditedOnItsWayToAnotherObjectDoesNotDropUnknownFields() {
+    Ref<Old.Route> from = store(route(0, 0, 10, 1, 0, 20)).as(Old.Route.class);
+    Ref<Old.Route> to = store(new Old.Route("S", List.of(new Old.Point(1, 0))));
+    Consumer<ObjectTransaction> take = tx -> tx.modify(from, points(all -> all.subList(0, 1)));
+    var shifted = new Old.Route("S", List.of(new Old.Point(1, 0), new Old.Point(1001, 0)));
+    assertRefused("points.z", take.andThen(tx -> tx.put(to, shifted)));
+    assertRefused("points.z", take.andThen(tx -> tx.create(shifted)));
+    assertRefused(
+        "points.z",
+        tx -> {
+          tx.put(to, new Old.Route(tx.get(from).name(), shifted.points()));
+          tx.delete(from);
+        });
+
+    // A point that was there already has not come from anywhere.
+    db.write(take.andThen(tx -> tx.modify(to, r -> new Old.Route("T", r.points()))));
+    assertThat(read(from.as(New.Route.class))).isEqualTo(route(0, 0, 10));
+  }
+
+  @Test
+  void aKeyTellsAMovedRecordFromANewOne() {
+    record Mat(@Key String kind, String grade) {}
+    record Pipe(String name, Optional<Mat> mat) {}
+    Ref<Pipe> from = store(PIPE).as(Pipe.class);
+    Consumer<ObjectTransaction> take = tx -> tx.put(from, new Pipe("P", Optional.empty()));
+    assertRefused(
+        "mat.heat",
+        take.andThen(tx -> tx.create(new Pipe("Q", Optional.of(new Mat("steel", "316L"))))));
+    db.write(take.andThen(tx -> tx.create(new Pipe("Q", Optional.of(new Mat("brass", "CW"))))));
+    assertThat(read(from).mat()).isEmpty();
+  }
+
+  @Test
   void fieldsThatTheToolDidNotChangeKeepTheirExactValues() {
     New.Gauge renamed = edited(GAUGE, Old.Gauge.class, g -> g.with("H", g.marks(), g.sizes()));
     assertThat(renamed.toString()).isEqualTo(GAUGE.toString().replace("name=G", "name=H"));

@@ -1,18 +1,16 @@
 package dev.keelson.client.internal.platform;
 
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Platform threads for timers and writes. Virtual threads are never preempted, so an application
- * that keeps all their carriers busy would stop the heartbeats, and lose its locks. The threads
- * end soon after the last client has closed, so that they keep no class loader alive.
+ * that keeps all their carriers busy would stop the heartbeats, and lose its locks. The threads end
+ * soon after the last client has closed, so that they keep no class loader alive.
  */
 final class OwnThreads {
   private static final ThreadFactory THREADS =
@@ -21,9 +19,12 @@ final class OwnThreads {
   private static final int IDLE_SECONDS = 2;
 
   /** Grows as needed, since a full socket may hold up a write. */
-  private static final Executor WORKERS = new ThreadPoolExecutor(0, Integer.MAX_VALUE, IDLE_SECONDS, TimeUnit.SECONDS, new SynchronousQueue<>(), THREADS);
+  private static final Executor WORKERS =
+      new ThreadPoolExecutor(
+          0, Integer.MAX_VALUE, IDLE_SECONDS, TimeUnit.SECONDS, new SynchronousQueue<>(), THREADS);
 
-  private static final ScheduledThreadPoolExecutor CLOCK = new ScheduledThreadPoolExecutor(1, THREADS);
+  private static final ScheduledThreadPoolExecutor CLOCK =
+      new ScheduledThreadPoolExecutor(1, THREADS);
 
   static {
     CLOCK.setKeepAliveTime(IDLE_SECONDS, TimeUnit.SECONDS);
