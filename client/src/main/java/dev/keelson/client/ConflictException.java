@@ -7,9 +7,13 @@ public final class ConflictException extends KeelsonException {
   private final long currentVersion;
 
   public ConflictException(long id, long versionRead, long currentVersion) {
+    this(id, versionRead, currentVersion, "Run the transaction again, or lock the object first.");
+  }
+
+  public ConflictException(long id, long versionRead, long currentVersion, String advice) {
     super(
-        "Object %d was read at version %d, but commit %d has replaced it. Run the transaction again, or lock the object first."
-            .formatted(id, versionRead, currentVersion));
+        "Object %d was read at version %d, but commit %d has replaced it. %s"
+            .formatted(id, versionRead, currentVersion, advice));
     this.id = id;
     this.versionRead = versionRead;
     this.currentVersion = currentVersion;

@@ -46,6 +46,14 @@ public interface Database extends AutoCloseable {
   /** Begins a transaction that the caller commits or aborts. It is not retried. */
   OpenTransaction begin();
 
+  /** Starts an editing session. An edit must read the unsaved objects that its values refer to. */
+  default EditingSession edit() {
+    return edit((value, id) -> {});
+  }
+
+  /** Starts an editing session that finds out for itself which objects a value refers to. */
+  EditingSession edit(EditingSession.References references);
+
   /** Pins a picture of the whole database, with every commit acknowledged so far, until closed. */
   Snapshot snapshot();
 

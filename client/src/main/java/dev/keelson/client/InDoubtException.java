@@ -8,7 +8,7 @@ public final class InDoubtException extends KeelsonException {
     super(
         "The outcome of transaction "
             + transactionId
-            + " is not known yet. Permit this id to Database.resolve once the cluster can be reached.");
+            + " is not known yet. Pass this id to Database.resolve once the cluster can be reached.");
     this.transactionId = transactionId;
   }
 

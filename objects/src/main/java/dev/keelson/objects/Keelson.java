@@ -52,28 +52,22 @@ public final class Keelson implements AutoCloseable {
 
   /** Runs a transaction, again after each conflict, until it commits or the timeout passes. */
   public <T extends @Nullable Object> T update(Function<ObjectTransaction, T> body) {
-    return database.update(
-        raw -> {
-          var tx = new ObjectTransaction(raw);
-          T result = body.apply(tx);
-          tx.checkWhole();
-          return result;
-        });
+    return database.<T>update(raw -> ObjectTransaction.<T>apply(raw, body));
   }
 
   /** Like {@link #update} for a body without a result. Returns the commit number. */
   public long write(Consumer<ObjectTransaction> body) {
-    return database.write(
-        raw -> {
-          var tx = new ObjectTransaction(raw);
-          body.accept(tx);
-          tx.checkWhole();
-        });
+    return database.write(raw -> ObjectTransaction.run(raw, body));
   }
 
   /** Begins a transaction that the caller commits or closes. It is not retried. */
   public OpenObjectTransaction begin() {
     return new OpenObjectTransaction(database);
+  }
+
+  /** Starts an editing session: unsaved edits, laid over a display that keeps moving. */
+  public ObjectEditingSession edit() {
+    return new ObjectEditingSession(database);
   }
 
   /** Pins a picture of the whole database, with every commit acknowledged so far, until closed. */

@@ -5,6 +5,7 @@ import dev.keelson.client.Transaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
@@ -19,6 +20,21 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
   ObjectTransaction(Transaction transaction) {
     super(transaction);
     this.transaction = transaction;
+  }
+
+  /** Runs a body on the typed form of a transaction, and checks that it may commit. */
+  static <T extends @Nullable Object> T apply(
+      Transaction raw, Function<ObjectTransaction, T> body) {
+    var tx = new ObjectTransaction(raw);
+    T result = body.apply(tx);
+    tx.checkWhole();
+    return result;
+  }
+
+  static void run(Transaction raw, Consumer<ObjectTransaction> body) {
+    var tx = new ObjectTransaction(raw);
+    body.accept(tx);
+    tx.checkWhole();
   }
 
   /** Stores a record as a new object. The reference can be used at once. */

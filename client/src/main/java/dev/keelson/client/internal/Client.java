@@ -5,6 +5,7 @@ import dev.keelson.client.ClientOptions;
 import dev.keelson.client.ClientStats;
 import dev.keelson.client.Database;
 import dev.keelson.client.DatabaseReplacedException;
+import dev.keelson.client.EditingSession;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.OpenTransaction;
@@ -23,6 +24,7 @@ import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.txn.Bodies;
 import dev.keelson.client.internal.txn.Doubt;
+import dev.keelson.client.internal.txn.Editor;
 import dev.keelson.client.internal.txn.Locks;
 import dev.keelson.client.internal.txn.Runner;
 import dev.keelson.client.internal.txn.Transactions;
@@ -152,6 +154,11 @@ public final class Client implements Database {
                 fetcher.readIndex(cache, fetcher.newDeadline()),
                 Tx.Start.FRESH,
                 true));
+  }
+
+  @Override
+  public EditingSession edit(EditingSession.References references) {
+    return new Editor(transactions, runner, references);
   }
 
   @Override

@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An attempt that also writes, and that commits only if all that it read is still current. */
-public final class Tx extends Attempt implements OpenTransaction {
+public sealed class Tx extends Attempt implements OpenTransaction permits Draft {
   /** What {@link #tryCommit} returns after a conflict. */
   static final long CONFLICT = -1;
 
@@ -242,6 +242,14 @@ public final class Tx extends Attempt implements OpenTransaction {
   @Override
   boolean wasEmpty(long page) {
     return placement != null && placement.wasEmpty(page);
+  }
+
+  /** Lets later transactions create objects beside this one's, although it will not commit. */
+  void sharePages() {
+    if (placement != null) {
+      placement.end(true);
+      placement = null;
+    }
   }
 
   /** Points at an object without reading it. */

@@ -1,0 +1,98 @@
+package dev.keelson.client;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A person's unsaved work. It is a list of edits, each with what it read and wrote, that {@link
+ * #save} commits as one transaction. What is only displayed, through {@link #read}, never makes the
+ * save fail.
+ *
+ * <p>A session lives in the client's memory and holds nothing at the servers. It outlasts any time
+ * offline, and needs no closing. Threads may share it: reads never wait for an edit or a save.
+ */
+public interface EditingSession {
+  /** One unsaved step. */
+  interface Edit {
+    /** What the application called it. */
+    String label();
+
+    /** The objects that it created, replaced or deleted, in ascending order. */
+    long[] written();
+
+    /** A copy of the value that it gave an object, or null if it deleted or did not write it. */
+    byte @Nullable [] value(long id);
+  }
+
+  /** Another commit has replaced or deleted an object that an edit rests on. */
+  record Clash(Edit edit, long id, long versionRead, long currentVersion) {}
+
+  /** Finds the ids in an object's bytes, so that a session knows which edits need which. */
+  @FunctionalInterface
+  interface References {
+    void forEach(byte[] value, LongConsumer id);
+  }
+
+  /**
+   * Makes an edit. The body runs once, on the present database with the earlier edits laid over it.
+   * If it throws, the session stays as it was.
+   *
+   * @throws LimitExceededException if the session would outgrow one transaction
+   */
+  <T extends @Nullable Object> T update(String label, Function<Transaction, T> body);
+
+  /** Like {@link #update} for a body without a result. */
+  Edit write(String label, Consumer<Transaction> body);
+
+  /**
+   * Like {@link Database#read}, with the edits laid over the present database. An edit that clashes
+   * is still shown.
+   *
+   * @throws ConflictException in place of {@link NoSuchObjectException} while there is a clash,
+   *     since such an edit may refer to what a colleague has deleted
+   */
+  <T extends @Nullable Object> T read(Function<View, T> body);
+
+  /** Like {@link Database#offline}, with the edits laid over it. */
+  View offline();
+
+  /** The unsaved edits, oldest first. */
+  List<Edit> edits();
+
+  /** Asks the cluster for everything that would make a save conflict now. */
+  List<Clash> clashes();
+
+  /**
+   * Takes back an edit, and the later ones that read, changed or refer to what it wrote.
+   *
+   * @return all that were taken back, oldest first
+   */
+  List<Edit> discard(Edit edit);
+
+  /**
+   * Runs the bodies of the edits that clash again, on the present database, and those of the later
+   * edits that this affects. They create new objects, under new ids. If a body throws, the session
+   * stays as it was.
+   *
+   * @return the edits that have taken their places
+   */
+  List<Edit> redo();
+
+  /**
+   * Commits all the edits in one transaction, and returns its number. The session is then empty,
+   * and can be used again. After any exception it keeps its edits.
+   *
+   * @throws ConflictException if there is a {@linkplain #clashes clash}
+   * @throws InDoubtException if the outcome is not known. The session then resolves the commit
+   *     before it does anything else to its edits, so they are never saved twice.
+   */
+  default long save() {
+    return save(tx -> {});
+  }
+
+  /** Like {@link #save()}, and runs a body after the edits, as {@link Database#write} does. */
+  long save(Consumer<Transaction> last);
+}

@@ -1,0 +1,77 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.protocol.ObjectSet;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.LongStream;
+
+/**
+ * The transaction in which an edit's body runs. It sees the session's earlier edits, notes the
+ * version of all else that it reads, and is never committed: a {@link RecordedEdit} is made of it.
+ */
+final class Draft extends Tx {
+  /** An id and then its version, for each committed object that was read. */
+  final LongStream.Builder versions = LongStream.builder();
+
+  final PageMasks readUnsaved = new PageMasks();
+  final Set<RecordedEdit> restsOn = new HashSet<>();
+  private final EditLog earlier;
+
+  Draft(Transactions shared, EditLog earlier, long present) {
+    super(shared, earlier.cache, present, Start.FRESH, false);
+    this.earlier = earlier;
+  }
+
+  @Override
+  public void locate(long id, Need need) {
+    EditLog.Unsaved unsaved = earlier.latest(id);
+    if (unsaved == null || (need != Need.VERSION && writes.get(id) != null)) {
+      super.locate(id, need);
+      return;
+    }
+    checkOpen();
+    if (need != Need.EXISTENCE) {
+      restOn(id);
+    }
+    if (need != Need.VERSION) {
+      at.pointAt(unsaved.at(UNCOMMITTED));
+    } else if (unsaved.created()) {
+      at.pointAt(unsaved.at(0));
+    } else {
+      super.locate(id, need);
+      at.pointAt(unsaved.at(at.number));
+    }
+  }
+
+  /** Makes this edit depend on the earlier one that last wrote the object, if any did. */
+  void restOn(long id) {
+    EditLog.Unsaved unsaved = earlier.latest(id);
+    if (unsaved != null) {
+      readUnsaved.add(id);
+      restsOn.add(unsaved.edit());
+    }
+  }
+
+  @Override
+  void onFirstRead(long id) {
+    super.onFirstRead(id);
+    versions.add(id).add(at.number);
+  }
+
+  /** They were read at this snapshot or later, so they stand if nothing has replaced them since. */
+  @Override
+  void dependOn(PageMasks objects) {
+    try (var guard = viewLock.acquire()) {
+      ObjectSet added = objects.without(reads);
+      super.dependOn(objects);
+      added.forEach(id -> versions.add(id).add(snapshot()));
+    }
+  }
+
+  /** An edit has just asked for the present, and may stand unsaved for hours anyway. */
+  @Override
+  boolean movesForHotObject(long id) {
+    return false;
+  }
+}

@@ -1,0 +1,153 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.client.EditingSession;
+import dev.keelson.client.LimitExceededException;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.view.OverlayView;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's edits in order, with each object's latest write. It only grows: to take an edit out,
+ * build another. So a display can keep the {@link #overlay} that it started with, without a lock,
+ * while one other thread adds edits.
+ */
+final class EditLog {
+  /**
+   * An object's state after an edit.
+   *
+   * @param position the edit's place in the log
+   * @param kind how it will be committed, given the writes before it
+   * @param created whether it has never been committed
+   */
+  record Unsaved(
+      RecordedEdit edit,
+      int position,
+      Write.Kind kind,
+      byte[] value,
+      boolean created,
+      @Nullable Unsaved previous) {
+    Copy at(long number) {
+      boolean exists = kind != Write.Kind.DELETE;
+      return Copy.of(number, exists, exists ? value : null);
+    }
+  }
+
+  /** The history in which the edits were made. */
+  final Cache cache;
+
+  private final List<RecordedEdit> edits = new ArrayList<>();
+  private final Map<Long, Unsaved> latest = new ConcurrentHashMap<>();
+  private final PageMasks reads = new PageMasks();
+  private int readCount;
+  private long bytes;
+  private boolean hasCreated;
+
+  EditLog(Cache cache) {
+    this.cache = cache;
+  }
+
+  synchronized List<RecordedEdit> edits() {
+    return List.copyOf(edits);
+  }
+
+  synchronized boolean isEmpty() {
+    return edits.isEmpty();
+  }
+
+  boolean hasCreated() {
+    return hasCreated;
+  }
+
+  @Nullable Unsaved latest(long id) {
+    return latest.get(id);
+  }
+
+  /** The writes of the edits so far. Later ones do not show in it. */
+  synchronized OverlayView.Overlay overlay() {
+    int size = edits.size();
+    return id -> {
+      Unsaved unsaved = latest.get(id);
+      while (unsaved != null && unsaved.position >= size) {
+        unsaved = unsaved.previous;
+      }
+      return unsaved == null ? null : unsaved.at(BaseView.UNCOMMITTED);
+    };
+  }
+
+  /** Adds an edit, or else throws and changes nothing. */
+  void add(RecordedEdit edit) {
+    countIn(edit);
+    reads.addAll(edit.reads);
+    hasCreated |= edit.created.pageCount() > 0;
+    for (Write write : edit.writes) {
+      Unsaved previous = latest.get(write.id());
+
+      Write.Kind kind =
+          previous != null && write.kind() == Write.Kind.BLIND ? previous.kind : write.kind();
+      boolean created = previous == null ? edit.created.contains(write.id()) : previous.created;
+      latest.put(
+          write.id(), new Unsaved(edit, edits.size(), kind, write.value(), created, previous));
+    }
+    synchronized (this) {
+      edits.add(edit);
+    }
+  }
+
+  /** Reads all that the edits read through this view, and lists what has changed. */
+  List<EditingSession.Clash> clashes(Attempt now) {
+    List<EditingSession.Clash> clashes = new ArrayList<>();
+    try (var guard = now.viewLock.acquire()) {
+      now.prefetch(reads);
+      edits.forEach(edit -> edit.findClashes(now, clashes::add));
+    }
+    return clashes;
+  }
+
+  /** Makes the edits' writes in a transaction in which {@link #clashes} has found none. */
+  void writeIn(Tx tx) {
+    latest.forEach(
+        (id, unsaved) -> {
+          if (unsaved.kind == Write.Kind.BLIND) {
+            tx.overwrite(id, unsaved.value);
+          } else {
+            tx.writes.put(id, unsaved.kind, unsaved.value);
+          }
+          if (unsaved.created) {
+            tx.created.add(id);
+          }
+        });
+  }
+
+  private void countIn(RecordedEdit edit) {
+    int totalReads = readCount;
+    for (int i = 0; i < edit.reads.pageCount(); i++) {
+      totalReads += Long.bitCount(edit.reads.mask(i) & ~reads.maskOf(edit.reads.page(i)));
+    }
+    int totalWrites = latest.size();
+    long totalBytes = bytes;
+    for (Write write : edit.writes) {
+      Unsaved replaced = latest.get(write.id());
+      totalWrites += replaced == null ? 1 : 0;
+      totalBytes += write.value().length - (replaced == null ? 0 : replaced.value.length);
+    }
+    if (totalReads > Limits.TRANSACTION_READS
+        || totalWrites > Limits.TRANSACTION_WRITES
+        || totalBytes > Limits.TRANSACTION_BYTES) {
+      throw new LimitExceededException(
+          "A session's edits read at most %d objects, and write at most %d objects and %d bytes. Save it first."
+              .formatted(
+                  Limits.TRANSACTION_READS, Limits.TRANSACTION_WRITES, Limits.TRANSACTION_BYTES));
+    }
+    readCount = totalReads;
+    bytes = totalBytes;
+  }
+}

@@ -1,0 +1,102 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.client.EditingSession;
+import dev.keelson.client.Transaction;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Write;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What one run of an edit's body read and wrote. It does not change. */
+final class RecordedEdit implements EditingSession.Edit {
+  final Consumer<Transaction> body;
+
+  /** In ascending order of id. */
+  final List<Write> writes;
+
+  final ObjectSet created;
+
+  /** The committed objects that it read. */
+  final ObjectSet reads;
+
+  /** The objects that it read, wrote or referred to as an earlier edit had left them. */
+  final ObjectSet readUnsaved;
+
+  /** The edits that wrote {@link #readUnsaved}. */
+  final Set<RecordedEdit> restsOn;
+
+  private final String label;
+
+  /** Pairs of an id and a number. The read is stale once the object has a later version. */
+  private final long[] versions;
+
+  private final long snapshot;
+
+  RecordedEdit(String label, Consumer<Transaction> body, Draft draft) {
+    this.label = label;
+    this.body = body;
+    writes = draft.writes.inOrder();
+    created = draft.created.toSet();
+    reads = draft.reads.toSet();
+    readUnsaved = draft.readUnsaved.toSet();
+    restsOn = Set.copyOf(draft.restsOn);
+    versions = draft.versions.build().toArray();
+    snapshot = draft.snapshot();
+  }
+
+  /** Reads again, through this view, all that the edit read, and reports what has changed. */
+  void findClashes(BaseView now, Consumer<EditingSession.Clash> found) {
+    for (int i = 0; i < versions.length; i += 2) {
+      now.locate(versions[i], BaseView.Need.VERSION);
+      if (now.at.number > versions[i + 1]) {
+        found.accept(new EditingSession.Clash(this, versions[i], versions[i + 1], now.at.number));
+      }
+    }
+    for (Write write : writes) {
+      long id = write.id();
+      if (write.kind() == Write.Kind.BLIND && !reads.contains(id) && !readUnsaved.contains(id)) {
+        now.locate(id, BaseView.Need.EXISTENCE);
+        if (!now.at.exists()) {
+          found.accept(new EditingSession.Clash(this, id, snapshot, now.at.number));
+        }
+      }
+    }
+  }
+
+  /** Whether it read or wrote one of these objects. */
+  boolean touches(PageMasks objects) {
+    return objects.intersects(reads)
+        || objects.intersects(readUnsaved)
+        || writes.stream().anyMatch(write -> objects.contains(write.id()));
+  }
+
+  @Override
+  public String label() {
+    return label;
+  }
+
+  @Override
+  public long[] written() {
+    return writes.stream().mapToLong(Write::id).filter(BaseView::isObject).toArray();
+  }
+
+  @Override
+  public byte @Nullable [] value(long id) {
+    Write key = new Write(id, Write.Kind.PUT, new byte[0]);
+    int index = Collections.binarySearch(writes, key, Comparator.comparingLong(Write::id));
+    return index < 0 || writes.get(index).kind() == Write.Kind.DELETE
+        ? null
+        : writes.get(index).value().clone();
+  }
+
+  @Override
+  public String toString() {
+    return label;
+  }
+}
