@@ -4,7 +4,8 @@ import java.util.List;
 
 /**
  * An unchanging picture of the store, with one version of each object. Any thread may read it, and
- * a read may wait for the disk. A read that finds damage throws, which stops the node.
+ * a read may wait for the disk. A read that finds a damaged page reports it for repair, and throws
+ * {@link DamagedBlockException}. Other damage stops the node.
  */
 public interface StoredObjects {
   /** Visits, in order, the objects from one id up to but not including another. */

@@ -4,6 +4,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Version;
+import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Counter;
@@ -125,7 +126,7 @@ final class Reads {
     Supplier<ReadResult> work = () -> gatherPages(request.read.call(), pages, sources);
     if (mayReadOnTheSpot(pages, sources)) {
       pagesOnTheSpot += sources.size();
-      context.send(request.from, work.get());
+      context.send(request.from, unlessDamaged(request, work));
       picture.close();
     } else {
       run(request, sources.size(), List.of(picture), work);
@@ -212,12 +213,21 @@ final class Reads {
     context
         .host()
         .read(
-            work,
+            () -> unlessDamaged(request, work),
             result -> {
               pagesInFlight -= pages;
               pictures.forEach(History.Picture::close);
               context.send(request.from, result);
             });
+  }
+
+  /** Leaves a damaged page to the other replicas, until {@link PageRepairs} has replaced it. */
+  private static ReadResult unlessDamaged(Waiting request, Supplier<ReadResult> work) {
+    try {
+      return work.get();
+    } catch (DamagedBlockException e) {
+      return new ReadResult(request.read.call(), Status.NOT_READY, List.of(), 0);
+    }
   }
 
   private void decline(Waiting request, Status status) {

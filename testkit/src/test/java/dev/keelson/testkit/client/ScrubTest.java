@@ -21,9 +21,10 @@ import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class ScrubTest {
@@ -37,8 +38,9 @@ class ScrubTest {
     nodes.forEach(Node::close);
   }
 
-  @Test
-  void damageThatNobodyReadsIsFoundAndRepairedFromAPeer() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damageIsRepairedFromAPeerWhetherTheScrubOrAReadFindsIt(boolean read) throws Exception {
     List<NodeConfig> configs = new ArrayList<>();
     for (int node = 1; node <= 3; node++) {
       configs.add(NodeConfig.of(node, MakingRoomTest.freeAddress(), folder.resolve("n" + node)));
@@ -64,16 +66,26 @@ class ScrubTest {
       damageFirstTable(configs.getFirst().data().resolve("store"));
       nodes.add(Node.start(configs.getFirst(), tuning));
 
+      if (read) {
+        while (!admin.status(address).waiting().isEmpty()) {
+          Thread.sleep(50);
+        }
+        assertWhole(options);
+      }
       await(admin, address, "store_damaged_blocks", blocks -> blocks > 0);
       await(admin, address, "pages_repaired", pages -> pages > 0);
       await(admin, address, "damaged_pages", pages -> pages == 0);
     }
+    assertWhole(options);
+    try (Admin admin = Admin.connect(options)) {
+      assertThat(admin.status(address).waiting()).as("the node has not halted").isEmpty();
+    }
+  }
+
+  private void assertWhole(ClientOptions options) {
     try (Database db = Database.connect(options)) {
       objects.forEach(
           (id, value) -> assertThat(db.<byte[]>read(view -> view.get(id))).isEqualTo(value));
-    }
-    try (Admin admin = Admin.connect(options)) {
-      assertThat(admin.status(address).waiting()).as("the node has not halted").isEmpty();
     }
   }
 

@@ -2,6 +2,7 @@ package dev.keelson.server.node.disk;
 
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.wire.WalRecord;
@@ -252,7 +253,11 @@ public final class Disk implements Closeable {
 
   private void merge() throws IOException, InterruptedException {
     while (true) {
-      if (!store.merge(this::measureSpace)) {
+      try {
+        if (!store.merge(this::measureSpace)) {
+          store.awaitChange();
+        }
+      } catch (DamagedBlockException awaitsRepair) {
         store.awaitChange();
       }
     }

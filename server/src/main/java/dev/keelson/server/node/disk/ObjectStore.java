@@ -2,6 +2,7 @@ package dev.keelson.server.node.disk;
 
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.node.disk.CheckpointRecord.Kind;
 import dev.keelson.server.node.disk.CheckpointRecord.Place;
 import java.io.Closeable;
@@ -14,17 +15,19 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The newest checkpointed version of each object: a log-structured merge store that knows pages.
@@ -37,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * this object's monitor. Reads take no part in that: see {@link StoreSnapshot}.
  */
 final class ObjectStore implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(ObjectStore.class);
+
   /** Checkpoints wait for merging once it is this many runs behind. */
   private static final int MAX_LAG = 2 * MergePlanner.TIER_RUNS;
 
@@ -55,7 +60,8 @@ final class ObjectStore implements Closeable {
   private final Set<StoreSnapshot> pictures = ConcurrentHashMap.newKeySet();
   private final Semaphore changes = new Semaphore(0);
   private final AtomicLong checkpointedBytes = new AtomicLong();
-  private final Queue<Long> damagedPages = new ConcurrentLinkedQueue<>();
+  private final NavigableSet<Long> damagedPages = new ConcurrentSkipListSet<>();
+  private final AtomicLong lastDamagedPage = new AtomicLong(-1);
   private final AtomicLong damagedBlocks = new AtomicLong();
   private final AtomicLong damagedIndexes = new AtomicLong();
   private final AtomicLong mergedBytes = new AtomicLong();
@@ -141,7 +147,11 @@ final class ObjectStore implements Closeable {
     changes.release();
   }
 
-  /** Retires the tables that are no longer used, and does a merge. Returns false if none is due. */
+  /**
+   * Retires the tables that are no longer used, and does a merge. Returns false if none is due.
+   *
+   * @throws DamagedBlockException if the merge must wait until a repair has hidden that block
+   */
   boolean merge(Space.Gauge gauge) throws IOException, InterruptedException {
     for (Table table : unusedTables()) {
       tables.retire(table);
@@ -149,6 +159,11 @@ final class ObjectStore implements Closeable {
     tables.trimSpares(Math.clamp(gauge.measure().roomBytes() / 8, 0, MAX_SPARE_BYTES));
     try {
       return archive() || merge(gauge.measure());
+    } catch (DamagedBlockException e) {
+      onDamaged(e);
+      lag = 0; // The checkpoint with the repair must not wait for this merge.
+      mergedExtent = e.page() / Run.EXTENT_PAGES;
+      throw e;
     } catch (UncheckedIOException e) {
       throw e.getCause();
     } catch (IOException e) {
@@ -160,9 +175,15 @@ final class ObjectStore implements Closeable {
     }
   }
 
-  void onDamaged(long page) {
-    damagedBlocks.incrementAndGet();
-    damagedPages.add(page);
+  void onDamaged(DamagedBlockException damage) {
+    if (damage.getCause() instanceof ClosedChannelException) {
+      return; // The node is stopping.
+    }
+    damagedPages.add(damage.page());
+    if (lastDamagedPage.getAndSet(damage.page()) != damage.page()) {
+      damagedBlocks.incrementAndGet();
+      LOG.warn("Page {} will be fetched from a peer: {}", damage.page(), damage.getMessage());
+    }
   }
 
   void onDamagedIndex() {
@@ -170,7 +191,7 @@ final class ObjectStore implements Closeable {
   }
 
   List<Long> takeDamagedPages() {
-    return Stream.generate(damagedPages::poll).takeWhile(Objects::nonNull).toList();
+    return Stream.generate(damagedPages::pollFirst).takeWhile(Objects::nonNull).toList();
   }
 
   /** Waits until a merge may be due. */

@@ -1,6 +1,7 @@
 package dev.keelson.server.node.disk;
 
 import dev.keelson.protocol.Ids;
+import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.node.disk.CheckpointRecord.Kind;
 import dev.keelson.server.node.disk.CheckpointRecord.Place;

@@ -1,6 +1,7 @@
 package dev.keelson.server.node.disk;
 
 import dev.keelson.protocol.Ids;
+import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ObjectVisitor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,8 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Slowly reads all that the store would serve, to find damage while the other replicas still have
- * good copies. It reports damaged pages to the store. The shards then fetch them from a peer, and
- * the next checkpoint hides the damaged blocks. It belongs to one thread.
+ * good copies. Like any read, it reports damaged pages to the store. The shards then fetch them
+ * from a peer, and the next checkpoint hides the damaged blocks. It belongs to one thread.
  */
 final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
@@ -102,10 +103,6 @@ final class Scrubber {
         nextId = endId;
       }
     } catch (DamagedBlockException e) {
-      if (isDamage(e.getCause())) {
-        LOG.warn("Page {} is damaged on this disk, and will be fetched from a peer", e.page());
-        store.onDamaged(e.page());
-      }
       nextId = Ids.of(e.page() + 1, 0);
       sliceBytes += Table.READ_BYTES;
     } catch (UncheckedIOException e) {

@@ -1,5 +1,6 @@
 package dev.keelson.server.node.disk;
 
+import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.node.disk.CheckpointRecord.Place;
@@ -62,6 +63,9 @@ final class StoreSnapshot implements StoredObjects {
         return;
       } catch (UncheckedIOException e) {
         if (!(e.getCause() instanceof ClosedChannelException) || tried.equals(manifest)) {
+          if (e instanceof DamagedBlockException damage) {
+            store.onDamaged(damage);
+          }
           throw e;
         }
       }

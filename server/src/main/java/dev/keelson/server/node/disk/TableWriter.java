@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.node.disk.CheckpointRecord.Directory;
 import dev.keelson.server.node.disk.CheckpointRecord.Kind;
@@ -63,6 +64,8 @@ final class TableWriter {
       DurableFiles.syncFolderOf(path);
       keep = bytes > 0;
       return result;
+    } catch (DamagedBlockException inAnInput) {
+      throw inAnInput;
     } catch (UncheckedIOException e) {
       throw e.getCause();
     } finally {

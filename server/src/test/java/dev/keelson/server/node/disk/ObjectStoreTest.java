@@ -595,10 +595,20 @@ class ObjectStoreTest {
   @Test
   void aMergeDoesNotLaunderDamage() throws Exception {
     store.store(checkpoint("", List.of(), ship(1, 1, 1)), CUT);
-    store.store(checkpoint("", List.of(), ship(2, 1, 1)), CUT);
+    NavigableMap<Long, Row> newest = ship(2, 1, 1);
+    store.store(checkpoint("", List.of(), newest), CUT);
     flip(folder.resolve("table-2"), 100);
     assertThatThrownBy(() -> mergeAll(FULL)).hasMessageContaining("is damaged");
     assertThat(tables()).hasSize(2);
+
+    // A repair stores the page again, and the merge can then go on.
+    List<Long> damaged = store.takeDamagedPages();
+    assertThat(damaged).hasSize(1);
+    long first = Ids.of(damaged.getFirst(), 0);
+    store.store(checkpoint("", List.of(), newest.subMap(first, first + Ids.SLOTS)), CUT);
+    mergeAll(FULL);
+    assertThat(tables()).hasSize(1);
+    assertShows(store.picture(), newest);
   }
 
   /** Ids crowd around the border of two extents, in three shards. */
