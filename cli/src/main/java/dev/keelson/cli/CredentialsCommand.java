@@ -68,8 +68,7 @@ final class CredentialsCommand {
       } else if (cluster.revoked().contains(name)) {
         throw new CommandException(name + " was revoked, which is for ever. Choose another name.");
       }
-      CertificateAuthority.Issued issued =
-          cluster.authority().issue(name, role, Duration.ofDays(days));
+      CertificateAuthority.Issued issued = cluster.issue(name, role, Duration.ofDays(days));
       Path made = issued.writeTo(target == null ? Path.of(name) : target);
       List<String> nodes =
           cluster.revoked().stream().filter(one -> one.startsWith("node-")).toList();
@@ -102,6 +101,9 @@ final class CredentialsCommand {
     @Parameters(paramLabel = "NAME", description = "The name that the credentials were issued to.")
     String name;
 
+    @Option(names = "--unlisted", description = "Revoke a name that the folder has not issued.")
+    boolean unlisted;
+
     @Override
     public Integer call() throws IOException {
       ClientOptions options = connection.clientOptions();
@@ -113,8 +115,18 @@ final class CredentialsCommand {
         throw new CommandException(
             "That would shut you out. Issue another admin's credentials, and revoke with those.");
       }
-      revoke(name, options, folder.get());
+      ClusterFolder issuer = folder.get();
+      boolean checked = issuer.listsNames() && issuer.hasIssued(own);
+      if (checked && !unlisted && !issuer.knows(name)) {
+        throw new CommandException(
+            "%s has issued no credentials to %s, so nothing was revoked. Check the spelling. If another copy of the folder issued them, give --unlisted."
+                .formatted(issuer.path(), name));
+      }
+      revoke(name, options, issuer);
       out().println("Revoked " + name + ".");
+      if (!checked) {
+        out().println("No list of the issued names was at hand, so check the spelling.");
+      }
       return 0;
     }
   }

@@ -78,6 +78,16 @@ class CertificatesTest {
   }
 
   @Test
+  void aMisspelledNameIsNotTakenForRevoked() throws IOException {
+    issue("anna", "anna", DAY);
+    for (String wrong : List.of("ana", "Anna", "anna ", "./anna", "node-7")) {
+      keelson("credentials", "revoke", wrong, "--folder", cluster.folder().path(), at(cluster))
+          .failsWith("nothing was revoked");
+    }
+    revoke("anna");
+  }
+
+  @Test
   void expiryEndsASessionAndRenewalNeedsNoRestart() throws Exception {
     Path folder = issue("walt", "walt", Duration.ofSeconds(8));
     ClientOptions options = cluster.clientOptions().withCredentials(folder);
@@ -118,7 +128,7 @@ class CertificatesTest {
   void aServerWithARevokedNodesCertificateIsAskedToOpenNoSession() throws Exception {
     Path old = cluster.folder().authority().issueNode(9, "127.0.0.1").writeTo(scratch.resolve("9"));
     Path before = issue("bea", "bea", DAY);
-    revoke("node-9");
+    revoke("node-9", "--unlisted");
     Path after = scratch.resolve("abe");
     keelson(
             "credentials",
@@ -203,15 +213,17 @@ class CertificatesTest {
   }
 
   private static Path issue(String name, String folder, Duration life) throws IOException {
-    return cluster
-        .folder()
-        .authority()
-        .issue(name, Role.WRITER, life)
-        .writeTo(scratch.resolve(folder));
+    return cluster.folder().issue(name, Role.WRITER, life).writeTo(scratch.resolve(folder));
   }
 
-  private static void revoke(String name) {
-    keelson("credentials", "revoke", name, "--folder", cluster.folder().path(), at(cluster))
+  private static void revoke(String... arguments) {
+    keelson(
+            "credentials",
+            "revoke",
+            List.of(arguments),
+            "--folder",
+            cluster.folder().path(),
+            at(cluster))
         .succeeds();
   }
 

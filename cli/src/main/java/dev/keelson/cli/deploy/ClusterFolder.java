@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -16,8 +17,8 @@ import java.util.stream.Stream;
  * The folder from which a cluster is set up.
  *
  * <pre>
- * authority/   the certificate authority, the names that were revoked, and the last node
- *              number that another cluster with this authority has taken
+ * authority/   the certificate authority, the names that were issued and revoked, and the last
+ *              node number that another cluster with this authority has taken
  * admin/       the first operator's credentials
  * node-N/      all that node N needs: keelson.toml, credentials/, and for node 1 the ticket
  * </pre>
@@ -37,7 +38,9 @@ public record ClusterFolder(Path path) {
 
   /** Makes an authority and the first operator's credentials. */
   public void secure() throws IOException {
-    issueAdmin(CertificateAuthority.create(authorityFolder()), "admin");
+    CertificateAuthority.create(authorityFolder());
+    PrivateFiles.newFile(issuedFile()).close();
+    issueAdmin("admin");
   }
 
   /**
@@ -49,7 +52,10 @@ public record ClusterFolder(Path path) {
     for (String name : earlier.revoked()) {
       noteRevoked(name);
     }
-    issueAdmin(authority(), "admin-" + firstNode);
+    if (Files.exists(earlier.issuedFile())) {
+      PrivateFiles.write(issuedFile(), Files.readString(earlier.issuedFile()));
+    }
+    issueAdmin("admin-" + firstNode);
   }
 
   /** Keeps this folder from giving out node numbers up to one that a successor has taken. */
@@ -65,10 +71,29 @@ public record ClusterFolder(Path path) {
     }
   }
 
-  private void issueAdmin(CertificateAuthority authority, String name) throws IOException {
-    authority
-        .issue(name, CertificateAuthority.Role.ADMIN, CertificateAuthority.LIFE)
-        .writeTo(admin());
+  private void issueAdmin(String name) throws IOException {
+    issue(name, CertificateAuthority.Role.ADMIN, CertificateAuthority.LIFE).writeTo(admin());
+  }
+
+  /** Certifies a workstation or a person, and notes the name. */
+  public CertificateAuthority.Issued issue(
+      String name, CertificateAuthority.Role role, Duration life) throws IOException {
+    CertificateAuthority.Issued issued = authority().issue(name, role, life);
+    if (Files.isWritable(issuedFile())) {
+      Files.write(issuedFile(), List.of(name), StandardOpenOption.APPEND);
+    }
+    return issued;
+  }
+
+  /** Whether the folder lists the names that it has issued. One that 0.1.0 made does not. */
+  public boolean listsNames() {
+    return Files.exists(issuedFile());
+  }
+
+  /** Whether that is a name which this folder has issued, to a node or to anyone else. */
+  public boolean knows(String name) throws IOException {
+    return lines(issuedFile()).contains(name)
+        || nodes().stream().map(CertificateAuthority::nodeName).anyMatch(name::equals);
   }
 
   public boolean isSecured() {
@@ -203,6 +228,10 @@ public record ClusterFolder(Path path) {
         Files.delete(path);
       }
     }
+  }
+
+  private Path issuedFile() {
+    return authorityFolder().resolve("issued");
   }
 
   private Path takenFile() {
