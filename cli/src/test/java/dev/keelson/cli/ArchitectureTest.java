@@ -28,7 +28,7 @@ class ArchitectureTest {
           .importPackages("dev.keelson");
 
   private static final String[] LOGIC =
-      packages("server.", "wire host support replication ledger sequencer shard gateway core");
+      packages("server.", "flow wire host support replication ledger sequencer shard gateway core");
 
   @ParameterizedTest(name = "{0} uses only: {1}")
   @CsvSource({
@@ -43,16 +43,17 @@ class ArchitectureTest {
 
   @ParameterizedTest(name = "{0} uses only: {1}")
   @CsvSource({
+    "flow, flow",
     "wire, host",
-    "host, wire",
+    "host, flow wire",
     "support, wire host",
     "replication, wire host support",
     "ledger, wire host support replication",
     "sequencer, wire host support replication ledger",
-    "shard, wire host support ledger",
-    "gateway, wire host support replication ledger sequencer shard",
-    "core, wire host support replication ledger sequencer shard gateway",
-    "node, wire host core",
+    "shard, flow wire host support ledger",
+    "gateway, flow wire host support replication ledger sequencer shard",
+    "core, flow wire host support replication ledger sequencer shard gateway",
+    "node, flow wire host core",
   })
   void serverPackagesAreLayered(String part, String below) {
     assertUsesOnly(

@@ -43,5 +43,17 @@ public final class Limits {
   public static final long RESERVATION_LEASE_MILLIS = 1_000;
   public static final long RESERVATION_LIFE_MILLIS = 10_000;
 
+  /** Above this size a message is bulk: it waits for credit, and keeps out of the way of others. */
+  public static final int BULK_BYTES = 128 << 10;
+
   private Limits() {}
+
+  public static boolean isBulk(long bytes) {
+    return bytes > BULK_BYTES;
+  }
+
+  /** No less than the memory that a gateway needs for a commit. */
+  public static long commitBytes(long valueBytes, int writes, int pagesRead) {
+    return valueBytes + 128L * writes + (long) ObjectSet.PAGE_HEAP_BYTES * pagesRead + 1024;
+  }
 }

@@ -2,6 +2,7 @@ package dev.keelson.server.host;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
+import dev.keelson.server.flow.Credits;
 import dev.keelson.server.wire.Principal;
 
 /** A client's connection. Answers arrive in order, or the connection ends. */
@@ -20,6 +21,11 @@ public interface ClientLink {
 
   /** Queues an answer. A client that lets too many bytes pile up is disconnected. */
   void send(Answer answer);
+
+  /** Releases the credit once all that has been sent so far has left the node's memory. */
+  default void releaseWhenSent(Credits.Claim credit) {
+    credit.release();
+  }
 
   /** Ends the connection, after what was sent if that can be done at once. */
   void close();

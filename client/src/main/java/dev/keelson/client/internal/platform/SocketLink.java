@@ -11,7 +11,9 @@ import dev.keelson.protocol.Wire;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -33,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class SocketLink implements Platform.Link {
   private static final int READ_BUFFER_BYTES = 16 << 10;
   private static final int CHUNK_BYTES = 256 << 10;
+
+  /** An answer whose bytes come this far apart is arriving slowly. */
+  private static final long PROGRESS_NANOS = 20_000_000;
 
   /** How long one of a host's IP addresses may take while there are others to try. */
   private static final int CONNECT_MILLIS = 500;
@@ -58,7 +63,7 @@ final class SocketLink implements Platform.Link {
   private final Hello.Client hello;
   private final Platform.Listener listener;
   private final Executor writers;
-  private volatile Socket socket = new Socket();
+  private volatile Socket socket = new WatchedSocket();
 
   /** Belongs to whoever is writing. */
   private final Output encoded = new Output();
@@ -69,6 +74,10 @@ final class SocketLink implements Platform.Link {
   private volatile boolean closed;
   private volatile long bytesSent;
   private volatile long bytesReceived;
+
+  // Of the reader's thread: whether an answer has begun, and when that was last noted.
+  private boolean arriving;
+  private long progressNanos;
 
   SocketLink(
       String address,
@@ -192,7 +201,7 @@ final class SocketLink implements Platform.Link {
         socket.connect(target, hosts.hasNext() ? CONNECT_MILLIS : 0);
       } catch (IOException e) {
         socket.close();
-        socket = new Socket();
+        socket = new WatchedSocket();
         if (closed || !hosts.hasNext()) {
           throw e;
         }
@@ -240,16 +249,11 @@ final class SocketLink implements Platform.Link {
       throw new MalformedException("it sent a frame of " + length + " bytes");
     }
     byte[] frame = length <= small.length ? small : new byte[length];
-    for (int at = 0; at < length; ) {
-      int count = in.read(frame, at, Math.min(length - at, CHUNK_BYTES));
-      if (count < 0) {
-        throw new EOFException();
-      }
-      at += count;
-      if (at < length && length > CHUNK_BYTES) {
-        listener.onProgress();
-      }
+    if (!arriving) {
+      onBytes(); // It came in the same read as the end of the last.
     }
+    in.readFully(frame, 0, length);
+    arriving = false;
     bytesReceived += Integer.BYTES + length;
     return Wire.ANSWER.decode(frame, 0, length);
   }
@@ -275,6 +279,32 @@ final class SocketLink implements Platform.Link {
       }
     }
     writers.execute(this::flush);
+  }
+
+  private void onBytes() {
+    long now = System.nanoTime();
+    if (!arriving) {
+      arriving = true;
+      progressNanos = now;
+    } else if (now - progressNanos >= PROGRESS_NANOS) {
+      progressNanos = now;
+      listener.onProgress();
+    }
+  }
+
+  /** Notes bytes as they come, beneath TLS, where one record can take a second on a slow link. */
+  private final class WatchedSocket extends Socket {
+    @Override
+    public InputStream getInputStream() throws IOException {
+      return new FilterInputStream(super.getInputStream()) {
+        @Override
+        public int read(byte[] bytes, int offset, int length) throws IOException {
+          int count = in.read(bytes, offset, length);
+          onBytes();
+          return count;
+        }
+      };
+    }
   }
 
   /** Tells a rejected certificate from a node that died during the handshake. */
