@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record Answer(long id, @Nullable Changes changes, Reply reply) {
   /**
-   * Moves a cache forward. For each object of a tracked page that changed after the previous
-   * answer's {@code through} and up to this one's, it holds the newest version. So an older copy of
-   * such an object is known to be current up to the previous {@code through}, and no further.
+   * Moves a cache forward. For each tracked object that changed after the previous answer's {@code
+   * through} and up to this one's, it holds the newest version. So an older copy of such an object
+   * is known to be current up to the previous {@code through}, and no further.
    *
    * @param epoch names the history in which {@code through} lies
    */

@@ -6,10 +6,10 @@ import java.util.List;
  * The answer to a {@link PageQuery}.
  *
  * @param versions in slot order. A slot is left out if it was never used or has not changed since.
- * @param tracked whether the page is now tracked, and {@code later} complete. It is not if that was
- *     not asked, or the snapshot is older than the gateway's memory of changes. The versions are
- *     then known to be current at the snapshot only.
- * @param later without values, the newest version of each of the page's objects that changed after
- *     the snapshot and up to the answer's {@code through}
+ * @param tracked whether the slots are now tracked, and {@code later} complete. They are not if
+ *     that was not asked, or the snapshot is older than the gateway's memory of changes. The
+ *     versions are then known to be current at the snapshot only.
+ * @param later without values, the newest version of each of those objects that changed after the
+ *     snapshot and up to the answer's {@code through}
  */
 public record PageImage(long page, List<Version> versions, boolean tracked, List<Version> later) {}

@@ -6,11 +6,16 @@ package dev.keelson.protocol;
  * @param mask the slots wanted. A large value is sent only if it is the one slot wanted.
  * @param since leaves out versions up to this number, which the client has; 0 asks for all. With
  *     one slot wanted, the value may come as a delta from the version with exactly this number.
- * @param track whether to tell the session of the page's changes from now on
+ * @param track whether to tell the session of changes to these slots from now on
  */
 public record PageQuery(long page, long mask, long since, boolean track) {
   public boolean wantsOneSlot() {
     return Long.bitCount(mask) == 1;
+  }
+
+  /** About how many values will come. Few objects change between two looks at a page. */
+  public int likelyObjects() {
+    return since == 0 ? Long.bitCount(mask) : Math.min(Long.bitCount(mask), 4);
   }
 
   public boolean wantsWholePage() {

@@ -9,6 +9,7 @@ import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.PageImage;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
@@ -283,7 +284,7 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
         yield new Reply.Pages(images);
       }
       case Request.Forget forget -> {
-        Arrays.stream(forget.pages()).forEach(from.session.tracked::remove);
+        Arrays.stream(forget.pages()).forEach(page -> from.session.forget(page, Ids.ALL_SLOTS));
         yield Reply.DONE;
       }
       case Request.Register _ -> new Reply.Registered(++lastClient);

@@ -4,6 +4,7 @@ import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.PageImage;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Version;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * page and is frozen when that stops, for whatever reason. So eviction, a cold page, a new session
  * and the cache file are all one case: ask what has changed since the frozen number (I6).
  *
+ * <p>A page may know only some of its slots. They share its verified number, and while it is
+ * tracked the gateway tracks at least those.
+ *
  * <p>{@link #page}, {@link #through} and {@link #isVoid} need no lock. All else needs the client's,
  * and so does looking at a page's heads, unless an open view does it.
  */
@@ -41,6 +45,7 @@ public final class Cache {
   private static final int COLD_TRANSACTIONS = 128;
   private static final int FAVOURITE_TRANSACTIONS = 16;
   private static final int OLD_COPIES_SHARE = 8;
+  private static final int LAST_ROOM_SHARE = 8;
   private static final int MAX_TO_REFRESH = 1024;
   private static final int MAX_TO_TIDY = 256;
 
@@ -60,14 +65,16 @@ public final class Cache {
 
   public final OfflinePins offlinePins = new OfflinePins();
 
+  public final Granularity granularity;
+
   private final long budgetBytes;
   private final PageTable pages = new PageTable();
   private final Eviction eviction = new Eviction();
   private final OldCopies oldCopies = new OldCopies();
   private final Set<Reader> readers = new LinkedHashSet<>();
 
-  /** Pages that the gateway may still track though the cache no longer follows them. */
-  private final Set<Long> toForget = new LinkedHashSet<>();
+  /** Objects that the gateway may still track though the cache no longer follows them. */
+  private PageMasks toForget = new PageMasks();
 
   /** Pages that a gap left unverified, the most recently used first. */
   private final LinkedHashSet<Long> toVerify = new LinkedHashSet<>();
@@ -98,6 +105,7 @@ public final class Cache {
 
   public Cache(long budgetBytes) {
     this.budgetBytes = budgetBytes;
+    this.granularity = new Granularity(pages, budgetBytes);
   }
 
   public @Nullable Page page(long id) {
@@ -272,16 +280,32 @@ public final class Cache {
     return next;
   }
 
-  /** Takes the pages that the gateway should stop tracking, but for those that are held back. */
+  /** Takes the whole pages among {@link #takeForgettableObjects}. */
   public long[] takeForgettable(LongPredicate heldBack) {
-    long[] taken = toForget.stream().mapToLong(id -> id).filter(heldBack.negate()).toArray();
-    Arrays.stream(taken).forEach(toForget::remove);
-    Arrays.sort(taken);
-    return taken;
+    ObjectSet all = takeForgettableObjects(heldBack);
+    LongStream.Builder whole = LongStream.builder();
+    for (int i = 0; i < all.pageCount(); i++) {
+      if (all.mask(i) == Ids.ALL_SLOTS) {
+        whole.add(all.page(i));
+      }
+    }
+    return whole.build().toArray();
+  }
+
+  /** Takes what the gateway should stop tracking, but for the pages that are held back. */
+  public ObjectSet takeForgettableObjects(LongPredicate heldBack) {
+    PageMasks all = toForget;
+    toForget = new PageMasks();
+    for (int i = 0; i < all.pageCount(); i++) {
+      if (all.mask(i) != 0 && heldBack.test(all.page(i))) {
+        forget(all.page(i), all.mask(i));
+      }
+    }
+    return all.without(toForget);
   }
 
   public boolean hasForgettable() {
-    return !toForget.isEmpty();
+    return toForget.pageCount() > 0;
   }
 
   public void queueUnverified(Page page) {
@@ -343,7 +367,7 @@ public final class Cache {
     Set<Page> changed = changes.versions().isEmpty() ? Set.of() : new LinkedHashSet<>();
     for (Version version : changes.versions()) {
       Page page = pages.get(Ids.page(version.id()));
-      if (page != null && page.isTracked()) {
+      if (page != null && page.isTracked() && (page.known() & Ids.bit(version.id())) != 0) {
         supersede(page, version.id(), Copy.of(version, null), through);
         changed.add(page);
         if (version.kind() == Version.Kind.WITHHELD && !isLongUnread(page)) {
@@ -375,25 +399,33 @@ public final class Cache {
   /** Takes in what was fetched at a snapshot, whatever has happened to the page meanwhile. */
   public void install(long snapshot, Ask ask, PageImage image) {
     PageQuery query = ask.query();
-    boolean whole = query.mask() == Ids.ALL_SLOTS;
     Page page = pages.get(query.page());
-    if (page == null && whole && query.since() == 0) {
-      page = add(query.page(), snapshot, image.versions());
-    } else if (page != null && whole && query.since() <= page.verified()) {
+    boolean adds = query.since() == 0 && query.track() && query.mask() != 0;
+    if (page == null && adds) {
+      page = addEmpty(query.page(), snapshot);
+    } else if (page == null) {
+      offerAll(snapshot, ask, image, query.mask());
+      forget(query.page(), image.tracked() ? query.mask() : 0);
+      return;
+    }
+    boolean covers = (page.known() & ~query.mask()) == 0;
+    if (covers && query.since() <= page.verified()) {
       verify(page, snapshot, image.versions());
-      offerAll(snapshot, ask, image);
-    } else {
-      offerAll(snapshot, ask, image);
     }
-    if (image.tracked() && page != null && page.verified() >= snapshot) {
-      verify(page, Page.TRACKED, image.later());
-      toForget.remove(page.id);
-    } else if (image.tracked()) {
-      toForget.add(query.page());
+    long admitted = adds ? admit(page, query.mask() & ~page.known(), snapshot, image) : 0;
+    offerAll(snapshot, ask, image, query.mask() & ~admitted);
+    if (image.tracked()) {
+      if (covers && page.verified() >= snapshot) {
+        verify(page, Page.TRACKED, image.later());
+      }
+      long followed = page.isTracked() ? page.known() : 0;
+      long before = toForget.maskOf(page.id);
+      long after = (before | query.mask()) & ~followed;
+      if (after != before) {
+        toForget.setAt(toForget.indexOf(page.id), after);
+      }
     }
-    if (page != null) {
-      settle(page);
-    }
+    settle(page);
   }
 
   /** Takes in a version that is current at this number. */
@@ -436,20 +468,12 @@ public final class Cache {
 
   /** Adds a page that is not there, from the versions of its used slots at the verified number. */
   Page add(long id, long verified, List<Version> versions) {
-    Copy[] heads = Page.unusedSlots();
-    for (Version version : versions) {
-      heads[Ids.slot(version.id())] = Copy.of(version, null);
-    }
-    Page page = new Page(id, verified, heads);
-    page.lastUsed = clock - 1;
-    pages.add(page);
-    eviction.charge(page);
-    return page;
+    return add(id, verified, Ids.ALL_SLOTS, versions);
   }
 
-  /** Adds a page from the cache file. They come most recently used first. */
-  public void restore(long id, long verified, List<Version> versions) {
-    Page page = add(id, verified, versions);
+  /** Adds some slots of a page from the cache file. Pages come most recently used first. */
+  public void restore(long id, long verified, long known, List<Version> versions) {
+    Page page = add(id, verified, known, versions);
     page.lastUsed = -pages.size();
     page.saved = true;
     toVerify.add(id);
@@ -458,10 +482,13 @@ public final class Cache {
   /** Gets back within the budget. */
   public void trim() {
     oldCopies.trim(budgetBytes / OLD_COPIES_SHARE, 0);
-    while (bytes() > budgetBytes) {
-      Page page = eviction.evict();
-      if (page == null) {
-        return;
+    if (bytes() > budgetBytes - budgetBytes / LAST_ROOM_SHARE) {
+      granularity.onShortOfRoom();
+    }
+    while (bytes() > budgetBytes && eviction.evict() instanceof Eviction.Victim victim) {
+      Page page = victim.page();
+      if (victim.keep() != 0) {
+        thin(page, victim.keep() | watchedSlots(page.id));
       } else if (watchedSlots(page.id) != 0) {
         page.strip();
       } else {
@@ -469,6 +496,63 @@ public final class Cache {
         pages.remove(page);
       }
     }
+  }
+
+  private void thin(Page page, long keep) {
+    forget(page.id, page.isTracked() ? page.known() & ~keep : 0);
+    page.retain(keep);
+    eviction.charge(page);
+  }
+
+  private Page add(long id, long verified, long known, List<Version> versions) {
+    Page page = addEmpty(id, verified);
+    page.admit(known, heads(known, versions));
+    eviction.charge(page);
+    return page;
+  }
+
+  private Page addEmpty(long id, long verified) {
+    Page page = new Page(id, verified);
+    page.lastUsed = clock - 1;
+    pages.add(page);
+    return page;
+  }
+
+  /**
+   * Makes slots known, if the image tells their heads as far as the page is verified.
+   *
+   * @return those whose heads are their versions at the snapshot
+   */
+  private long admit(Page page, long slots, long snapshot, PageImage image) {
+    if (slots == 0 || (page.isTracked() ? !image.tracked() : page.verified() != snapshot)) {
+      return 0;
+    }
+    Copy[] heads = heads(slots, image.versions());
+    long replaced = page.isTracked() ? putHeads(slots, image.later(), heads) : 0;
+    page.admit(slots, heads);
+    granularity.onArrival(page, slots);
+    return slots & ~replaced;
+  }
+
+  /** The heads of these slots in order. One that has no version was never used. */
+  private static Copy[] heads(long slots, List<Version> versions) {
+    Copy[] heads = new Copy[Long.bitCount(slots)];
+    Arrays.fill(heads, Copy.NEVER_USED);
+    putHeads(slots, versions, heads);
+    return heads;
+  }
+
+  /** Returns the slots that got a head. */
+  private static long putHeads(long slots, List<Version> versions, Copy[] heads) {
+    long found = 0;
+    for (Version version : versions) {
+      long bit = Ids.bit(version.id()) & slots;
+      if (bit != 0) {
+        heads[Long.bitCount(slots & (bit - 1))] = Copy.of(version, null);
+        found |= bit;
+      }
+    }
+    return found;
   }
 
   /** Brings a page up to a later number, given the newest versions up to there. */
@@ -482,12 +566,14 @@ public final class Cache {
     }
   }
 
-  private void offerAll(long snapshot, Ask ask, PageImage image) {
+  private void offerAll(long snapshot, Ask ask, PageImage image, long slots) {
     PageQuery query = ask.query();
-    long leftOut = query.mask();
+    long leftOut = slots;
     for (Version version : image.versions()) {
-      offer(version.id(), Copy.of(version, ask.base()), snapshot);
-      leftOut &= ~Ids.bit(version.id());
+      if ((slots & Ids.bit(version.id())) != 0) {
+        offer(version.id(), Copy.of(version, ask.base()), snapshot);
+        leftOut &= ~Ids.bit(version.id());
+      }
     }
     Copy unchanged = query.since() == 0 ? Copy.NEVER_USED : ask.base();
     for (; unchanged != null && leftOut != 0; leftOut &= leftOut - 1) {
@@ -558,7 +644,13 @@ public final class Cache {
   private void untrack(Page page) {
     if (page.isTracked()) {
       page.setVerified(through);
-      toForget.add(page.id);
+      forget(page.id, Ids.ALL_SLOTS);
+    }
+  }
+
+  private void forget(long page, long slots) {
+    if (slots != 0) {
+      toForget.addAt(toForget.indexOf(page), slots);
     }
   }
 }

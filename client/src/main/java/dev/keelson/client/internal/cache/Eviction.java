@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * Chooses which page goes, after S3-FIFO. A new page is on probation, and moves to the main queue
  * only if a second transaction reads it, so a scan displaces nothing but other pages on probation.
  * A page that comes back soon after it went skips probation.
+ *
+ * <p>In the main queue, a page of which little is read keeps just those objects, as in Thor's
+ * hybrid adaptive caching (Castro and others, SOSP 1997).
  */
 final class Eviction {
   enum Place {
@@ -16,7 +19,13 @@ final class Eviction {
     MAIN
   }
 
+  /** A page that is to keep only these slots, which may be none. */
+  record Victim(Page page, long keep) {}
+
   private static final int PROBATION_SHARE = 8;
+
+  /** With this many objects in use, a page is well clustered, and stays or goes as one. */
+  private static final int DENSE_SLOTS = 16;
 
   private final ArrayDeque<Page> probation = new ArrayDeque<>();
   private final ArrayDeque<Page> main = new ArrayDeque<>();
@@ -40,8 +49,8 @@ final class Eviction {
     }
   }
 
-  /** Takes the least useful page off the books, or returns null if there is none. */
-  @Nullable Page evict() {
+  /** Finds what is least useful, if anything. A page that keeps nothing is taken off the books. */
+  @Nullable Victim evict() {
     while (!probation.isEmpty() || !main.isEmpty()) {
       if (main.isEmpty() || probationBytes > bytes / PROBATION_SHARE) {
         Page page = probation.removeFirst();
@@ -55,11 +64,16 @@ final class Eviction {
         enqueue(page, Place.MAIN);
       } else {
         Page page = main.removeFirst();
-        if (page.uses == 0) {
+        long hot = page.age();
+        boolean asOne = Long.bitCount(hot == 0 ? page.known() : hot) >= DENSE_SLOTS;
+        if (asOne ? page.uses == 0 : hot == 0) {
           return discharge(page);
         }
-        page.uses--;
+        page.uses = Math.max(0, page.uses - 1);
         main.add(page);
+        if (!asOne && hot != page.known()) {
+          return new Victim(page, hot);
+        }
       }
     }
     return null;
@@ -82,10 +96,10 @@ final class Eviction {
     }
   }
 
-  private Page discharge(Page page) {
+  private Victim discharge(Page page) {
     bytes -= page.chargedBytes;
     page.chargedBytes = 0;
     page.place = Place.NOWHERE;
-    return page;
+    return new Victim(page, 0);
   }
 }

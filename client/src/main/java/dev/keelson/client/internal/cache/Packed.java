@@ -1,6 +1,5 @@
 package dev.keelson.client.internal.cache;
 
-import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -11,6 +10,7 @@ import java.util.Arrays;
  * A page's heads in one array, so that a full cache is few objects and a read touches few cache
  * lines. Each is a commit number and then its value. While any view is open the array is only
  * appended to, and a slot switches to a new head by one write of its entry, so views need no lock.
+ * Only known slots have entries, and which those are never changes.
  */
 public final class Packed {
   /** Marks the entry of a slot whose head is kept elsewhere. The rest tells where the last lay. */
@@ -22,19 +22,28 @@ public final class Packed {
   private static final VarHandle NUMBER =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  /** Unused slots share the number 0 at the array's start. */
+  // Unused slots share the number 0 at the array's start, and unknown slots the one after it.
   private static final long UNUSED = entry(0, Cursor.ABSENT);
+  private static final long UNKNOWN = entry(Long.BYTES, Cursor.ABSENT);
+  private static final int HEADER_BYTES = 2 * Long.BYTES;
 
-  /** By slot, the head's offset and its length as in {@link Cursor#length}. */
-  private final long[] entries = new long[Ids.SLOTS];
+  static final Packed EMPTY = new Packed(0, 0);
+
+  private final long known;
+
+  /** For each known slot, the head's offset and its length as in {@link Cursor#length}. */
+  private final long[] entries;
 
   private final byte[] bytes;
-  private int end = Long.BYTES;
+  private int end = HEADER_BYTES;
 
-  /** Starts with every slot unused, and room for heads of this size in all. */
-  Packed(int room) {
+  /** Starts with these slots unused, and room for heads of this size in all. */
+  private Packed(long known, int room) {
+    this.known = known;
+    entries = new long[Long.bitCount(known)];
     bytes = new byte[end + room];
     Arrays.fill(entries, UNUSED);
+    NUMBER.set(bytes, offset(UNKNOWN), Page.UNKNOWN_NUMBER);
   }
 
   static int sizeOf(Copy head) {
@@ -50,7 +59,11 @@ public final class Packed {
   }
 
   public long entry(int slot) {
-    return (long) ENTRY.getAcquire(entries, slot);
+    return (known & 1L << slot) == 0 ? UNKNOWN : (long) ENTRY.getAcquire(entries, index(slot));
+  }
+
+  long known() {
+    return known;
   }
 
   long number(long entry) {
@@ -72,13 +85,13 @@ public final class Packed {
    */
   public int readAhead() {
     int sum = 0;
-    for (int slot = 0; slot < Ids.SLOTS; slot += LINE_BYTES / Long.BYTES) {
-      sum += (int) entries[slot];
+    for (int at = entries.length - 1; at >= 0; at -= LINE_BYTES / Long.BYTES) {
+      sum += (int) entries[at];
     }
     for (int at = 0, to = Math.min(end, Limits.PAGE_FILL_BYTES); at < to; at += LINE_BYTES) {
       sum += bytes[at];
     }
-    return sum + (int) entries[Ids.SLOTS - 1];
+    return entries.length == 0 ? sum : sum + (int) entries[0];
   }
 
   /** Like {@link #readAhead()}, for one head. Sharing that loop made whole pages slower. */
@@ -101,17 +114,17 @@ public final class Packed {
   }
 
   long weight() {
-    return bytes.length + (long) Ids.SLOTS * Long.BYTES;
+    return bytes.length + (long) entries.length * Long.BYTES;
   }
 
   void markLoose(int slot) {
-    ENTRY.setRelease(entries, slot, entries[slot] | LOOSE);
+    ENTRY.setRelease(entries, index(slot), entries[index(slot)] | LOOSE);
   }
 
   /** Makes this the slot's head. There must be room. */
   void append(int slot, Copy head) {
     if (head.number() == 0) {
-      ENTRY.setRelease(entries, slot, UNUSED);
+      ENTRY.setRelease(entries, index(slot), UNUSED);
     } else {
       write(slot, head, end);
       end += sizeOf(head);
@@ -120,7 +133,7 @@ public final class Packed {
 
   /** Writes a head over the slot's last one, if it fits there. No view may be open. */
   boolean overwrite(int slot, Copy head) {
-    long last = entries[slot] & ~LOOSE;
+    long last = entries[index(slot)] & ~LOOSE;
     boolean fits = last != UNUSED && sizeOf(head) <= sizeOf(length(last));
     if (fits) {
       write(slot, head, offset(last));
@@ -128,23 +141,34 @@ public final class Packed {
     return fits;
   }
 
-  /** The same heads without those replaced, with this much room and a share to spare. */
-  Packed compact(int room, int spareShare) {
-    for (long entry : entries) {
+  /**
+   * A copy without replaced heads, which knows just these slots. Those that are new are unused.
+   *
+   * @param room what it must have room for
+   * @param sparePercent how much more it gets
+   */
+  Packed copy(long slots, int room, int sparePercent) {
+    for (long rest = slots & known; rest != 0; rest &= rest - 1) {
+      long entry = entries[index(Long.numberOfTrailingZeros(rest))];
       room += isLoose(entry) || entry == UNUSED ? 0 : sizeOf(length(entry));
     }
-    Packed next = new Packed(room + room / spareShare);
-    for (int slot = 0; slot < Ids.SLOTS; slot++) {
-      long entry = entries[slot];
+    Packed next = new Packed(slots, room + room / 100 * sparePercent);
+    for (long rest = slots & known; rest != 0; rest &= rest - 1) {
+      int slot = Long.numberOfTrailingZeros(rest);
+      long entry = entries[index(slot)];
       if (isLoose(entry)) {
         next.markLoose(slot);
       } else if (entry != UNUSED) {
         System.arraycopy(bytes, offset(entry), next.bytes, next.end, sizeOf(length(entry)));
-        next.entries[slot] = entry(next.end, length(entry));
+        next.entries[next.index(slot)] = entry(next.end, length(entry));
         next.end += sizeOf(length(entry));
       }
     }
     return next;
+  }
+
+  private int index(int slot) {
+    return Long.bitCount(known & ((1L << slot) - 1));
   }
 
   private void write(int slot, Copy head, int offset) {
@@ -152,7 +176,7 @@ public final class Packed {
     if (head.value() instanceof byte[] value) {
       System.arraycopy(value, 0, bytes, offset + Long.BYTES, value.length);
     }
-    ENTRY.setRelease(entries, slot, entry(offset, Cursor.lengthOf(head)));
+    ENTRY.setRelease(entries, index(slot), entry(offset, Cursor.lengthOf(head)));
   }
 
   private static int sizeOf(int length) {

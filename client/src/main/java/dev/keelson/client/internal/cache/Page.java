@@ -3,13 +3,13 @@ package dev.keelson.client.internal.cache;
 import dev.keelson.protocol.Ids;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest known version, the <i>head</i>, of each of a page's 64 slots. A head is current from
- * its own number up to the page's {@link #verified} number, and is read only within that range.
+ * The newest known version, the <i>head</i>, of each of a page's {@link #known} slots. A head is
+ * current from its own number up to the page's {@link #verified} number, and is read only within
+ * that range. Any other slot shows a number that is too new for every snapshot.
  *
  * <p>Heads lie {@link Packed}. A change is first a loose patch over its slot, and is packed once it
  * has proved not to be hot. One writer at a time, under the client's lock, publishes heads before
@@ -24,12 +24,14 @@ public final class Page {
   /** The verified number of a page whose changes arrive with every answer. */
   static final long TRACKED = Long.MAX_VALUE;
 
+  public static final long UNKNOWN_NUMBER = Long.MAX_VALUE;
+
   private static final VarHandle PATCH = MethodHandles.arrayElementVarHandle(Copy[].class);
-  private static final int OVERHEAD_BYTES = 160;
+  private static final int OVERHEAD_BYTES = 240;
   private static final int SLOT_ARRAY_BYTES = 16 + 4 * Ids.SLOTS;
 
   /** A page that changes gets a quarter again, to take further changes in place. */
-  private static final int SPARE_SHARE = 4;
+  private static final int SPARE_PERCENT = 25;
 
   private static final int MAX_RECENT_PATCHES = 16;
   private static final int MAX_USES = 3;
@@ -40,7 +42,7 @@ public final class Page {
   public final long id;
   private volatile long verified;
   private volatile long newest;
-  private volatile Packed packed;
+  private volatile Packed packed = Packed.EMPTY;
   private volatile @Nullable Copy @Nullable [] patches;
   private volatile @Nullable Decoded @Nullable [] decoded;
   private long patchedSlots;
@@ -57,23 +59,33 @@ public final class Page {
   public int uses;
   int changesSinceUse;
 
+  /** The slots that were read in this period, which ends when eviction next comes by. */
+  private long readSlots;
+
+  /** The slots that stay for another period even if they are not read in this one. */
+  private long sparedSlots;
+
+  /** The slots that arrived in this period, whose first reads earn them nothing. */
+  private long arrivedSlots;
+
+  // Kept by Granularity.
+  long missedAt;
+  int recentMisses;
+
   // Kept by Eviction and CacheFile.
   long chargedBytes;
   Eviction.Place place = Eviction.Place.NOWHERE;
   public boolean saved;
 
-  /** Takes the heads as of the verified number, by slot. */
-  Page(long id, long verified, Copy[] heads) {
+  /** Starts with no slot known. */
+  Page(long id, long verified) {
     this.id = id;
     this.verified = verified;
-    this.newest = Arrays.stream(heads).mapToLong(Copy::number).max().orElse(0);
-    packed = pack(heads);
   }
 
-  static Copy[] unusedSlots() {
-    Copy[] heads = new Copy[Ids.SLOTS];
-    Arrays.fill(heads, Copy.NEVER_USED);
-    return heads;
+  /** The slots that have heads. Without the lock, look at {@link #verified} before this. */
+  public long known() {
+    return packed.known();
   }
 
   public long verified() {
@@ -84,14 +96,21 @@ public final class Page {
     return verified == TRACKED;
   }
 
-  /** The highest number of any head. */
+  /** No head has a higher number. */
   public long newest() {
     return newest;
   }
 
   /** Points at the slot's head, and tells whether that is the version at the snapshot. */
   public boolean find(int slot, long snapshot, long clock, Cursor at) {
+    noteRead(slot);
     return snapshot <= verified && peek(slot, clock, at) <= snapshot;
+  }
+
+  public void noteRead(int slot) {
+    if ((readSlots & 1L << slot) == 0) {
+      readSlots |= 1L << slot;
+    }
   }
 
   /** Points at the slot's head and returns its number. */
@@ -173,7 +192,48 @@ public final class Page {
 
   /** The slots whose heads may be of no use at this snapshot: withheld, or perhaps too new. */
   public long doubtfulSlots(long snapshot) {
-    return newest > snapshot ? Ids.ALL_SLOTS : withheldSlots;
+    return newest > snapshot ? known() : withheldSlots;
+  }
+
+  long readSlots() {
+    return readSlots;
+  }
+
+  /** Makes unknown slots known. The heads are in the order of their slots. */
+  void admit(long slots, Copy[] heads) {
+    if (slots != Ids.ALL_SLOTS) {
+      sparedSlots |= slots;
+    }
+    arrivedSlots |= slots;
+    newest = Math.max(newest, highestNumber(heads));
+    packed = pack(packed, slots, heads);
+    saved = false;
+  }
+
+  /** Forgets all but these slots. */
+  void retain(long slots) {
+    long dropped = known() & ~slots;
+    packed = packed.copy(known() & slots, 0, 0);
+    for (long rest = dropped; rest != 0; rest &= rest - 1) {
+      int slot = Long.numberOfTrailingZeros(rest);
+      setDecoded(slot, null);
+      if ((patchedSlots & 1L << slot) != 0) {
+        setPatch(slot, null);
+      }
+    }
+    withheldSlots &= slots;
+    freshSlots &= slots;
+    saved = false;
+    recentMisses = 0;
+  }
+
+  /** Ends a period, and returns the known slots that are worth keeping for the next. */
+  long age() {
+    long hot = (readSlots | sparedSlots) & known();
+    sparedSlots = readSlots & ~arrivedSlots & known();
+    readSlots = 0;
+    arrivedSlots = 0;
+    return hot;
   }
 
   void setHead(int slot, Copy head) {
@@ -217,7 +277,7 @@ public final class Page {
         dropPatch(slot, patch, clock);
       } else if (crowded || (!patch.isRecent(clock) && !patch.isWithheld() && unread)) {
         if (packed.room() < Packed.sizeOf(patch)) {
-          packed = packed.compact(Packed.sizeOf(patch), SPARE_SHARE);
+          packed = packed.copy(known(), Packed.sizeOf(patch), SPARE_PERCENT);
         }
         packed.append(slot, patch);
         dropPatch(slot, patch, clock);
@@ -230,13 +290,14 @@ public final class Page {
 
   /** Lets go of every value and keeps the numbers. */
   void strip() {
-    Copy[] heads = new Copy[Ids.SLOTS];
-    for (int slot = 0; slot < Ids.SLOTS; slot++) {
-      heads[slot] = Copy.of(number(slot), length(slot) != Cursor.ABSENT, null);
-      setDecoded(slot, null);
+    Copy[] heads = new Copy[Long.bitCount(known())];
+    int index = 0;
+    for (long rest = known(); rest != 0; rest &= rest - 1) {
+      int slot = Long.numberOfTrailingZeros(rest);
+      heads[index++] = Copy.of(number(slot), length(slot) != Cursor.ABSENT, null);
     }
     decoded = null;
-    packed = pack(heads);
+    packed = pack(Packed.EMPTY, known(), heads);
     patches = null;
     patchedSlots = 0;
     looseBytes = 0;
@@ -296,19 +357,29 @@ public final class Page {
     withheldSlots = head.isWithheld() ? withheldSlots | 1L << slot : withheldSlots & ~(1L << slot);
   }
 
-  /** Packs these heads with no room to spare, and makes patches of those that cannot be. */
-  private Packed pack(Copy[] heads) {
+  private static long highestNumber(Copy[] heads) {
+    long highest = 0;
+    for (Copy head : heads) {
+      highest = Math.max(highest, head.number());
+    }
+    return highest;
+  }
+
+  /** Packs further heads with no room to spare, and makes patches of those that cannot be. */
+  private Packed pack(Packed others, long slots, Copy[] heads) {
     int size = 0;
     for (Copy head : heads) {
       size += head.isPackable(0) ? Packed.sizeOf(head) : 0;
     }
-    Packed fresh = new Packed(size);
-    for (int slot = 0; slot < Ids.SLOTS; slot++) {
-      noteWithheld(slot, heads[slot]);
-      if (heads[slot].isPackable(0)) {
-        fresh.append(slot, heads[slot]);
+    Packed fresh = others.copy(others.known() | slots, size, 0);
+    for (Copy head : heads) {
+      int slot = Long.numberOfTrailingZeros(slots);
+      slots &= slots - 1;
+      noteWithheld(slot, head);
+      if (head.isPackable(0)) {
+        fresh.append(slot, head);
       } else {
-        setPatch(slot, heads[slot]);
+        setPatch(slot, head);
         fresh.markLoose(slot);
       }
     }

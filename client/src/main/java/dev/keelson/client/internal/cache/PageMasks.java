@@ -60,6 +60,10 @@ public final class PageMasks {
     masks[index] |= mask;
   }
 
+  void setAt(int index, long mask) {
+    masks[index] = mask;
+  }
+
   public void add(long id) {
     addAt(indexOf(Ids.page(id)), Ids.bit(id));
   }

@@ -131,12 +131,12 @@ public final class CacheFile {
     PageLog.Stamp stamp = log.stamp();
     saving.moveTo(stamp.identity(), stamp.epoch(), stamp.through());
     for (long id : log.pageIds()) {
-      if (log.read(id) instanceof SavedPages.One one) {
+      if (log.read(id) instanceof SavedPages.Heads one) {
         long bytes = one.versions().stream().mapToLong(version -> version.bytes().length).sum();
         if (saving.bytes() + bytes > saving.budgetBytes()) {
           break;
         }
-        saving.restore(id, one.verified(), one.versions());
+        saving.restore(id, one.verified(), one.known(), one.versions());
       }
     }
     saving.trim();
@@ -183,7 +183,7 @@ public final class CacheFile {
 
   private void append(Cache cache, Page page) throws IOException {
 
-    SavedPages.One record =
+    SavedPages.Heads record =
         session.callInOrder(
             () -> {
               page.saved = true;
@@ -197,10 +197,11 @@ public final class CacheFile {
     }
   }
 
-  private static SavedPages.One capture(Cache cache, Page page) {
+  private static SavedPages.Heads capture(Cache cache, Page page) {
     List<Version> versions = new ArrayList<>();
     long bytes = 0;
-    for (int slot = 0; slot < Ids.SLOTS; slot++) {
+    for (long rest = page.known(); rest != 0; rest &= rest - 1) {
+      int slot = Long.numberOfTrailingZeros(rest);
       Copy head = page.head(slot);
       long id = Ids.of(page.id, slot);
       if (head.isLarge() && bytes + head.weight() > RECORD_BYTES) {
@@ -211,8 +212,16 @@ public final class CacheFile {
       }
     }
     long verified = Math.min(page.verified(), cache.through());
-    return new SavedPages.One(
-        cache.identity(), cache.epoch(), cache.through(), page.id, verified, versions);
+    var stamp = new PageLog.Stamp(cache.identity(), cache.epoch(), cache.through());
+    return SavedPages.of(stamp, page.id, verified, page.known(), versions);
+  }
+
+  private static long fingerprint(Page page) {
+    long newest = page.known() == Ids.ALL_SLOTS ? page.newest() : 0;
+    for (long rest = newest == 0 ? page.known() : 0; rest != 0; rest &= rest - 1) {
+      newest = Math.max(newest, page.number(Long.numberOfTrailingZeros(rest)));
+    }
+    return SavedPages.fingerprint(page.known(), newest);
   }
 
   private SavedPages.Index index(Cache cache) {
@@ -224,7 +233,7 @@ public final class CacheFile {
               cache.epoch(),
               cache.through(),
               pages.stream().mapToLong(page -> page.id).toArray(),
-              pages.stream().mapToLong(Page::newest).toArray(),
+              pages.stream().mapToLong(CacheFile::fingerprint).toArray(),
               pages.stream()
                   .mapToLong(page -> Math.min(page.verified(), cache.through()))
                   .toArray());

@@ -25,7 +25,7 @@ final class PageLog implements AutoCloseable {
   record Stamp(long identity, long epoch, long through) {}
 
   /** Where a page's last record lies, and what is known of it. */
-  private record Located(long position, int bytes, long newest, long verified) {}
+  private record Located(long position, int bytes, long fingerprint, long verified) {}
 
   private final Path path;
   private RecordFile file;
@@ -58,17 +58,16 @@ final class PageLog implements AutoCloseable {
   }
 
   /** A page as of the file's last record, or null if it is damaged or not there. */
-  SavedPages.@Nullable One read(long id) throws IOException {
+  SavedPages.@Nullable Heads read(long id) throws IOException {
     if (pages.get(id) instanceof Located located
         && file.read(located.position) instanceof byte[] record
-        && CODEC.decode(record) instanceof SavedPages.One one) {
-      return new SavedPages.One(
-          stamp.identity, stamp.epoch, stamp.through, id, located.verified, one.versions());
+        && CODEC.decode(record) instanceof SavedPages.Heads one) {
+      return SavedPages.of(stamp, id, located.verified, one.known(), one.versions());
     }
     return null;
   }
 
-  void append(SavedPages.One page) throws IOException {
+  void append(SavedPages.Heads page) throws IOException {
     byte[] record = CODEC.encode(page);
     long position = file.size();
     file.append(record);
@@ -127,7 +126,7 @@ final class PageLog implements AutoCloseable {
     SequencedMap<Long, Located> copied = new LinkedHashMap<>();
     try (RecordFile to = new RecordFile(draft)) {
       for (Map.Entry<Long, Located> entry : pages.entrySet()) {
-        if (read(entry.getKey()) instanceof SavedPages.One page) {
+        if (read(entry.getKey()) instanceof SavedPages.Heads page) {
           byte[] record = CODEC.encode(page);
           copied.put(page.page(), locate(page, to.size(), record.length));
           to.append(record);
@@ -141,7 +140,7 @@ final class PageLog implements AutoCloseable {
   private void note(SavedPages record, long position, int bytes) {
     stamp = stampOf(record);
     switch (record) {
-      case SavedPages.One one -> pages.putFirst(one.page(), locate(one, position, bytes));
+      case SavedPages.Heads one -> pages.putFirst(one.page(), locate(one, position, bytes));
       case SavedPages.Index index -> capacityBytes = promote(index);
     }
   }
@@ -151,10 +150,10 @@ final class PageLog implements AutoCloseable {
     long bytes = 0;
     for (int i = index.pages().length - 1; i >= 0; i--) {
       Located old = pages.get(index.pages()[i]);
-      if (old != null && old.newest == index.newest()[i]) {
+      if (old != null && old.fingerprint == index.fingerprints()[i]) {
         long verified = Math.max(old.verified, index.verified()[i]);
         pages.putFirst(
-            index.pages()[i], new Located(old.position, old.bytes, old.newest, verified));
+            index.pages()[i], new Located(old.position, old.bytes, old.fingerprint, verified));
         bytes += old.bytes;
       }
     }
@@ -167,13 +166,14 @@ final class PageLog implements AutoCloseable {
         stamp.epoch,
         stamp.through,
         of.keySet().stream().mapToLong(id -> id).toArray(),
-        of.values().stream().mapToLong(Located::newest).toArray(),
+        of.values().stream().mapToLong(Located::fingerprint).toArray(),
         of.values().stream().mapToLong(Located::verified).toArray());
   }
 
-  private static Located locate(SavedPages.One page, long position, int bytes) {
+  private static Located locate(SavedPages.Heads page, long position, int bytes) {
     long newest = page.versions().stream().mapToLong(Version::number).max().orElse(0);
-    return new Located(position, bytes, newest, page.verified());
+    return new Located(
+        position, bytes, SavedPages.fingerprint(page.known(), newest), page.verified());
   }
 
   private static Stamp stampOf(SavedPages record) {

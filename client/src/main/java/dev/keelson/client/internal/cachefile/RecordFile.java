@@ -20,24 +20,33 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordFile implements AutoCloseable {
   private static final byte[] MAGIC = "KEELSON CACHE".getBytes(StandardCharsets.US_ASCII);
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
+
+  /** Its records are all valid in this format too. */
+  private static final int PREVIOUS_FORMAT = 1;
+
   private static final int START = MAGIC.length + 1;
   private static final int HEAD_BYTES = 12;
 
   private final RandomAccessFile file;
   private long size;
 
-  /** Opens or makes a file. One in another format is emptied. */
+  /** Opens or makes a file. One in an unknown format is emptied. */
   RecordFile(Path path) throws IOException {
     createPrivate(path);
     file = new RandomAccessFile(path.toFile(), "rw");
     byte[] start = Arrays.copyOf(MAGIC, START);
     start[MAGIC.length] = FORMAT;
     byte[] found = new byte[START];
-    if (file.read(found) != START || !Arrays.equals(found, start)) {
+    boolean readable =
+        file.read(found) == START
+            && Arrays.equals(found, 0, MAGIC.length, MAGIC, 0, MAGIC.length)
+            && (found[MAGIC.length] == FORMAT || found[MAGIC.length] == PREVIOUS_FORMAT);
+    if (!readable) {
       file.setLength(0);
-      file.write(start);
     }
+    file.seek(0);
+    file.write(start);
     size = file.length();
   }
 

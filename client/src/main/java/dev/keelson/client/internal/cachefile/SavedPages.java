@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.cachefile;
 
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Tag;
 import dev.keelson.protocol.Version;
 import java.util.List;
@@ -12,18 +13,59 @@ public sealed interface SavedPages {
 
   long through();
 
-  /** A page's heads as of its verified number. */
+  /** Changes whenever a page's heads do. For a whole page it is their highest number. */
+  static long fingerprint(long known, long newest) {
+    long mixed = ~known * 0x9E3779B97F4A7C15L;
+    return newest + (mixed ^ mixed >>> 32) * 0x9E3779B97F4A7C15L;
+  }
+
+  static Heads of(PageLog.Stamp at, long page, long verified, long known, List<Version> versions) {
+    return known == Ids.ALL_SLOTS
+        ? new One(at.identity(), at.epoch(), at.through(), page, verified, versions)
+        : new Part(at.identity(), at.epoch(), at.through(), page, verified, known, versions);
+  }
+
+  /** The heads of a page's known slots as of its verified number. */
+  sealed interface Heads extends SavedPages {
+    long page();
+
+    long verified();
+
+    long known();
+
+    /** Those of the known slots that were ever used. */
+    List<Version> versions();
+  }
+
+  /** A whole page. Format 1 had no other kind. */
   @Tag(1)
   record One(
       long identity, long epoch, long through, long page, long verified, List<Version> versions)
-      implements SavedPages {}
+      implements Heads {
+    @Override
+    public long known() {
+      return Ids.ALL_SLOTS;
+    }
+  }
+
+  /** Some slots of a page. */
+  @Tag(3)
+  record Part(
+      long identity,
+      long epoch,
+      long through,
+      long page,
+      long verified,
+      long known,
+      List<Version> versions)
+      implements Heads {}
 
   /**
-   * The pages that were cached, the most recently used first. One whose newest version is still the
-   * one named here is verified up to the number given here, without being written again.
+   * The pages that were cached, the most recently used first. One whose {@link #fingerprint} is
+   * still the one given here is verified up to the number given here, without being written again.
    */
   @Tag(2)
   record Index(
-      long identity, long epoch, long through, long[] pages, long[] newest, long[] verified)
+      long identity, long epoch, long through, long[] pages, long[] fingerprints, long[] verified)
       implements SavedPages {}
 }

@@ -123,8 +123,8 @@ class Attempt extends OnlineView {
   final void refresh(PageMasks objects) {
     PageMasks cached = new PageMasks();
     for (int i = 0; i < Math.min(objects.pageCount(), Limits.FETCH_PAGES); i++) {
-      if (cache.page(objects.page(i)) != null) {
-        cached.addAt(cached.indexOf(objects.page(i)), objects.mask(i));
+      if (cache.page(objects.page(i)) instanceof Page page) {
+        cached.addAt(cached.indexOf(page.id), objects.mask(i) & page.known());
       }
     }
     if (cached.pageCount() > 0) {
@@ -202,11 +202,12 @@ class Attempt extends OnlineView {
       long pageId = reads.page(i);
       long slots = reads.mask(i) | slotsThatMustExist(pageId);
       Page cached = slots == 0 ? null : cache.page(pageId);
-      if (slots != 0 && (cached == null || cached.verified() < target) && !wasEmpty(pageId)) {
-        unknown.addAt(unknown.indexOf(pageId), slots);
-      }
+      long vouched = cached == null || cached.verified() < target ? 0 : cached.known();
       if (cached != null && cached.newest() > snapshot()) {
-        findNewer(cached, slots);
+        vouched &= findNewer(cached, slots);
+      }
+      if ((slots & ~vouched) != 0 && !wasEmpty(pageId)) {
+        unknown.addAt(unknown.indexOf(pageId), slots & ~vouched);
       }
     }
     if (!isKnownStale() && unknown.pageCount() > 0) {
@@ -277,7 +278,10 @@ class Attempt extends OnlineView {
   private void locateSlowly(long id, Need need, boolean first) {
     long start = session.platform.nanoTime();
     Page cached = cache.page(Ids.page(id));
-    boolean newer = cached != null && cached.peek(Ids.slot(id), clock, at) > snapshot();
+    boolean newer =
+        cached != null
+            && cached.peek(Ids.slot(id), clock, at) > snapshot()
+            && at.number != Page.UNKNOWN_NUMBER;
     boolean hot = cached != null && at.hot && first;
     if (hot) {
       hotReads.add(id);
@@ -312,17 +316,18 @@ class Attempt extends OnlineView {
     present = Math.min(present, number);
   }
 
-  /** Takes the lock, since the reading may have ended. */
-  private void findNewer(Page cached, long slots) {
-    session.runInOrder(
+  /** Takes the lock, since the reading may have ended. Returns the slots that it could judge. */
+  private long findNewer(Page cached, long slots) {
+    return session.callInOrder(
         () -> {
-          for (long rest = slots; rest != 0; rest &= rest - 1) {
+          for (long rest = slots & cached.known(); rest != 0; rest &= rest - 1) {
             int slot = Long.numberOfTrailingZeros(rest);
             if (cached.number(slot) > snapshot()) {
               boolean deleted = cached.length(slot) == Cursor.ABSENT;
               onNewer(Version.mark(Ids.of(cached.id, slot), cached.number(slot), deleted));
             }
           }
+          return cached.known();
         });
   }
 

@@ -4,7 +4,6 @@ import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Cache.Ask;
 import dev.keelson.client.internal.cache.Copy;
-import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.session.Caller;
@@ -17,7 +16,6 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.PageImage;
-import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
@@ -41,14 +39,25 @@ public final class Fetcher {
    */
   record Found(Copy copy, @Nullable Page page, boolean waited) {}
 
-  /** How many queries go in one call, and how many calls are in flight. */
-  private record Batching(int queries, int calls) {
+  /** How many queries and slots go in one call, and how many calls are in flight. */
+  private record Batching(int queries, int slots, int calls) {
     /** A gateway sends an answer in one go, and its other workstations wait meanwhile. */
-    static final Batching WHOLE_PAGES = new Batching(16, 16);
+    static final Batching OBJECTS = new Batching(Limits.FETCH_PAGES, 16 * Ids.SLOTS, 16);
 
-    static final Batching PARTS = new Batching(64, 6);
-    static final Batching LARGE_OBJECTS = new Batching(4, 6);
-    static final Batching CHECKS = new Batching(Limits.FETCH_PAGES, 6);
+    static final Batching PARTS = new Batching(64, Integer.MAX_VALUE, 6);
+    static final Batching LARGE_OBJECTS = new Batching(4, Integer.MAX_VALUE, 6);
+    static final Batching CHECKS = new Batching(Limits.FETCH_PAGES, Integer.MAX_VALUE, 6);
+
+    List<List<Ask>> split(List<Ask> asks) {
+      List<List<Ask>> parts = new ArrayList<>();
+      for (int from = 0, to = 0; from < asks.size(); from = to) {
+        for (int room = slots; to < asks.size() && to - from < queries && room > 0; to++) {
+          room -= asks.get(to).query().likelyObjects();
+        }
+        parts.add(asks.subList(from, to));
+      }
+      return parts;
+    }
   }
 
   private final Session session;
@@ -103,7 +112,7 @@ public final class Fetcher {
                 if (known != null && !(withValue && known.copy.isWithheld())) {
                   return known;
                 }
-                asks.addAll(asksFor(cache, snapshot, id, known != null));
+                asks.addAll(Asks.forObject(cache, snapshot, id, known != null));
                 return null;
               });
       if (found != null) {
@@ -111,7 +120,7 @@ public final class Fetcher {
       }
       session.counters.onFetchWaits(1);
       caller.checkTime();
-      boolean outOfDate = cache.page(Ids.page(id)) != null;
+      boolean outOfDate = Asks.unknown(cache.page(Ids.page(id)), Ids.bit(id)) == 0;
       Exchange exchange =
           submit(cache, snapshot, asks, () -> latest[0] = look(cache, snapshot, id, true));
       if (outOfDate) {
@@ -122,7 +131,7 @@ public final class Fetcher {
   }
 
   /**
-   * Caches these objects' values: first their pages, then what is stale, then what is large.
+   * Caches these objects' values: first their versions, then what is stale, then what is large.
    *
    * @return those of them that were not cached
    */
@@ -134,45 +143,45 @@ public final class Fetcher {
           for (int i = 0; i < wanted.pageCount(); i++) {
             Page page = cache.page(wanted.page(i));
             long slots = wanted.mask(i);
-            if (page == null || page.verified() < snapshot) {
-              asks.add(wholePage(wanted.page(i), page, snapshot));
-            } else {
-              slots = lacking(cache, page, snapshot, slots, true);
+            if (page != null && page.verified() >= snapshot) {
+              slots =
+                  Asks.unknown(page, slots)
+                      | Asks.withoutValues(cache, page, snapshot, slots, true);
             }
             if (slots != 0) {
               missed.addAt(missed.indexOf(wanted.page(i)), slots);
             }
           }
+          asks.addAll(Asks.forObjects(cache, snapshot, missed, false));
         });
     if (missed.pageCount() == 0) {
       return missed;
     }
-    fetchPages(cache, snapshot, asks);
+    fetchAll(cache, snapshot, asks, Batching.OBJECTS);
     fetchAll(cache, snapshot, missingValues(cache, snapshot, wanted, false), Batching.PARTS);
     List<Ask> alone = missingValues(cache, snapshot, wanted, true);
     fetchAll(cache, snapshot, alone, Batching.LARGE_OBJECTS);
     return missed;
   }
 
-  /** Has these pages tracked, as far as the gateway will. */
+  /** Has these objects tracked, as far as the gateway will. */
   void track(Cache cache, long snapshot, ObjectSet objects) {
     List<Ask> asks = new ArrayList<>();
     session.runInOrder(
         () -> {
           for (int i = 0; i < objects.pageCount(); i++) {
             Page page = cache.page(objects.page(i));
-            if (page == null || !page.isTracked()) {
-              asks.add(wholePage(objects.page(i), page, snapshot));
-            }
+            long unknown = Asks.unknown(page, objects.mask(i));
+            Asks.addTracking(objects.page(i), page, unknown, snapshot, asks);
           }
         });
-    fetchPages(cache, snapshot, asks);
+    fetchAll(cache, snapshot, asks, Batching.OBJECTS);
   }
 
   /** Brings pages up to where the cache stands, without waiting. Like {@link Session#post}. */
   void verifyLater(Cache cache, List<Page> pages, Consumer<Reply> then) {
     long snapshot = cache.through();
-    List<Ask> asks = pages.stream().map(page -> wholePage(page.id, page, snapshot)).toList();
+    List<Ask> asks = pages.stream().map(page -> Asks.check(page, snapshot)).toList();
     session.post(
         request(snapshot, asks),
         reply -> {
@@ -195,11 +204,7 @@ public final class Fetcher {
     session.runInOrder(
         () -> {
           for (int i = 0; i < objects.pageCount(); i++) {
-            Page page = cache.page(objects.page(i));
-            asks.add(
-                page == null
-                    ? new Ask(new PageQuery(objects.page(i), objects.mask(i), since, false), null)
-                    : wholePage(page.id, page, since));
+            Asks.addChanges(cache, objects.page(i), objects.mask(i), since, asks);
           }
         });
     int round = Batching.CHECKS.queries * Batching.CHECKS.calls;
@@ -270,87 +275,18 @@ public final class Fetcher {
   private static @Nullable Found look(Cache cache, long snapshot, long id, boolean waited) {
     Copy copy = cache.find(id, snapshot);
     Page page = cache.page(Ids.page(id));
-    if (page != null && page.uses == 0) {
-      page.uses = 1;
-      page.lastUsed = cache.clock();
+    if (page != null) {
+      page.noteRead(Ids.slot(id));
+      if (page.uses == 0) {
+        page.uses = 1;
+        page.lastUsed = cache.clock();
+      }
     }
     return copy == null ? null : new Found(copy, page, waited);
   }
 
-  /** Asks for all that the cache lacks of a page, and at least for the changes after a number. */
-  private static Ask wholePage(long id, @Nullable Page page, long number) {
-    long since = page == null ? 0 : Math.min(page.verified(), number);
-    return new Ask(new PageQuery(id, Ids.ALL_SLOTS, since, true), null);
-  }
-
-  private static Ask oneSlot(long id, @Nullable Page page, long snapshot) {
-    Copy base = page == null ? null : page.head(Ids.slot(id)).deltaBase();
-    if (base != null && base.number() > snapshot) {
-      base = null;
-    }
-    long since = base == null ? 0 : base.number();
-    return new Ask(new PageQuery(Ids.page(id), Ids.bit(id), since, false), base);
-  }
-
-  private static List<Ask> asksFor(Cache cache, long snapshot, long id, boolean versionKnown) {
-    Page page = cache.page(Ids.page(id));
-    if (page == null || page.verified() < snapshot) {
-      return List.of(
-          versionKnown ? oneSlot(id, page, snapshot) : wholePage(Ids.page(id), page, snapshot));
-    }
-    long others = lacking(cache, page, snapshot, ~Ids.bit(id), false);
-    Ask own = oneSlot(id, page, snapshot);
-    return others == 0 ? List.of(own) : List.of(own, smallValues(page, others, snapshot));
-  }
-
-  /** Asks for values in passing. A large one would come if it were the only slot in the mask. */
-  private static Ask smallValues(Page page, long slots, long snapshot) {
-    long since = snapshot;
-    for (long rest = slots; rest != 0; rest &= rest - 1) {
-      long number = page.number(Long.numberOfTrailingZeros(rest));
-      since = Math.min(since, number > snapshot ? 0 : number - 1);
-    }
-    long mask = Long.bitCount(slots) == 1 ? slots | Long.rotateLeft(slots, 1) : slots;
-    return new Ask(new PageQuery(page.id, mask, since, false), null);
-  }
-
-  /** Those of these slots whose values at the snapshot are not cached. */
-  private static long lacking(Cache cache, Page page, long snapshot, long slots, boolean large) {
-    long lacking = 0;
-    for (long rest = slots & page.doubtfulSlots(snapshot); rest != 0; rest &= rest - 1) {
-      int slot = Long.numberOfTrailingZeros(rest);
-      if (page.number(slot) > snapshot || page.length(slot) == Cursor.WITHHELD) {
-        Copy copy = cache.find(Ids.of(page.id, slot), snapshot);
-        boolean hasDeltaBase = page.head(slot).deltaBase() != null;
-        if ((copy == null || copy.isWithheld()) && (large || !hasDeltaBase)) {
-          lacking |= 1L << slot;
-        }
-      }
-    }
-    return lacking;
-  }
-
   private List<Ask> missingValues(Cache cache, long snapshot, PageMasks wanted, boolean alone) {
-    List<Ask> asks = new ArrayList<>();
-    session.runInOrder(
-        () -> {
-          for (int i = 0; i < wanted.pageCount(); i++) {
-            Page page = cache.page(wanted.page(i));
-            if (page == null) {
-              continue;
-            }
-            long mask = lacking(cache, page, snapshot, wanted.mask(i), alone);
-            if (alone) {
-              for (; mask != 0; mask &= mask - 1) {
-                asks.add(
-                    oneSlot(Ids.of(page.id, Long.numberOfTrailingZeros(mask)), page, snapshot));
-              }
-            } else if (mask != 0) {
-              asks.add(new Ask(new PageQuery(page.id, mask, 0, false), null));
-            }
-          }
-        });
-    return asks;
+    return session.callInOrder(() -> Asks.forValues(cache, snapshot, wanted, alone));
   }
 
   /**
@@ -369,9 +305,9 @@ public final class Fetcher {
     long snapshot = cache.through();
     List<Ask> asks = new ArrayList<>();
     for (Page page : cache.takeStale(PAGES_TAKEN_ALONG)) {
-      long stale = lacking(cache, page, snapshot, Ids.ALL_SLOTS, false);
+      long stale = Asks.withoutValues(cache, page, snapshot, Ids.ALL_SLOTS, false);
       if (stale != 0) {
-        asks.add(smallValues(page, stale, snapshot));
+        asks.add(Asks.smallValues(page, stale, snapshot));
       }
     }
     asks.removeIf(ask -> ask.query().page() == except);
@@ -387,11 +323,6 @@ public final class Fetcher {
         });
   }
 
-  private void fetchPages(Cache cache, long snapshot, List<Ask> asks) {
-    boolean anyWhole = asks.stream().anyMatch(ask -> ask.query().wantsWholePage());
-    fetchAll(cache, snapshot, asks, anyWhole ? Batching.WHOLE_PAGES : Batching.PARTS);
-  }
-
   private void fetchAll(Cache cache, long snapshot, List<Ask> asks, Batching batching) {
     fetchAll(cache, snapshot, asks, batching, this::newDeadline, answer -> {});
   }
@@ -403,14 +334,12 @@ public final class Fetcher {
       Batching batching,
       Supplier<Deadline> deadlines,
       Consumer<PageImage> told) {
-    if (!asks.isEmpty()) {
-      session.counters.onFetchWaits(Math.ceilDiv(asks.size(), batching.queries * batching.calls));
-    }
+    List<List<Ask>> calls = batching.split(asks);
+    session.counters.onFetchWaits(Math.ceilDiv(calls.size(), batching.calls));
     ArrayDeque<Exchange> ahead = new ArrayDeque<>();
-    for (int next = 0; next < asks.size() || !ahead.isEmpty(); ) {
-      for (; next < asks.size() && ahead.size() < batching.calls; next += batching.queries) {
-        List<Ask> some = asks.subList(next, Math.min(next + batching.queries, asks.size()));
-        ahead.add(submit(cache, snapshot, some, () -> {}));
+    for (int next = 0; next < calls.size() || !ahead.isEmpty(); ) {
+      for (; next < calls.size() && ahead.size() < batching.calls; next++) {
+        ahead.add(submit(cache, snapshot, calls.get(next), () -> {}));
       }
       Reply reply = new Caller(session, deadlines.get()).finish(ahead.removeFirst());
       Caller.expect(reply, Reply.Pages.class).pages().forEach(told);

@@ -181,14 +181,15 @@ final class Watcher {
     boolean allTracked = true;
     for (int i = 0; i < wanted.pageCount(); i++) {
       Page page = cache.page(wanted.page(i));
-      boolean followed = page != null && page.isTracked();
+      boolean followed =
+          page != null && page.isTracked() && Asks.unknown(page, wanted.mask(i)) == 0;
       allTracked &= followed;
       for (long rest = wanted.mask(i); rest != 0; rest &= rest - 1) {
         int slot = Long.numberOfTrailingZeros(rest);
         if (page == null || !followed || page.number(slot) > reported) {
           candidates.add(Ids.of(wanted.page(i), slot));
         }
-        if (page != null && page.number(slot) > snapshot) {
+        if (page != null && Asks.unknown(page, 1L << slot) == 0 && page.number(slot) > snapshot) {
           check(page.id, 1L << slot);
         }
       }

@@ -30,7 +30,7 @@ class CacheModelTest {
   @Test
   void everyCopyIsCurrentThroughoutItsRange() {
     long served = 0;
-    for (int seed = 0; seed < 60; seed++) {
+    for (int seed = 0; seed < 120; seed++) {
       Trial trial = new Trial(seed);
       for (int step = 0; step < 400; step++) {
         trial.step();
@@ -51,7 +51,7 @@ class CacheModelTest {
       Page page = expected.remove(id);
       assertThat(table.get(id)).isSameAs(page);
       if (page == null) {
-        expected.put(id, new Page(id, 0, Page.unusedSlots()));
+        expected.put(id, new Page(id, 0));
         table.add(expected.get(id));
       } else {
         table.remove(page);
@@ -99,7 +99,7 @@ class CacheModelTest {
 
     Trial(int seed) {
       random = new SplittableRandom(seed);
-      cache = new Cache(new long[] {0, 40_000, 150_000, 10_000_000}[seed % 4]);
+      cache = new Cache(new long[] {0, 4000, 15_000, 40_000, 150_000, 10_000_000}[seed % 6]);
       cache.setWatched(2, 1);
     }
 
@@ -174,9 +174,16 @@ class CacheModelTest {
       Page page = cache.page(Ids.page(id));
       Copy base = page == null ? null : page.head(Ids.slot(id)).deltaBase();
       Ask ask;
+      if (page != null) {
+        page.touch(cache.clock());
+        page.noteRead(Ids.slot(id));
+      }
       if (random.nextBoolean()) {
-        long since = page == null ? 0 : Math.min(page.verified(), snapshot);
-        ask = new Ask(new PageQuery(Ids.page(id), Ids.ALL_SLOTS, since, true), null);
+        long[] masks = {Ids.bit(id), Ids.bit(id), random.nextLong(), Ids.ALL_SLOTS};
+        ask = new Ask(new PageQuery(Ids.page(id), masks[random.nextInt(4)], 0, true), null);
+      } else if (page != null && random.nextBoolean()) {
+        long since = Math.min(page.verified(), snapshot);
+        ask = new Ask(new PageQuery(Ids.page(id), page.known(), since, true), null);
       } else if (base != null && base.number() <= snapshot) {
         ask = new Ask(new PageQuery(Ids.page(id), Ids.bit(id), base.number(), false), base);
       } else {
@@ -197,25 +204,31 @@ class CacheModelTest {
 
     void forget() {
       LongPredicate fetching = id -> inFlight.stream().anyMatch(f -> f.ask.query().page() == id);
-      Arrays.stream(cache.takeForgettable(fetching)).forEach(session.tracked::remove);
+      cache
+          .takeForgettableObjects(fetching)
+          .forEach(id -> session.forget(Ids.page(id), Ids.bit(id)));
     }
 
     void check(String when) {
       long charged = 0;
       for (Page page : cache.pages()) {
         require(cache.page(page.id) == page, when);
-        require(!page.isTracked() || session.tracked.contains(page.id), when);
+        require(!page.isTracked() || (page.known() & ~session.trackedSlots(page.id)) == 0, when);
         require(page.place == Eviction.Place.NOWHERE || page.chargedBytes == page.weight(), when);
         charged += page.chargedBytes;
         long newest = 0;
         long valueBytes = 0;
-        for (int slot = 0; slot < Ids.SLOTS; slot++) {
+        for (long rest = page.known(); rest != 0; rest &= rest - 1) {
+          int slot = Long.numberOfTrailingZeros(rest);
           long id = Ids.of(page.id, slot);
           requireTrueAt(id, page.head(slot), Math.min(page.verified(), cache.through()), when);
           newest = Math.max(newest, page.number(slot));
           valueBytes += Math.max(0, page.length(slot));
         }
-        require(page.newest() == newest && page.weight() > valueBytes, when);
+        require(
+            (page.known() == Ids.ALL_SLOTS ? page.newest() == newest : page.newest() >= newest)
+                && page.weight() > valueBytes,
+            when);
       }
       require(charged <= cache.bytes() && cache.bytes() <= cache.budgetBytes(), when);
       for (OpenView view : views) {

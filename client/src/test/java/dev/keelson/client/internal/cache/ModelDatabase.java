@@ -10,11 +10,10 @@ import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Version;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** Every version of every object, and a gateway's side of the protocol at its plainest. */
@@ -43,7 +42,7 @@ public final class ModelDatabase {
               value == null ? Version.deleted(id, number) : Version.value(id, number, value);
           objects.computeIfAbsent(id, _ -> new TreeMap<>()).put(number, version);
           for (ModelSession session : sessions) {
-            if (session.tracked.contains(Ids.page(id))) {
+            if ((session.trackedSlots(Ids.page(id)) & Ids.bit(id)) != 0) {
               boolean push = pushesValues && session != writer && version.bytes().length <= 1024;
               session.pending.put(id, push ? version : mark(version));
             }
@@ -79,8 +78,16 @@ public final class ModelDatabase {
   }
 
   public final class ModelSession {
-    public final Set<Long> tracked = new HashSet<>();
+    private final Map<Long, Long> tracked = new HashMap<>();
     private final Map<Long, Version> pending = new TreeMap<>();
+
+    public long trackedSlots(long page) {
+      return tracked.getOrDefault(page, 0L);
+    }
+
+    public void forget(long page, long slots) {
+      tracked.put(page, trackedSlots(page) & ~slots);
+    }
 
     public Answer.Changes takeChanges() {
       Answer.Changes changes = new Answer.Changes(1, number, List.copyOf(pending.values()));
@@ -100,12 +107,12 @@ public final class ModelDatabase {
           boolean alone = Long.bitCount(query.mask()) == 1;
           versions.add(alone ? shortened(version, query.since()) : large ? mark(version) : version);
         }
-        if (track && at(id, number).number() > snapshot) {
+        if (track && (query.mask() & Ids.bit(id)) != 0 && at(id, number).number() > snapshot) {
           later.add(mark(at(id, number)));
         }
       }
       if (track) {
-        tracked.add(query.page());
+        tracked.merge(query.page(), query.mask(), (a, b) -> a | b);
       }
       return new PageImage(query.page(), versions, track, later);
     }

@@ -29,7 +29,9 @@ class CacheFileTest extends ScriptedTest {
         .as("a change needs a new RecordFile.FORMAT")
         .isEqualTo(
             "{1=(long long long long long (long long [VALUE, DELETED, WITHHELD, DELTA] bytes)*),"
-                + " 2=(long long long longs longs longs)}");
+                + " 2=(long long long longs longs longs),"
+                + " 3=(long long long long long long (long long [VALUE, DELETED, WITHHELD, DELTA]"
+                + " bytes)*)}");
   }
 
   @Test

@@ -89,7 +89,7 @@ class SessionTest {
   @Test
   void aPageIsNotForgottenWhileItIsBeingFetched() {
     open();
-    PageQuery query = new PageQuery(PAGE, 1, 0, true);
+    PageQuery query = new PageQuery(PAGE, -1, 1, true);
     submit(new Request.Fetch(5, List.of(query)));
     cache.install(5, new Cache.Ask(query, null), new PageImage(PAGE, List.of(), true, List.of()));
     submit(Request.Sync.PLAIN);
