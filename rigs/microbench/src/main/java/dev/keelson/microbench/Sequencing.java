@@ -161,6 +161,7 @@ public class Sequencing {
         PLACEMENT_VERSION,
         0,
         id.client(),
-        new long[0]);
+        new long[0],
+        List.of());
   }
 }

@@ -52,6 +52,7 @@ record Setup(
             world.chance(0.8) ? 1 << 30 : world.spread(32 << 10, 1 << 20),
             world.chance(0.6) ? 300 * SECONDS : world.spread(2 * SECONDS, 6 * SECONDS),
             world.chance(0.7) ? 64 : 1,
+            world.pick(List.of(0, 400, 64 << 10, 64 << 10)),
             world.pick(List.of(1, 1, 2, 3))));
   }
 }

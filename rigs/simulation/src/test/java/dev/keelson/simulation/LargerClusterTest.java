@@ -91,7 +91,9 @@ final class LargerClusterTest {
       assertThat(scene.ask(loser, commit)).isInstanceOf(Reply.Refused.class);
       assertThat(reader.read(id)).isEqualTo(value);
     }
-    assertThat(far.measure("previews_used")).isGreaterThanOrEqualTo(13);
+    assertThat(
+            scene.cluster.machines().stream().mapToLong(m -> m.measure("commits_unstaged")).sum())
+        .isGreaterThanOrEqualTo(13);
     assertThat(reads).isEmpty();
   }
 

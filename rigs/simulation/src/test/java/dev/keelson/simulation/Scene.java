@@ -97,6 +97,7 @@ final class Scene {
             1 << 30,
             300 * second,
             64,
+            nodes > 3 ? 64 << 10 : 0,
             1);
     cluster = new Cluster(world, Conditions.CALM, tuning);
     cluster.found(nodes, 2, 3);

@@ -90,7 +90,8 @@ final class Gateways implements LedgerView.Listener {
 
   @Override
   public void onDecision(Decision decision) {
-    writes.add(shards.stagedWrites(decision));
+    writes.add(
+        decision.logged() == null ? shards.stagedWrites(decision) : decision.logged().writes());
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.keelson.server.host.Host;
 import dev.keelson.server.host.NodeLogic;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.Tuning;
+import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
@@ -25,7 +26,9 @@ import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.WalRecord;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +55,7 @@ public final class NodeCore implements NodeLogic {
   private final Period reporting = new Period(REPORT_MICROS);
   private final Period offering = new Period(PeerMessage.LoadReport.PERIOD_MICROS);
   private @Nullable Sequencer sequencer;
+  private Consumer<Staged> rescue;
   private int announcedLeader;
   private boolean announcedReady;
 
@@ -63,13 +67,23 @@ public final class NodeCore implements NodeLogic {
     quorumRead = new QuorumRead(context, raft);
     reader = new ShardReader(context, feed);
 
+    // A snapshot may replace entries whose writes this node has acknowledged, now or in its last
+    // run.
+    List<Staged> staged = new ArrayList<>();
+    rescue = staged::add;
+    feed.subscribe(
+        new LedgerView.Listener() {
+          @Override
+          public void onGap(long lastNumber) {
+            raft.unapplied().flatMap(Feed::writesIn).forEach(rescue);
+          }
+        });
     ShardsImage shardsImage = ShardsImage.EMPTY;
     if (recovered.state() != null) {
       NodeImage image = NodeImage.CODEC.decode(recovered.state());
       raft.replay(new WalRecord.Snapshot(image.log()));
       shardsImage = image.shards();
     }
-    List<Staged> staged = new ArrayList<>();
     for (WalRecord record : recovered.log()) {
       raft.replay(record);
       if (record instanceof WalRecord.Stage stage) {
@@ -78,12 +92,22 @@ public final class NodeCore implements NodeLogic {
     }
 
     shards = new Shards(context, feed, reader, recovered.objects(), shardsImage, staged);
+    rescue = shards::rescue;
     gateways = new Gateways(context, raft, quorumRead, feed, shards, this::status);
     checkpointer = new Checkpointer(context, raft, shards);
     feed.subscribe(shards);
     feed.subscribe(gateways);
     feed.subscribe(
         new LedgerView.Listener() {
+          @Override
+          public void onDecision(Decision decision) {
+            if (decision.isKept()
+                && Arrays.stream(decision.shards())
+                    .anyMatch(shard -> feed.ledger().topology().places(shard, node))) {
+              raft.acknowledgePromptly();
+            }
+          }
+
           @Override
           public void onRearranged() {
             locate(feed.ledger().topology());
@@ -106,7 +130,6 @@ public final class NodeCore implements NodeLogic {
       case PeerMessage.ToQuorumRead toRead -> quorumRead.onMessage(from, toRead);
       case PeerMessage.ToShards toShards -> shards.onMessage(from, toShards);
       case PeerMessage.Hurry _ -> context.host().hurry();
-      case PeerMessage.Preview preview -> gateways.publish(new ToGateway.Received(from, preview));
       case PeerMessage.Shed shed -> gateways.onShed(from, shed);
       case PeerMessage.Result result when AgentContext.callerOf(result) != CORE ->
           gateways.onResult(from, result);
@@ -262,7 +285,8 @@ public final class NodeCore implements NodeLogic {
       if (raft.leader() != 0) {
         context.send(
             raft.leader(),
-            new PeerMessage.Report(feed.identity(), context.host().diskIsFull(), shards.reports()));
+            new PeerMessage.Report(
+                feed.identity(), context.host().diskIsFull(), shards.isBusy(), shards.reports()));
       }
     }
   }

@@ -15,6 +15,7 @@ import dev.keelson.server.wire.SnapshotPiece;
 import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.WalRecord;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,11 @@ final class Survivor {
           int kept = (int) (first - 1 - Objects.requireNonNull(base).index());
           tail.subList(kept, tail.size()).clear();
           tail.addAll(entries);
+          for (LogEntry entry : entries) {
+            if (entry.body() instanceof LogEntry.Data data) {
+              Feed.writesIn(data.bytes()).forEach(staged::add);
+            }
+          }
         }
         case WalRecord.Stage stage -> staged.add(stage.staged());
         case WalRecord.Term _ -> {}
@@ -88,12 +94,7 @@ final class Survivor {
     committed = new Ledger(image.ledger());
     logged = new Ledger(image.ledger());
     for (Feed.Unsettled unsettled : image.unsettled()) {
-      long number = unsettled.afterNumber();
-      for (Command command : Batch.CODEC.decode(unsettled.batch()).commands()) {
-        if (command instanceof Command.Commit commit) {
-          note(++number, commit);
-        }
-      }
+      unsettled.decisions().forEach(this::note);
     }
     for (LogEntry entry : tail) {
       if (entry.body() instanceof LogEntry.Data data) {
@@ -104,16 +105,20 @@ final class Survivor {
 
   private void apply(Batch batch) {
     logged.advanceTo(batch.timeMillis());
+    Iterator<Decision> inBatch = Decision.allIn(batch, logged.commitNumber()).iterator();
     for (Command command : batch.commands()) {
       logged.apply(command);
-      if (command instanceof Command.Commit commit) {
-        note(logged.commitNumber(), commit);
+      if (command instanceof Command.Commit) {
+        note(inBatch.next());
       }
     }
   }
 
-  private void note(long number, Command.Commit commit) {
-    decisions.add(new Logged(logged.epoch(), new Decision(number, 0, commit)));
+  private void note(Decision decision) {
+    decisions.add(new Logged(logged.epoch(), decision));
+    if (decision.isKept()) {
+      staged.addAll(decision.loggedParts());
+    }
   }
 
   /** The number after which this node knows every decision that wrote the shard. */

@@ -40,7 +40,7 @@ final class Affinity {
   }
 
   void onCommitted(Session session, List<Part> parts) {
-    if (session.referred) {
+    if (session.referred || parts.isEmpty()) {
       return;
     }
     if (session.homeEvidence == 0) {

@@ -32,13 +32,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * QUEUED --a pass, room at the replicas, and no conflict in the feed--> STAGING
+ * QUEUED --the same, and its writes go in the log--> STAGED
  * STAGING --a majority of every shard--> STAGED
  * STAGED --a leader is known--> ASKED --its verdict--> answered
+ * ASKED --the log has no room for its writes--> QUEUED, to be staged
  * ASKED --silence or a new leader--> resolved: the sequencer finds the decision or fences it
  * </pre>
  *
- * <p>The sequencer is asked once at most. So a commit that ends before that, or is refused, can
- * never commit, and its staged writes are dropped.
+ * <p>The sequencer is asked for a decision once at most. So a commit that ends before that, or is
+ * refused, can never commit, and its staged writes are dropped.
  */
 final class Commits {
   private static final long STAGE_LIFE_MILLIS = 20_000;
@@ -71,7 +73,7 @@ final class Commits {
   private final Admission admission;
   private final Stager stager;
   private final Affinity affinity;
-  private final Previews previews;
+  private final CommitRoute route;
 
   /** The commits that have a pass, and wait for room at the replicas. */
   private final Set<Commit> queued = new LinkedHashSet<>();
@@ -98,7 +100,7 @@ final class Commits {
       Forwarder forwarder,
       Admission admission,
       Affinity affinity,
-      Previews previews) {
+      CommitRoute route) {
     this.admission = admission;
     this.context = context;
     this.core = core;
@@ -107,7 +109,7 @@ final class Commits {
     this.forwarder = forwarder;
     this.stager = new Stager(context);
     this.affinity = affinity;
-    this.previews = previews;
+    this.route = route;
   }
 
   int inFlight() {
@@ -237,7 +239,7 @@ final class Commits {
     private final Request.Commit request;
     private final ObjectSet blind;
     private final long bytes;
-    private final long key = context.openCall((_, result) -> onCommitResult((CommitResult) result));
+    private final long key = context.openCall((_, result) -> onResult(result));
     private final long arrivedMicros = context.now();
     private Admission.@Nullable Pass pass;
 
@@ -282,10 +284,18 @@ final class Commits {
       }
       checkedThrough = feed.ledger().commitNumber();
       expiryMillis = feed.ledger().timeMillis() + STAGE_LIFE_MILLIS;
-      parts = stager.split(key, expiryMillis, request.writes(), feed.ledger());
-      for (Part part : parts) {
-        weight += part.weight();
+      weight = Staged.weightOf(request.writes());
+      if (route.goesInLog(request.writes(), weight)) {
+        phase = Phase.STAGED;
+        deadlineMicros = context.now() + STAGING_MICROS;
+        ask();
+      } else {
+        stage();
       }
+    }
+
+    private void stage() {
+      parts = stager.split(key, expiryMillis, request.writes(), feed.ledger());
       if (!tryToStage()) {
         queued.add(this);
       }
@@ -298,7 +308,6 @@ final class Commits {
         }
       }
       parts.forEach(Part::start);
-      previews.offer(key, request.writes());
       if (Staged.isBulk(weight)) {
         bulk.add(this);
       }
@@ -369,6 +378,18 @@ final class Commits {
       }
     }
 
+    private void onResult(PeerMessage.Result result) {
+      if (result instanceof CommitResult verdict) {
+        onCommitResult(verdict);
+      } else if (phase == Phase.ASKED && parts.isEmpty()) {
+        route.onNoRoom();
+        phase = Phase.QUEUED;
+        askedNode = 0;
+        deadlineMicros = arrivedMicros + QUEUED_MICROS;
+        stage();
+      }
+    }
+
     private void onCommitResult(CommitResult verdict) {
       end();
       decided.put(key, session);
@@ -412,7 +433,8 @@ final class Commits {
               placements,
               request.reservation(),
               request.lockingClient(),
-              request.locks()));
+              request.locks(),
+              parts.isEmpty() ? request.writes() : List.of()));
     }
 
     private void resolve() {
@@ -443,8 +465,10 @@ final class Commits {
       }
       if (reply instanceof Reply.Committed) {
 
-        affinity.onCommitted(session, parts);
+        affinity.onCommitted(
+            session, parts.isEmpty() ? stager.logged(request.writes(), feed.ledger()) : parts);
         context.count(Counter.COMMITS);
+        context.count(Counter.COMMITS_UNSTAGED, parts.isEmpty() ? 1 : 0);
         context.count(Counter.COMMIT_MICROS, context.now() - arrivedMicros);
       } else if (!(reply instanceof Reply.Unknown) && phase != Phase.QUEUED) {
         parts.forEach(Part::unstage);

@@ -46,7 +46,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
   private final LedgerView feed;
   private final ShardReader reader;
   private final Values values;
-  private final Previews previews;
+  private final HotObjects hot;
   private final Sessions sessions;
   private final Forwarder forwarder;
   private final RemotePages remotePages;
@@ -73,8 +73,8 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     this.feed = new LedgerView(context.tuning().rememberedChanges());
     feed.skipTo(new Ledger(ledger));
     this.reader = new ShardReader(context, feed);
-    this.values = new Values(context, feed, reader);
-    this.previews = new Previews(context, feed, values);
+    this.hot = new HotObjects(feed);
+    this.values = new Values(context, feed, hot, reader);
     this.sessions = new Sessions(context, feed, values);
     this.revocations = new Revocations(feed, sessions);
     this.forwarder = new Forwarder(context, core);
@@ -83,7 +83,15 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     this.affinity = new Affinity(context, core, feed, sessions);
     this.admission = new Admission(context);
     this.commits =
-        new Commits(context, core, feed, sessions, forwarder, admission, affinity, previews);
+        new Commits(
+            context,
+            core,
+            feed,
+            sessions,
+            forwarder,
+            admission,
+            affinity,
+            new CommitRoute(context, feed, hot));
     this.readIndex = new ReadIndex(context, core, sessions, admission::onSynced);
     this.heartbeats = new Heartbeats(context, feed, sessions, forwarder);
     feed.subscribe(this);
@@ -141,8 +149,13 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
   @Override
   public void onDecision(Decision decision) {
     revocations.catchUp();
-    previews.onDecision(decision);
-    sessions.onDecision(decision, batchWrites.next(), commits.writerOf(decision.commit()));
+    List<Write> writes = batchWrites.next();
+    if (decision.isKept()) {
+      writes.stream()
+          .filter(write -> write.kind() != Write.Kind.DELETE)
+          .forEach(write -> values.offer(write.id(), decision.number(), write.value()));
+    }
+    sessions.onDecision(decision, writes, commits.writerOf(decision.commit()));
   }
 
   @Override
@@ -205,7 +218,6 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     switch (message) {
       case PeerMessage.StageResult staged -> commits.onStaged(from, staged);
       case PeerMessage.Result result -> context.onResult(from, result);
-      case PeerMessage.Preview preview -> previews.onPreview(preview);
       case PeerMessage.Shed shed -> affinity.shed(shed.toNode(), shed.sessions());
       default -> throw new IllegalStateException("A gateway was sent " + message.getClass());
     }
@@ -213,10 +225,9 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
 
   private void tick() {
     reader.tick();
-    values.tick();
     long now = context.now();
     sessions.tick();
-    previews.tick();
+    hot.tick(now);
     forwarder.tick();
     commits.tick();
     admission.tick();

@@ -1,6 +1,5 @@
 package dev.keelson.server.gateway;
 
-import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.support.AgentContext;
@@ -48,10 +47,6 @@ final class Stager {
 
     int shard() {
       return message.staged().shard();
-    }
-
-    long weight() {
-      return weight;
     }
 
     int placementVersion() {
@@ -182,17 +177,22 @@ final class Stager {
   /** Cuts writes, which ascend by id, into one part for each shard. */
   List<Part> split(long key, long expiryMillis, List<Write> writes, Ledger ledger) {
     List<Part> parts = new ArrayList<>(2);
-    for (int from = 0, to = 0; from < writes.size(); from = to) {
-      int shard = Ids.shard(writes.get(from).id());
-      while (to < writes.size() && Ids.shard(writes.get(to).id()) == shard) {
-        to++;
-      }
-      Staged staged = new Staged(key, shard, expiryMillis, writes.subList(from, to));
+    for (Staged staged : Staged.split(key, expiryMillis, writes)) {
       parts.add(
           new Part(
               new PeerMessage.Stage(ledger.identity(), staged),
-              ledger.topology().shards().get(shard)));
+              ledger.topology().shards().get(staged.shard())));
     }
+    return parts;
+  }
+
+  /** The parts of writes that went in the log, or none if every node is a replica of them all. */
+  List<Part> logged(List<Write> writes, Ledger ledger) {
+    if (ledger.topology().nodes().size() <= ledger.topology().replication()) {
+      return List.of();
+    }
+    List<Part> parts = split(0, 0, writes, ledger);
+    parts.forEach(part -> Arrays.fill(part.statuses, Status.OK));
     return parts;
   }
 

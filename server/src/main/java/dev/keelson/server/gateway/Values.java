@@ -7,7 +7,6 @@ import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
-import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.PeerMessage.Exactly;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,9 +29,6 @@ final class Values {
   private static final int MAX_LOADING = 1 << 16;
   private static final int LOAD_IDS = 1024;
 
-  /** An object that changes twice within one to two such periods is hot. */
-  private static final long HOT_MICROS = 2_000_000;
-
   private static final byte[] NO_DELTA = {};
 
   /** A value or, with a base, the delta to it from that version. */
@@ -44,14 +40,11 @@ final class Values {
   private final LinkedHashMap<Key, byte[]> cache = new LinkedHashMap<>();
   private final Map<Key, List<Runnable>> loading = new HashMap<>();
   private final Map<Integer, List<Key>> unsent = new TreeMap<>();
-  private final Period period = new Period(HOT_MICROS);
+  private final HotObjects hot;
   private long bytes;
 
-  // The commit numbers at which this period and the last began.
-  private long periodNumber;
-  private long recentNumber;
-
-  Values(AgentContext context, LedgerView feed, ShardReader reader) {
+  Values(AgentContext context, LedgerView feed, HotObjects hot, ShardReader reader) {
+    this.hot = hot;
     this.context = context;
     this.feed = feed;
     this.reader = reader;
@@ -108,12 +101,9 @@ final class Values {
     keep(new Key(id, number, 0), value);
   }
 
-  /** Takes a value that was committed on this node's replicas, if it is large and hot. */
+  /** Takes a value that has come with its decision, if it is large and hot. */
   void offerIfHot(long id, long number, byte[] value) {
-    if (value.length > PUSHED_BYTES
-        && feed.changes()
-                .newest(Ids.page(id), Ids.bit(id), recentNumber, number - 1, new ArrayList<>(1))
-            != 0) {
+    if (value.length > PUSHED_BYTES && hot.isHot(id)) {
       offer(id, number, value);
     }
   }
@@ -129,13 +119,6 @@ final class Values {
       waitersFor(base);
     }
     waitersFor(new Key(id, number, 0)).add(then);
-  }
-
-  void tick() {
-    if (period.isDue(context.now())) {
-      recentNumber = periodNumber;
-      periodNumber = feed.ledger().commitNumber();
-    }
   }
 
   /** Sends the step's loads, together by shard. */

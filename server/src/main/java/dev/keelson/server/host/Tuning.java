@@ -17,6 +17,7 @@ import dev.keelson.protocol.Limits;
  * @param shardBytes a shard's soft size cap
  * @param deadNodeMicros the silence after which a node's replicas are rebuilt on others
  * @param leastUpdates how many updates a gateway lets run at once, however slow the cluster is
+ * @param loggedWriteBytes the largest commit whose writes may go in the log instead of being staged
  * @param gateways how many gateway agents the node has
  */
 public record Tuning(
@@ -31,6 +32,7 @@ public record Tuning(
     long shardBytes,
     long deadNodeMicros,
     int leastUpdates,
+    long loggedWriteBytes,
     int gateways) {
   /** More would only wait for the core. */
   private static final int MAX_GATEWAYS = 4;
@@ -57,6 +59,7 @@ public record Tuning(
         8L << 30,
         300_000_000,
         64,
+        64 << 10,
         Math.clamp(Math.min(cores / 2, heapBytes / HEAP_BYTES_PER_GATEWAY), 1, MAX_GATEWAYS));
   }
 
@@ -75,6 +78,7 @@ public record Tuning(
         shardBytes,
         deadNodeMicros,
         Math.ceilDiv(leastUpdates, halves),
+        loggedWriteBytes,
         gateways);
   }
 

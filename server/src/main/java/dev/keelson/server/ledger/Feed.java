@@ -7,6 +7,7 @@ import dev.keelson.server.replication.StateMachine;
 import dev.keelson.server.support.Context;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The core's view of the ledger, built from the sequencer's log. It also keeps the decisions that
@@ -27,7 +29,11 @@ public final class Feed extends LedgerView implements StateMachine {
   public record Image(Ledger.Image ledger, List<Unsettled> unsettled) {}
 
   /** An encoded batch with the commit numbers after one and up to another, on these shards. */
-  public record Unsettled(long afterNumber, long throughNumber, long[] shards, byte[] batch) {}
+  public record Unsettled(long afterNumber, long throughNumber, long[] shards, byte[] batch) {
+    public List<Decision> decisions() {
+      return Decision.allIn(Batch.CODEC.decode(batch), afterNumber);
+    }
+  }
 
   /** Only the sequencer looks at the core's changes, and seldom further back than a second. */
   private static final int MAX_REMEMBERED_CHANGES = 1 << 20;
@@ -48,6 +54,12 @@ public final class Feed extends LedgerView implements StateMachine {
                     : Stream.empty());
   }
 
+  /** The writes that an entry of the log holds. */
+  public static Stream<Staged> writesIn(byte[] data) {
+    return Decision.allIn(Batch.CODEC.decode(data), 0).stream()
+        .flatMap(decision -> decision.loggedParts().stream());
+  }
+
   public int unsettledBatches() {
     return unsettled.size();
   }
@@ -57,39 +69,60 @@ public final class Feed extends LedgerView implements StateMachine {
     Context.check(after >= ledger().shard(shard).floor(), "settled decisions are not asked for");
     for (Unsettled entry : unsettled) {
       if (entry.throughNumber > after && Arrays.binarySearch(entry.shards, shard) >= 0) {
-        Batch batch = Batch.CODEC.decode(entry.batch);
-        long number = entry.afterNumber;
-        for (Command command : batch.commands()) {
-          if (command instanceof Command.Commit commit
-              && ++number > after
-              && Arrays.binarySearch(Decision.shardsOf(commit), shard) >= 0) {
-            visitor.accept(new Decision(number, batch.timeMillis(), commit));
+        for (Decision decision : entry.decisions()) {
+          if (decision.number() > after && Arrays.binarySearch(decision.shards(), shard) >= 0) {
+            visitor.accept(decision);
           }
         }
       }
     }
   }
 
+  /** The decision with this number, or null if its shards have checkpointed it. */
+  public @Nullable Decision unsettled(long number) {
+    for (Unsettled entry : unsettled.reversed()) {
+      if (entry.afterNumber < number) {
+        return number > entry.throughNumber
+            ? null
+            : entry.decisions().get((int) (number - entry.afterNumber - 1));
+      }
+    }
+    return null;
+  }
+
   @Override
-  public void apply(byte[] data) {
+  public byte[] apply(byte[] data) {
     Batch batch = Batch.CODEC.decode(data);
     long before = ledger().commitNumber();
-    apply(batch);
+    long through = before;
+    boolean settles = false;
     BitSet shards = new BitSet();
+    List<Command> lasting = new ArrayList<>(batch.commands().size());
     for (Command command : batch.commands()) {
+      if (!(command instanceof Command.Writes writes) || writes.kept()) {
+        lasting.add(command);
+      }
       if (command instanceof Command.Commit commit) {
+        through++;
         for (int shard : Decision.shardsOf(commit)) {
           shards.set(shard);
         }
-      } else if (command instanceof Command.Settle) {
-        unsettled.removeIf(this::isSettled);
       }
+      settles |= command instanceof Command.Settle;
     }
-    if (!shards.isEmpty()) {
-      unsettled.add(
-          new Unsettled(
-              before, ledger().commitNumber(), shards.stream().asLongStream().toArray(), data));
+    byte[] kept =
+        lasting.size() == batch.commands().size()
+            ? data
+            : Batch.CODEC.encode(new Batch(batch.timeMillis(), lasting));
+    // Before the batch is applied, since a replica that it places here replays its decisions.
+    if (through > before) {
+      unsettled.add(new Unsettled(before, through, shards.stream().asLongStream().toArray(), kept));
     }
+    apply(batch);
+    if (settles) {
+      unsettled.removeIf(this::isSettled);
+    }
+    return kept;
   }
 
   @Override

@@ -62,10 +62,11 @@ public class LedgerView {
   public final void apply(Batch batch) {
     ledger.advanceTo(batch.timeMillis());
     boolean rearranged = false;
-    for (Command command : batch.commands()) {
+    for (int place = 0; place < batch.commands().size(); place++) {
+      Command command = batch.commands().get(place);
       ledger.apply(command);
       if (command instanceof Command.Commit commit) {
-        Decision decision = new Decision(ledger.commitNumber(), batch.timeMillis(), commit);
+        Decision decision = Decision.at(batch, place, ledger.commitNumber());
         changes.add(commit, decision.number());
         for (Listener listener : listeners) {
           listener.onDecision(decision);

@@ -79,9 +79,14 @@ final class Follower {
     return Math.min(commitIndex, heldIndex()) >= admitIndex;
   }
 
-  /** The index to acknowledge now, or -1. Nobody waits for a learner, so it answers seldom. */
-  long takeAck(boolean voter, long now) {
-    if (!owesAck && !(voter && heldIndex() > acknowledgedIndex)) {
+  /** Whether the leader has yet to be told that this index is held. */
+  boolean owes(long index) {
+    return acknowledgedIndex < index;
+  }
+
+  /** The index to acknowledge now, or -1. It answers seldom unless the answer is awaited. */
+  long takeAck(boolean awaited, long now) {
+    if (!owesAck && !(awaited && heldIndex() > acknowledgedIndex)) {
       return -1;
     }
     owesAck = false;

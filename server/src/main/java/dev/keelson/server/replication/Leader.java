@@ -143,15 +143,21 @@ final class Leader {
     List<Integer> voters = log.voters();
     long[] held = new long[voters.size()];
     for (int i = 0; i < held.length; i++) {
-      Progress progress = followers.get(voters.get(i));
-      held[i] =
-          voters.get(i) == context.node()
-              ? log.durableIndex()
-              : progress != null && counts(progress) ? progress.match : 0;
+      held[i] = heldBy(voters.get(i));
     }
     Arrays.sort(held);
     long index = held[(held.length - 1) / 2];
     return index >= openingIndex ? index : 0;
+  }
+
+  /** How far that node has the log on disk, or 0 if it does not count. */
+  long heldBy(int node) {
+    if (node == context.node()) {
+      return log.durableIndex();
+    }
+    return followers.get(node) instanceof Progress progress && counts(progress)
+        ? progress.match
+        : 0;
   }
 
   boolean hasLostQuorum() {

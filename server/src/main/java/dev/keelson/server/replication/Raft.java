@@ -64,6 +64,7 @@ public final class Raft {
   private boolean rejoining = true;
   private long commitIndex;
   private long appliedIndex;
+  private long awaitedIndex;
   private long campaignMicros;
   private long stickyUntilMicros = Long.MIN_VALUE;
   private int failedCampaigns;
@@ -85,8 +86,8 @@ public final class Raft {
       case WalRecord.Entries(long first, List<LogEntry> entries) ->
           log.replayEntries(first, entries);
       case WalRecord.Snapshot(LogSnapshot snapshot) -> {
-        log.replayBase(snapshot.index(), snapshot.term(), snapshot.voters());
         restore(snapshot);
+        log.replayBase(snapshot.index(), snapshot.term(), snapshot.voters());
       }
       case WalRecord.Piece(SnapshotPiece piece) -> {
         if (replayedPieces.add(piece) instanceof LogSnapshot snapshot) {
@@ -190,6 +191,16 @@ public final class Raft {
     return leading != null && leading.isInStep(node);
   }
 
+  /** Whether this node leads, and that one counts and has the log on disk up to the index. */
+  public boolean isHeldBy(int node, long index) {
+    return leading != null && leading.heldBy(node) >= index;
+  }
+
+  /** The leader waits to hear that this node holds the entry being applied, voter or not. */
+  public void acknowledgePromptly() {
+    awaitedIndex = appliedIndex;
+  }
+
   /** Stops leading, and leaves the next election to the others. */
   public void abdicate() {
     dropRole();
@@ -275,11 +286,13 @@ public final class Raft {
     if (leading != null) {
       commitIndex = Math.max(commitIndex, leading.committedIndex());
     }
-    long start = appliedIndex;
-    while (appliedIndex < commitIndex && log.weightBetween(start, appliedIndex) < APPLY_WEIGHT) {
-      if (log.entry(++appliedIndex).body() instanceof LogEntry.Data data) {
-        machine.apply(data.bytes());
+    for (long weight = 0; appliedIndex < commitIndex && weight < APPLY_WEIGHT; ) {
+      LogEntry entry = log.entry(++appliedIndex);
+      weight += entry.weight();
+      if (entry.body() instanceof LogEntry.Data data) {
+        entry = new LogEntry(entry.term(), new LogEntry.Data(machine.apply(data.bytes())));
       }
+      log.keepOfApplied(appliedIndex, entry);
     }
   }
 
@@ -298,7 +311,8 @@ public final class Raft {
       leading.replicate(commitIndex);
     } else if (following != null && log.termIsDurable()) {
       rejoining &= !following.isAdmitted(commitIndex);
-      long index = following.takeAck(log.voters().contains(context.node()), context.now());
+      boolean awaited = log.voters().contains(context.node()) || following.owes(awaitedIndex);
+      long index = following.takeAck(awaited, context.now());
       if (index >= 0) {
         acknowledge(following.leader(), true, index);
       }

@@ -25,6 +25,11 @@ final class RaftLog {
 
   private long baseIndex;
   private long durableIndex;
+
+  /** The weight that applied entries have shed. The slots after this index still count it. */
+  private long shedWeight;
+
+  private long shedIndex;
   private long term;
   private long durableTerm;
 
@@ -80,7 +85,7 @@ final class RaftLog {
 
   /** The weight of the entries after one index, as far as they are kept, and up to another. */
   long weightBetween(long after, long through) {
-    return slot(through).weightThrough - slot(Math.clamp(after, baseIndex, through)).weightThrough;
+    return weightThrough(through) - weightThrough(Math.clamp(after, baseIndex, through));
   }
 
   /** Entries from an index on, until they pass the weight. */
@@ -135,6 +140,8 @@ final class RaftLog {
     slots.add(new Slot(new LogEntry(baseTerm, new LogEntry.Marker()), 0, voters));
     baseIndex = index;
     durableIndex = 0;
+    shedIndex = index;
+    shedWeight = 0;
     replayTerm(baseTerm);
   }
 
@@ -146,13 +153,23 @@ final class RaftLog {
       Slot last = slots.getLast();
       List<Integer> voters =
           entry.body() instanceof LogEntry.Voters change ? change.nodes() : last.voters;
-      slots.add(new Slot(entry, last.weightThrough + entry.weight(), voters));
+      slots.add(new Slot(entry, weightThrough(lastIndex()) + shedWeight + entry.weight(), voters));
     }
   }
 
   void endReplay() {
     durableIndex = lastIndex();
     durableTerm = term;
+  }
+
+  /** Puts in place of an entry that has just been applied what is worth keeping of it. */
+  void keepOfApplied(long index, LogEntry kept) {
+    check(index == shedIndex + 1, "entries are applied in order");
+    Slot old = slot(index);
+    shedWeight += old.entry.weight() - kept.weight();
+    shedIndex = index;
+    slots.set(
+        (int) (index - baseIndex), new Slot(kept, old.weightThrough - shedWeight, old.voters));
   }
 
   /** Forgets old applied entries once they pass the weight. Lagging nodes then get a snapshot. */
@@ -177,6 +194,10 @@ final class RaftLog {
             durableIndex = Math.max(durableIndex, index);
           }
         });
+  }
+
+  private long weightThrough(long index) {
+    return slot(index).weightThrough - (index > shedIndex ? shedWeight : 0);
   }
 
   private Slot slot(long index) {

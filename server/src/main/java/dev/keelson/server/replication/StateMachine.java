@@ -11,11 +11,15 @@ public interface StateMachine {
   /** Every node that should follow the log. */
   List<Integer> members();
 
-  void apply(byte[] data);
+  /**
+   * Applies a committed entry, and returns what the log should keep of it for nodes that lag. That
+   * may be less, if a node can get the rest in another way.
+   */
+  byte[] apply(byte[] data);
 
   /** Captures the present state, to be encoded later on any thread. */
   Supplier<byte[]> capture();
 
-  /** Replaces the state with a later one. */
+  /** Replaces the state with a later one. The log still has the entries that it replaces. */
   void restore(byte[] state);
 }

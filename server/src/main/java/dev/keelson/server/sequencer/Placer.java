@@ -129,7 +129,7 @@ final class Placer {
         .forEach(
             node ->
                 heard.putIfAbsent(
-                    node.id(), new Heard(new Report(0, true, List.of()), context.now())));
+                    node.id(), new Heard(new Report(0, true, true, List.of()), context.now())));
     raiseFloors();
     for (int shard = 0; shard < shardCount(); shard++) {
       advanceMove(shard);

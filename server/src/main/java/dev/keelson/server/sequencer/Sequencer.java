@@ -44,6 +44,7 @@ public final class Sequencer {
   private final SpeculativeState tip;
   private final Turns turns;
   private final Placer placer;
+  private final LoggedWrites loggedWrites;
   private final Balancer balancer;
   private final LongOpenHashSet heardLockHolders = new LongOpenHashSet();
   private final Period lapsing = new Period(50_000);
@@ -55,6 +56,7 @@ public final class Sequencer {
     this.feed = feed;
     this.tip = new SpeculativeState(context, raft, feed.ledger());
     this.turns = new Turns(context, this::hurry);
+    this.loggedWrites = new LoggedWrites(context, raft, feed, tip);
     this.balancer = new Balancer(context);
     this.placer = new Placer(context, raft, tip);
   }
@@ -79,18 +81,23 @@ public final class Sequencer {
 
   public void onMessage(int from, ToSequencer message) {
     switch (message) {
+      case Decide decide when !decide.unstaged().isEmpty() && !loggedWrites.haveRoomFor(decide) ->
+          context.send(from, new PeerMessage.StageFirst(decide.call()));
       // A holder never waits again, or two holders could wait for each other.
       case Decide decide ->
           decide(from, decide, turns.release(decide.name(), decide.reservation()));
       case Forward forward -> {
         if (carryOut(from, forward) instanceof Reply reply) {
-          tip.answer(from, forward.call(), reply);
+          loggedWrites.answer(from, forward.call(), reply);
         }
       }
       case PeerMessage.Renew renew -> renew(renew);
       case PeerMessage.Release release -> turns.release(release.name(), release.reservation());
       case PeerMessage.LoadReport crowd -> balancer.onLoadReport(from, crowd);
-      case PeerMessage.Report report -> placer.onReport(from, report);
+      case PeerMessage.Report report -> {
+        placer.onReport(from, report);
+        loggedWrites.onReport(from, report);
+      }
     }
   }
 
@@ -101,6 +108,7 @@ public final class Sequencer {
   public void step() {
     turns.step();
     tip.step();
+    loggedWrites.step();
   }
 
   public void tick() {
@@ -124,7 +132,7 @@ public final class Sequencer {
     if (objection instanceof Reply.Conflict) {
       tip.answerAbout(List.of(request.reads(), request.blind()), from, request.call(), objection);
     } else if (objection != null) {
-      tip.answer(from, request.call(), objection);
+      loggedWrites.answer(from, request.call(), objection);
     } else if (!hasTurn
         && (turns.isReserved(commit.written()) || turns.isReserved(commit.deleted()))) {
       long[] writes =
@@ -140,8 +148,7 @@ public final class Sequencer {
             }
           });
     } else {
-      tip.log(commit);
-      tip.answer(from, request.call(), new Reply.Committed(tip.ledger().commitNumber()));
+      loggedWrites.commit(from, request);
     }
   }
 

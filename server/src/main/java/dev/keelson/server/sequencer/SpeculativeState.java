@@ -9,9 +9,11 @@ import dev.keelson.server.support.Context;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage.CommitResult;
+import dev.keelson.server.wire.Staged;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * The end of the log in one leader's term: a ledger that also holds what is proposed and not yet
@@ -25,10 +27,8 @@ final class SpeculativeState {
   private static final int BATCH_IDS = 100_000;
   private static final int RECENT_CHANGES = 1 << 18;
 
-  private record Held(int to, long call, Reply reply) {}
-
   /** An entry, the commit number that it ends at, and the verdicts that wait for it. */
-  private record Proposed(long index, long number, List<Held> verdicts) {}
+  private record Proposed(long index, long number, List<LongConsumer> verdicts) {}
 
   private final Context context;
   private final Raft raft;
@@ -38,10 +38,11 @@ final class SpeculativeState {
 
   private final ArrayDeque<Proposed> proposed = new ArrayDeque<>();
   private final List<Command> commands = new ArrayList<>();
-  private List<Held> verdicts = new ArrayList<>();
+  private List<LongConsumer> verdicts = new ArrayList<>();
   private long committedNumber;
   private boolean open;
   private int batchIds;
+  private long batchBytes;
   private long clockMicros;
 
   SpeculativeState(Context context, Raft raft, Ledger applied) {
@@ -89,13 +90,25 @@ final class SpeculativeState {
     if (command instanceof Command.Commit commit) {
       changes.add(commit, ledger.commitNumber());
       batchIds += commit.written().length + commit.deleted().length;
+    } else if (command instanceof Command.Writes writes) {
+      batchBytes += Staged.weightOf(writes.writes());
     } else if (command instanceof Command.Lock lock) {
       batchIds += lock.objects().pageCount();
     }
   }
 
+  /** The weight of the writes in the batch that is being filled. */
+  long unproposedBytes() {
+    return batchBytes;
+  }
+
   void answer(int to, long call, Reply reply) {
-    verdicts.add(new Held(to, call, reply));
+    whenCommitted(sending(to, call, reply));
+  }
+
+  /** Hands on the index of the entry that holds all that has been logged, once it is committed. */
+  void whenCommitted(LongConsumer then) {
+    verdicts.add(then);
     if (batchIds > BATCH_IDS) {
       propose();
     }
@@ -116,7 +129,7 @@ final class SpeculativeState {
     }
     for (Proposed entry : proposed) {
       if (entry.number >= number) {
-        entry.verdicts.add(new Held(to, call, reply));
+        entry.verdicts.add(sending(to, call, reply));
         return;
       }
     }
@@ -133,10 +146,12 @@ final class SpeculativeState {
     while (!proposed.isEmpty() && proposed.getFirst().index <= raft.appliedIndex()) {
       Proposed committed = proposed.removeFirst();
       committedNumber = committed.number;
-      for (Held held : committed.verdicts) {
-        context.send(held.to, new CommitResult(held.call, committed.index, held.reply));
-      }
+      committed.verdicts.forEach(then -> then.accept(committed.index));
     }
+  }
+
+  private LongConsumer sending(int to, long call, Reply reply) {
+    return index -> context.send(to, new CommitResult(call, index, reply));
   }
 
   private void propose() {
@@ -147,6 +162,7 @@ final class SpeculativeState {
     verdicts = new ArrayList<>();
     commands.clear();
     batchIds = 0;
+    batchBytes = 0;
     open = false;
   }
 }

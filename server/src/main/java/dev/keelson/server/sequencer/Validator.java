@@ -61,6 +61,8 @@ public final class Validator {
   private static @Nullable Refused checkStaging(Decide request, Ledger ledger) {
     if (ledger.timeMillis() > request.expiryMillis()) {
       return new Refused(Reason.UNAVAILABLE, "The staged writes expired before they were ordered");
+    } else if (!request.unstaged().isEmpty()) {
+      return null;
     }
     // Versions only rise, so an equal sum means that none has changed.
     long placements = 0;

@@ -168,6 +168,11 @@ final class Replica {
   }
 
   void onDecision(Decision decision) {
+    for (Staged part : decision.loggedParts()) {
+      if (part.shard() == shard) {
+        staging.keep(part); // The log has it on disk, and a checkpoint logs it again if need be.
+      }
+    }
     queue.add(new Pending(decision, context.now()));
     queuedIds += decision.size();
   }

@@ -202,6 +202,18 @@ public final class Shards implements LedgerView.Listener {
     }
   }
 
+  /** Whether so much waits for a decision or for the disk that no more writes should come. */
+  public boolean isBusy() {
+    return staging.bytes() > context.tuning().stagedBytes()
+        || !hasRoom(2)
+        || context.host().logBacklogBytes() > MAX_LOG_BACKLOG_BYTES;
+  }
+
+  /** Keeps writes that came in a log which a snapshot is replacing. They are on disk with it. */
+  public void rescue(Staged staged) {
+    staging.keep(staged);
+  }
+
   /** Whether something waits for a checkpoint. */
   public boolean needsCheckpoint() {
     if (!leaving.isEmpty() || !abandoned.isEmpty()) {
@@ -331,9 +343,7 @@ public final class Shards implements LedgerView.Listener {
       status = Status.NOT_READY;
     } else if (context.host().diskIsFull() && !onlyDeletes(staged)) {
       status = Status.DISK_FULL;
-    } else if (staging.bytes() > context.tuning().stagedBytes()
-        || !hasRoom(2)
-        || context.host().logBacklogBytes() > MAX_LOG_BACKLOG_BYTES) {
+    } else if (isBusy()) {
       status = Status.BUSY;
     } else {
       // A replica that does not count yet still keeps the writes, which saves fetching them.

@@ -3,6 +3,8 @@ package dev.keelson.server.wire;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Tag;
 import dev.keelson.protocol.TxId;
+import dev.keelson.protocol.Write;
+import java.util.List;
 
 /** A decision of the sequencer. Every node applies the same ones in the same order. */
 public sealed interface Command {
@@ -14,6 +16,15 @@ public sealed interface Command {
   @Tag(1)
   record Commit(TxId id, long stageKey, int kibibytes, long[] written, long[] deleted)
       implements Command {}
+
+  /**
+   * The writes of the commit that comes next, in place of staged ones.
+   *
+   * @param kept whether they stay in the log until their shards have checkpointed them. They need
+   *     not if the voters are the replicas, a majority of which then has them.
+   */
+  @Tag(20)
+  record Writes(List<Write> writes, boolean kept) implements Command {}
 
   /** This transaction, and those before it in its lane, will never commit. */
   @Tag(2)

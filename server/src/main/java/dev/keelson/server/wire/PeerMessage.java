@@ -116,11 +116,12 @@ public sealed interface PeerMessage {
   sealed interface ToSequencer extends PeerMessage {}
 
   /**
-   * Asks for a decision on a transaction whose writes are staged. Sent at most once.
+   * Asks for a decision on a transaction. Sent at most once, or again after {@link StageFirst}.
    *
    * @param checkedThrough the commit number up to which the gateway found no conflict
    * @param blind written objects that conflict only with a deletion
    * @param placements the sum of the placement versions of the shards written, as staged
+   * @param unstaged the writes, if they are to go in the log instead of having been staged
    */
   @Tag(10)
   record Decide(
@@ -134,7 +135,8 @@ public sealed interface PeerMessage {
       long placements,
       long reservation,
       long lockingClient,
-      long[] locks)
+      long[] locks,
+      List<Write> unstaged)
       implements ToSequencer {
     @Override
     public boolean bulk() {
@@ -161,9 +163,9 @@ public sealed interface PeerMessage {
   @Tag(13)
   record Release(String name, long reservation) implements ToSequencer {}
 
-  /** A node's periodic word on its replicas. */
+  /** A node's periodic word on its replicas, which are busy if they would decline to stage. */
   @Tag(14)
-  record Report(long identity, boolean diskIsFull, List<ReplicaReport> replicas)
+  record Report(long identity, boolean diskIsFull, boolean busy, List<ReplicaReport> replicas)
       implements ToSequencer {}
 
   /** How many sessions a gateway has. Only one that is ready for more says. */
@@ -175,10 +177,6 @@ public sealed interface PeerMessage {
   /** Asks a gateway to refer this many workstations to another. */
   @Tag(16)
   record Shed(int toNode, int sessions) implements PeerMessage {}
-
-  /** For a gateway: some of the writes that a commit with this stage key would make. */
-  @Tag(17)
-  record Preview(long identity, long stageKey, List<Write> writes) implements PeerMessage {}
 
   /** One replica: whether it has caught up, and up to what number it has checkpointed. */
   record ReplicaReport(int shard, boolean ready, long checkpointed, long bytes) {}
@@ -262,6 +260,10 @@ public sealed interface PeerMessage {
           || versions.stream().mapToLong(version -> version.bytes().length).sum() > 256 << 10;
     }
   }
+
+  /** The log has no room for a {@link Decide}'s writes. Nothing has been decided. */
+  @Tag(33)
+  record StageFirst(long call) implements Result {}
 
   /** The sequencer's reply, to be passed on once the log is applied up to the index. */
   @Tag(32)

@@ -1,6 +1,8 @@
 package dev.keelson.server.wire;
 
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Write;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -20,8 +22,26 @@ public record Staged(long key, int shard, long expiryMillis, List<Write> writes)
     return bytes / 10;
   }
 
-  /** About how much memory the writes take. */
+  /** Cuts writes, which ascend by id, into one part for each shard. */
+  public static List<Staged> split(long key, long expiryMillis, List<Write> writes) {
+    List<Staged> parts = new ArrayList<>(2);
+    for (int from = 0, to = 0; from < writes.size(); from = to) {
+      int shard = Ids.shard(writes.get(from).id());
+      while (to < writes.size() && Ids.shard(writes.get(to).id()) == shard) {
+        to++;
+      }
+      List<Write> part = to - from == writes.size() ? writes : writes.subList(from, to);
+      parts.add(new Staged(key, shard, expiryMillis, part));
+    }
+    return parts;
+  }
+
   public long weight() {
+    return weightOf(writes);
+  }
+
+  /** About how much memory the writes take. */
+  public static long weightOf(List<Write> writes) {
     long weight = 128;
     for (Write write : writes) {
       weight += 48 + write.value().length;

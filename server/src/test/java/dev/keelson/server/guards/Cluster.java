@@ -54,20 +54,9 @@ final class Cluster extends ScriptedNetwork<NodeCore> {
   private static final int REMEMBERED_CHANGES = 256;
   private static final long HISTORY_MILLIS = 3000;
   private static final int KEPT_LOG_BYTES = 8 << 10;
-  private static final Tuning TUNING =
-      new Tuning(
-          1 << 20,
-          1_000_000,
-          1 << 24,
-          HISTORY_MILLIS * 1000,
-          REMEMBERED_CHANGES,
-          KEPT_LOG_BYTES,
-          1 << 24,
-          1 << 20,
-          1 << 30,
-          300_000_000,
-          64,
-          1);
+
+  /** Nothing goes in the log with this, so every commit is staged. */
+  private static final long ALL_STAGED = 0;
 
   final long a;
   final long b;
@@ -84,7 +73,11 @@ final class Cluster extends ScriptedNetwork<NodeCore> {
   }
 
   Cluster(int size) {
-    super(size, (host, disk) -> new NodeCore(host.id, TUNING, host, disk));
+    this(size, ALL_STAGED);
+  }
+
+  Cluster(int size, long loggedWriteBytes) {
+    super(size, (host, disk) -> new NodeCore(host.id, tuning(loggedWriteBytes), host, disk));
     members = nodes().stream().map(n -> new Topology.Node(n.id, "n" + n.id, "", false)).toList();
     node(1).log().add(Genesis.create(IDENTITY, members, 2, Math.min(3, size)));
     nominate(1);
@@ -99,6 +92,23 @@ final class Cluster extends ScriptedNetwork<NodeCore> {
     created = founder.commit(put(a, "0"), put(b, "0"), put(z, "0"));
     run(10);
     forgetSent();
+  }
+
+  private static Tuning tuning(long loggedWriteBytes) {
+    return new Tuning(
+        1 << 20,
+        1_000_000,
+        1 << 24,
+        HISTORY_MILLIS * 1000,
+        REMEMBERED_CHANGES,
+        KEPT_LOG_BYTES,
+        1 << 24,
+        1 << 20,
+        1 << 30,
+        300_000_000,
+        64,
+        loggedWriteBytes,
+        1);
   }
 
   /** Opens a session that has seen the present, and registers it. */

@@ -100,8 +100,9 @@ final class RaftGroup extends ScriptedNetwork<RaftGroup.Member> {
     }
 
     @Override
-    public void apply(byte[] data) {
+    public byte[] apply(byte[] data) {
       text.append(new String(data, ISO_8859_1));
+      return data;
     }
 
     @Override

@@ -23,7 +23,7 @@ class HistoryTest {
   private final List<Stored> pictures = new ArrayList<>(List.of(new Stored()));
   private final History history =
       new History(
-          host.context(new Tuning(1, 1, 1 << 20, 100, 64, 1, 1, 1, 1, 1, 1, 1)),
+          host.context(new Tuning(1, 1, 1 << 20, 100, 64, 1, 1, 1, 1, 1, 1, 1, 1)),
           pictures.getFirst());
 
   @Test

@@ -1,0 +1,156 @@
+package dev.keelson.server.sequencer;
+
+import dev.keelson.protocol.Reply;
+import dev.keelson.server.ledger.Decision;
+import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.replication.Raft;
+import dev.keelson.server.support.Context;
+import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.Decide;
+import dev.keelson.server.wire.Staged;
+import dev.keelson.server.wire.Topology;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * Lets a small commit's writes ride in the log, which saves the durable round of staging them.
+ *
+ * <p>Where the voters are the replicas, the entry's commit makes the writes durable on a majority
+ * of those, and the log can drop them once they are applied. Elsewhere the log <em>keeps</em> them,
+ * which every node pays for, so only a trickle is let in. Such a commit is visible as soon as it is
+ * logged, but is acknowledged only once a majority of each shard's replicas hold its entry (I1).
+ */
+final class LoggedWrites {
+  /** Past this much that is not committed yet, staging is the quicker way. */
+  private static final long MAX_BACKLOG_BYTES = 1 << 20;
+
+  /** A node that says it is busy is believed for this long, unless it says otherwise. */
+  private static final long BUSY_MICROS = 1_500_000;
+
+  /** By then the gateway has stopped waiting for the acknowledgement, and asks again. */
+  private static final long PATIENCE_MICROS = 2_000_000;
+
+  /** Kept writes last until a checkpoint, so at this rate they weigh about what the log retains. */
+  private static final long SECONDS_OF_KEPT_WRITES = 32;
+
+  private record Unacknowledged(
+      int to, PeerMessage.CommitResult result, int[] shards, long deadlineMicros) {}
+
+  private final Context context;
+  private final Raft raft;
+  private final Feed feed;
+  private final SpeculativeState tip;
+  private final Int2LongOpenHashMap busyUntil = new Int2LongOpenHashMap();
+  private final List<Unacknowledged> unacknowledged = new ArrayList<>();
+
+  /** When the kept writes so far are paid for. Up to a second's worth may be owed. */
+  private long paidMicros = Long.MIN_VALUE;
+
+  LoggedWrites(Context context, Raft raft, Feed feed, SpeculativeState tip) {
+    this.context = context;
+    this.raft = raft;
+    this.feed = feed;
+    this.tip = tip;
+    busyUntil.defaultReturnValue(Long.MIN_VALUE);
+  }
+
+  void onReport(int from, PeerMessage.Report report) {
+    boolean busy = report.busy() || report.diskIsFull();
+    busyUntil.put(from, busy ? context.now() + BUSY_MICROS : Long.MIN_VALUE);
+  }
+
+  /** A replica cannot decline writes that come in the log, so none must want to. */
+  boolean haveRoomFor(Decide request) {
+    long now = context.now();
+    int[] shards = Decision.shardsOf(request.commit());
+    for (int shard : shards) {
+      for (int node : placement(shard).replicas()) {
+        if (now < busyUntil.get(node)) {
+          return false;
+        }
+      }
+    }
+    return raft.backlog() + tip.unproposedBytes() < MAX_BACKLOG_BYTES
+        && (areOnVoters(shards)
+            || (paidMicros < now + 1_000_000 && holdsOfMajorities(shards, raft::isInStep)));
+  }
+
+  /** Logs a commit, with its writes unless they are staged, and acknowledges it when it may be. */
+  void commit(int from, Decide request) {
+    boolean kept = false;
+    if (!request.unstaged().isEmpty()) {
+      kept = !areOnVoters(Decision.shardsOf(request.commit()));
+      tip.log(new Command.Writes(request.unstaged(), kept));
+    }
+    tip.log(request.commit());
+    Reply.Committed committed = new Reply.Committed(tip.ledger().commitNumber());
+    if (kept) {
+      long bytesPerSecond = context.tuning().retainedLogBytes() / SECONDS_OF_KEPT_WRITES + 1;
+      paidMicros =
+          Math.max(paidMicros, context.now())
+              + Staged.weightOf(request.unstaged()) * 1_000_000 / bytesPerSecond;
+      answer(from, request.call(), committed);
+    } else {
+      tip.answer(from, request.call(), committed);
+    }
+  }
+
+  /** Answers with any reply, which may be that some commit, of any term, has been made. */
+  void answer(int to, long call, Reply reply) {
+    if (!(reply instanceof Reply.Committed(long number))) {
+      tip.answer(to, call, reply);
+      return;
+    }
+    tip.whenCommitted(
+        index -> {
+          Decision decision = feed.unsettled(number);
+          unacknowledged.add(
+              new Unacknowledged(
+                  to,
+                  new PeerMessage.CommitResult(call, index, reply),
+                  decision != null && decision.isKept() ? decision.shards() : new int[0],
+                  context.now() + PATIENCE_MICROS));
+        });
+  }
+
+  void step() {
+    unacknowledged.removeIf(
+        waiting -> {
+          boolean durable =
+              holdsOfMajorities(
+                  waiting.shards, node -> raft.isHeldBy(node, waiting.result.index()));
+          if (durable) {
+            context.send(waiting.to, waiting.result);
+          }
+          return durable || context.now() > waiting.deadlineMicros;
+        });
+  }
+
+  private boolean areOnVoters(int[] shards) {
+    List<Integer> voters = raft.voters();
+    for (int shard : shards) {
+      List<Integer> replicas = placement(shard).replicas();
+      if (replicas.size() != voters.size() || !replicas.containsAll(voters)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean holdsOfMajorities(int[] shards, IntPredicate condition) {
+    for (int shard : shards) {
+      Topology.Placement placement = placement(shard);
+      if (placement.replicas().stream().filter(condition::test).count() < placement.majority()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Topology.Placement placement(int shard) {
+    return tip.ledger().topology().shards().get(shard);
+  }
+}
