@@ -1,5 +1,6 @@
 package dev.keelson.client;
 
+import java.util.function.Function;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -29,6 +30,15 @@ public interface View {
 
   /** Brings these objects into the cache in batches. They do not count as read. */
   void prefetch(long... ids);
+
+  /**
+   * Brings into the cache an object and all that it leads to, in a round trip or so for each level.
+   * They do not count as read. It stops once they would fill half of the cache.
+   *
+   * @param depth how many references away to go
+   * @param references gives the ids to follow from an object's bytes
+   */
+  default void prefetchReachable(long id, int depth, Function<byte[], long[]> references) {}
 
   /** The commit number of the object's last change, its deletion included; 0 if it had none. */
   long version(long id);

@@ -1,5 +1,6 @@
 package dev.keelson.objects;
 
+import java.util.Set;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.View;
 import java.util.ArrayList;
@@ -58,6 +59,18 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
   /** Brings these objects into the cache in batches. They do not count as read. */
   public final void prefetch(Collection<? extends Handle> objects) {
     view.prefetch(ids(objects));
+  }
+
+  /**
+   * Brings into the cache an object and all that its references lead to, in a round trip or so for
+   * each level. They do not count as read. It stops once they would fill half of the cache.
+   *
+   * @param depth how many references away to go
+   * @param fields the stored names of the fields to follow, at any nesting; none for all fields
+   */
+  public final void prefetchReachable(Ref<?> root, int depth, String... fields) {
+    Set<String> followed = Set.copyOf(List.of(fields));
+    view.prefetchReachable(root.id(), depth, bytes -> Links.in(bytes, followed));
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.view;
 
+import java.util.function.Function;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
@@ -86,6 +87,13 @@ public abstract class BaseView implements View {
         values.add(get(id));
       }
       return values;
+    }
+  }
+
+  @Override
+  public void prefetchReachable(long id, int depth, Function<byte[], long[]> references) {
+    try (var guard = viewLock.acquire()) {
+      Subgraph.prefetch(this, id, depth, references);
     }
   }
 

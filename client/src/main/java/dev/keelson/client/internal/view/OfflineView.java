@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.view;
 
+import java.util.function.Function;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
@@ -47,6 +48,9 @@ public final class OfflineView extends BaseView {
   /** Does nothing, since there is nowhere to fetch from. */
   @Override
   public void prefetch(long... ids) {}
+
+  @Override
+  public void prefetchReachable(long id, int depth, Function<byte[], long[]> references) {}
 
   @Override
   public long commitNumber() {
