@@ -1,9 +1,9 @@
 package dev.keelson.client;
 
-import java.util.function.Function;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads from one consistent picture of the database. Threads that share it take turns. */

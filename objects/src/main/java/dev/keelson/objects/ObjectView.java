@@ -1,6 +1,5 @@
 package dev.keelson.objects;
 
-import java.util.Set;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.View;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**

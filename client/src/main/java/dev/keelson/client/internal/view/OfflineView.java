@@ -1,11 +1,11 @@
 package dev.keelson.client.internal.view;
 
-import java.util.function.Function;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Ids;
+import java.util.function.Function;
 
 /**
  * Reads the cache alone. Its pages may be verified up to different numbers, so the view keeps the
