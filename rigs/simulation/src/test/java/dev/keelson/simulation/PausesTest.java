@@ -52,6 +52,7 @@ class PausesTest {
     long[] ids = writer.create(2);
     List<Watch.Change> told = new ArrayList<>();
     watcher.call(db -> db.watch(new long[] {ids[0]}, told::addAll));
+    scene.world.run(10 * MILLIS); // The gateway hears of the watch after the call has returned.
     for (long i = 0; i < 100; i++) {
       scene.world.after(i * MILLIS * 50, () -> writer.startIncrement(ids[0]));
     }

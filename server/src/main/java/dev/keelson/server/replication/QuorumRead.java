@@ -1,5 +1,6 @@
 package dev.keelson.server.replication;
 
+import dev.keelson.server.support.Hedging;
 import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.PeerMessage.AskPresent;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The node asks the leader for its commit index and, side by side, enough other voters for their
  * terms. If a majority had seen no term above the leader's, then no later leader had committed
  * anything when the round began. The node's own answer counts, so among three nodes a round is one
- * message each way, and none of it waits for a disk.
+ * message each way, and none of it waits for a disk. A round that takes much longer than usual asks
+ * every voter, and those that answer first are asked from then on.
  */
 public final class QuorumRead {
   /** The least time between rounds, which bounds their cost however many syncs arrive. */
@@ -48,6 +50,11 @@ public final class QuorumRead {
 
   /** The voters whose answers made the last majority. Only they are asked at first. */
   private List<Integer> quick = List.of();
+
+  private final Hedging hedging = new Hedging(RETRY_MICROS);
+
+  /** The last round that was put to every voter. */
+  private long roundAskedOfAll;
 
   private long lastRound;
   private long startMicros = Long.MIN_VALUE;
@@ -82,7 +89,9 @@ public final class QuorumRead {
             && present.identity() == raft.identity()) {
           answers.put(from, present);
           while (!open.isEmpty() && tryToFinish(open.getFirst())) {
-            long half = (context.now() - open.removeFirst().startMicros) / 2;
+            long micros = context.now() - open.removeFirst().startMicros;
+            hedging.onAnswer(micros);
+            long half = micros / 2;
             overlapMicros +=
                 (Math.clamp(half, MIN_OVERLAP_MICROS, MAX_OVERLAP_MICROS) - overlapMicros) / 8;
             retryMicros = context.now() + RETRY_MICROS;
@@ -104,8 +113,10 @@ public final class QuorumRead {
     }
     if (!open.isEmpty() && now >= retryMicros) {
       retryMicros = now + RETRY_MICROS;
-      quick = List.of();
-      ask();
+      askAll();
+    }
+    if (!open.isEmpty() && open.getFirst().number > roundAskedOfAll) {
+      hedgeIfLate(now);
     }
   }
 
@@ -120,9 +131,41 @@ public final class QuorumRead {
     ask();
   }
 
+  /** Nobody can answer in the leader's place, so a round that waits for it is not hedged. */
+  private void hedgeIfLate(long now) {
+    Round oldest = open.getFirst();
+    long dueMicros = oldest.startMicros + hedging.delayMicros();
+    if (answerFor(oldest, raft.leader()) == null) {
+      return;
+    } else if (now < dueMicros) {
+      context.wakeBy(dueMicros);
+    } else {
+      hedging.onHedge();
+      askAll();
+    }
+  }
+
   private void ask() {
+    boolean usable = quick.contains(raft.leader());
+    for (int voter : quick) {
+      usable &= voter == raft.leader() || voter == context.node() || !context.avoids(voter);
+    }
+    if (usable) {
+      askThese(quick);
+    } else {
+      askAll();
+    }
+  }
+
+  private void askAll() {
+    quick = List.of();
+    roundAskedOfAll = lastRound;
+    askThese(raft.voters());
+  }
+
+  private void askThese(List<Integer> voters) {
     AskPresent ask = new AskPresent(lastRound);
-    for (int voter : quick.contains(raft.leader()) ? quick : raft.voters()) {
+    for (int voter : voters) {
       context.send(voter, ask);
     }
   }

@@ -1,5 +1,6 @@
 package dev.keelson.server.support;
 
+import java.util.Set;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.wire.PeerMessage;
@@ -27,6 +28,7 @@ public abstract class AgentContext {
   /** Only this agent writes them. Any may read them, and find them a moment out of date. */
   private final long[] counts = new long[Counter.values().length];
 
+  private Set<Integer> avoided = Set.of();
   private long lastCall;
   private long wakeMicros = Long.MAX_VALUE;
 
@@ -54,6 +56,15 @@ public abstract class AgentContext {
 
   public final Tuning tuning() {
     return tuning;
+  }
+
+  /** Whether that node is known to be slow, silent or stopping. Only speed may depend on it. */
+  public final boolean avoids(int other) {
+    return !avoided.isEmpty() && avoided.contains(other);
+  }
+
+  public final void avoid(Set<Integer> nodes) {
+    avoided = nodes;
   }
 
   /** Asks for another step by this time. */
