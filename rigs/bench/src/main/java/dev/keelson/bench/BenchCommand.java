@@ -19,6 +19,7 @@ import dev.keelson.bench.run.Roster;
 import dev.keelson.bench.run.Slice;
 import dev.keelson.bench.ship.Ship;
 import dev.keelson.bench.store.Driver;
+import dev.keelson.bench.store.NodeFault;
 import dev.keelson.bench.store.Store;
 import java.io.IOException;
 import java.util.Optional;
@@ -75,8 +76,8 @@ final class BenchCommand implements Callable<Integer> {
 
   private int runOo7() throws IOException, InterruptedException {
     Require.that(
-        serverOptions.store.equals(KeelsonStore.NAME) && serverOptions.killNode == null,
-        "oo7 goes with neither --kill-node nor another --store");
+        serverOptions.store.equals(KeelsonStore.NAME) && serverOptions.fault() == null,
+        "oo7 goes with neither a node's fault nor another --store");
     Oo7 oo7;
     try (var cleanup = new Cleanup(console::progress)) {
       Site site = site(new KeelsonStore(), cleanup);
@@ -110,7 +111,7 @@ final class BenchCommand implements Callable<Integer> {
     Load saturation = trafficOptions.saturation(traffic, store);
     int warmUpSeconds = trafficOptions.warmUpSeconds(store);
 
-    Conductor.Crash crash = serverOptions.crash();
+    NodeFault fault = serverOptions.fault();
     Ship wanted = shipOptions.ship(size);
     // A dry run, so that a mistake in the options is named before anything starts.
     roster(wanted, traffic)
@@ -131,7 +132,7 @@ final class BenchCommand implements Callable<Integer> {
     double fillRate =
         workers.start(fleet, site.endpoint(), roster, caches, site.workerCores(), console);
     var conductor =
-        new Conductor(size.workload, fleet, site.servers(), site.meter(), crash, console::progress);
+        new Conductor(size.workload, fleet, site.servers(), site.meter(), fault, console::progress);
     Measurement measurement = measure(conductor, traffic, load, saturation, warmUpSeconds);
     site.checkAlive();
     fleet.close();
@@ -143,7 +144,7 @@ final class BenchCommand implements Callable<Integer> {
       report.add("server_cores", site.serverCores());
       report.add("load_objects_per_s", loadRate);
       report.add("cold_fill_mb_per_s", fillRate);
-      if (crash != null) {
+      if (fault != null) {
         report.addRecovery();
       }
     }

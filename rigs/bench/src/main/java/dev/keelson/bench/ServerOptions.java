@@ -1,14 +1,18 @@
 package dev.keelson.bench;
 
 import dev.keelson.bench.keelson.KeelsonStore;
-import dev.keelson.bench.run.Conductor;
 import dev.keelson.bench.run.Machine;
+import dev.keelson.bench.store.NodeFault;
 import dev.keelson.bench.store.ServerSpec;
 import dev.keelson.protocol.Ids;
+import dev.keelson.torture.fault.Slowdown;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -60,10 +64,29 @@ final class ServerOptions {
   @Nullable String killNode;
 
   @Option(
+      names = "--restart-node",
+      paramLabel = "N|leader|follower|all",
+      description = "The same with an orderly stop. With all, one node after another.")
+  @Nullable String restartNode;
+
+  @Option(
+      names = "--slow-node",
+      paramLabel = "N|leader|follower",
+      description = "Slow a node down a third of the way in.")
+  @Nullable String slowNode;
+
+  @Option(
+      names = "--slowdown",
+      paramLabel = "HOW",
+      description =
+          "network (30 ms), loss (2%%), cpu (a tenth), fsync (100 ms), hung-disk or freeze. Default: network.")
+  String slowdown = Slowdown.NETWORK.label();
+
+  @Option(
       names = "--down-seconds",
       paramLabel = "N",
-      description = "How long it stays down. Default: 3.")
-  int downSeconds = 3;
+      description = "How long it stays down or slow. Default: 3 down, 10 slow.")
+  @Nullable Integer downSeconds;
 
   @Option(
       names = "--folder",
@@ -106,19 +129,42 @@ final class ServerOptions {
             : Require.within("--server-heap-mb", heapMegabytes, 64, 1 << 20),
         jvmArguments,
         Require.within("--connections", connections, 1, 2000),
-        programs);
+        programs,
+        fault() instanceof NodeFault fault ? fault.slowdown() : null);
   }
 
-  Conductor.@Nullable Crash crash() {
-    if (killNode == null) {
+  @Nullable NodeFault fault() {
+    List<String> named =
+        Stream.of(killNode, restartNode, slowNode).filter(Objects::nonNull).toList();
+    if (named.isEmpty()) {
       return null;
     }
-    Require.that(store.equals(KeelsonStore.NAME), "--kill-node needs --store keelson");
+    Require.that(named.size() == 1, "Give one of --kill-node, --restart-node and --slow-node");
+    String which = named.getFirst();
+    String option =
+        killNode != null ? "--kill-node" : restartNode != null ? "--restart-node" : "--slow-node";
+    Require.that(store.equals(KeelsonStore.NAME), option + " needs --store keelson");
     Require.that(
-        killNode.matches("leader|follower|all")
-            || (killNode.matches("[1-9]\\d?") && Integer.parseInt(killNode) <= nodes),
-        "--kill-node must be leader, follower, all or a node's number");
-    return new Conductor.Crash(
-        killNode, Duration.ofSeconds(Require.within("--down-seconds", downSeconds, 0, 3600)));
+        which.matches(slowNode == null ? "leader|follower|all" : "leader|follower")
+            || (which.matches("[1-9]\\d?") && Integer.parseInt(which) <= nodes),
+        option
+            + " must be leader, follower"
+            + (slowNode == null ? ", all" : "")
+            + " or a node's number");
+    int seconds = Objects.requireNonNullElse(downSeconds, slowNode == null ? 3 : 10);
+    return new NodeFault(
+        which,
+        slowNode == null ? null : slowdown(),
+        restartNode != null,
+        Duration.ofSeconds(Require.within("--down-seconds", seconds, 0, 3600)));
+  }
+
+  private Slowdown slowdown() {
+    List<String> labels = Arrays.stream(Slowdown.values()).map(Slowdown::label).toList();
+    Require.that(
+        labels.contains(slowdown), "--slowdown must be one of " + String.join(", ", labels));
+    Slowdown how = List.of(Slowdown.values()).get(labels.indexOf(slowdown));
+    Require.that(!tls || !how.needsProxies(), "--slowdown " + slowdown + " does not go with --tls");
+    return how;
   }
 }

@@ -29,8 +29,8 @@ record Site(
   static Site given(
       ClusterOptions cluster, ServerOptions options, boolean prefetch, Cleanup cleanup) {
     Require.that(
-        options.store.equals(KeelsonStore.NAME) && options.killNode == null,
-        "--cluster goes with neither --kill-node nor another --store");
+        options.store.equals(KeelsonStore.NAME) && options.fault() == null,
+        "--cluster goes with neither a node's fault nor another --store");
     Endpoint endpoint = cluster.endpoint(prefetch);
     Servers servers = cleanup.add(KeelsonStore.given(endpoint));
     return new Site(

@@ -1,8 +1,8 @@
 package dev.keelson.server.replication;
 
-import dev.keelson.server.support.Hedging;
 import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Counter;
+import dev.keelson.server.support.Hedging;
 import dev.keelson.server.wire.PeerMessage.AskPresent;
 import dev.keelson.server.wire.PeerMessage.Present;
 import dev.keelson.server.wire.PeerMessage.ToQuorumRead;

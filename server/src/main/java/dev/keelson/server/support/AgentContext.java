@@ -1,6 +1,5 @@
 package dev.keelson.server.support;
 
-import java.util.Set;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.wire.PeerMessage;
@@ -9,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /** What the parts of one agent share: its clock, its calls to nodes, and its counters. */

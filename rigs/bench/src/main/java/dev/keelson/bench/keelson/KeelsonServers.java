@@ -1,5 +1,6 @@
 package dev.keelson.bench.keelson;
 
+import dev.keelson.bench.store.NodeFault;
 import dev.keelson.bench.store.Parallel;
 import dev.keelson.bench.store.Servers;
 import dev.keelson.cli.LocalCluster;
@@ -7,7 +8,10 @@ import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.torture.fault.Network;
+import dev.keelson.torture.fault.Slowdown;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,12 +26,14 @@ import org.jspecify.annotations.Nullable;
 final class KeelsonServers implements Servers {
   private final ClientOptions options;
   private final @Nullable LocalCluster local;
+  private final Network network;
   private final Admin admin;
 
   /** Those given, until a node has named all members. */
   private volatile List<String> members;
 
-  KeelsonServers(ClientOptions options, @Nullable LocalCluster local) {
+  KeelsonServers(ClientOptions options, @Nullable LocalCluster local, Network network) {
+    this.network = network;
     this.options = options;
     this.local = local;
     admin = Admin.connect(options.withTimeout(Duration.ofMillis(900)));
@@ -71,22 +77,33 @@ final class KeelsonServers implements Servers {
   }
 
   @Override
-  public void crash(String which, Duration down) throws IOException, InterruptedException {
+  public void suffer(NodeFault fault) throws IOException, InterruptedException {
     if (local == null) {
-      Servers.super.crash(which, down);
+      Servers.super.suffer(fault);
       return;
     }
     int leader = statuses().stream().mapToInt(NodeStatus::leader).max().orElse(0);
     List<Integer> nodes =
-        switch (which) {
+        switch (fault.which()) {
           case "all" -> local.nodes();
           case "leader" -> List.of(leader);
           case "follower" -> List.of(leader % local.nodes().size() + 1);
-          default -> List.of(Integer.parseInt(which));
+          default -> List.of(Integer.parseInt(fault.which()));
         };
-    nodes.forEach(local::kill);
-    Thread.sleep(down);
-    nodes.forEach(local::start);
+    if (fault.slowdown() instanceof Slowdown slowdown) {
+      slowdown.inflict(local, network, nodes.getFirst(), fault.length().toMillis());
+    } else if (fault.orderly()) {
+      for (int node : nodes) {
+        local.stop(node);
+        Thread.sleep(fault.length());
+        local.start(node);
+        local.awaitReady(Duration.ofMinutes(2));
+      }
+    } else {
+      nodes.forEach(local::kill);
+      Thread.sleep(fault.length());
+      nodes.forEach(local::start);
+    }
   }
 
   @Override
@@ -94,6 +111,11 @@ final class KeelsonServers implements Servers {
     admin.close();
     if (local != null) {
       local.stop();
+    }
+    try {
+      network.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -9,8 +9,12 @@ import dev.keelson.bench.store.Store;
 import dev.keelson.cli.LocalCluster;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
+import dev.keelson.torture.fault.Network;
+import dev.keelson.torture.fault.Slowdown;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /** Keelson, on a local cluster or a given one. */
@@ -19,7 +23,7 @@ public final class KeelsonStore implements Store {
 
   /** The servers of a cluster that somebody else runs. */
   public static Servers given(Endpoint endpoint) {
-    return new KeelsonServers(options(endpoint), null);
+    return new KeelsonServers(options(endpoint), null, new Network());
   }
 
   /**
@@ -51,11 +55,18 @@ public final class KeelsonStore implements Store {
       spec = spec.withShards(wanted.shards());
     }
 
+    Network network = new Network();
+    if (wanted.slowdown() instanceof Slowdown slowdown) {
+      List<String> options = new ArrayList<>(wanted.jvmArguments());
+      options.add(Slowdown.jvmOption(folder));
+      spec = spec.withJvmOptions(options);
+      spec = slowdown.needsProxies() ? spec.withAdvertise(network::proxy) : spec;
+    }
     LocalCluster cluster = LocalCluster.create(folder, spec);
     try {
       cluster.start();
       cluster.awaitReady(Duration.ofMinutes(2));
-      return new KeelsonServers(cluster.clientOptions(), cluster);
+      return new KeelsonServers(cluster.clientOptions(), cluster, network);
     } catch (RuntimeException e) {
       cluster.close();
       throw e;

@@ -4,23 +4,21 @@ import dev.keelson.bench.load.Caches;
 import dev.keelson.bench.load.Evidence;
 import dev.keelson.bench.load.Step;
 import dev.keelson.bench.load.Workload;
+import dev.keelson.bench.store.NodeFault;
 import dev.keelson.bench.store.Servers;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs steps on a fleet while it meters the servers. */
 public final class Conductor {
-  /** A node to kill a third of the way into each full run, and how long it stays down. */
-  public record Crash(String which, Duration down) {}
 
   private final Workload workload;
   private final Fleet fleet;
   private final Servers servers;
   private final ServerMeter meter;
-  private final @Nullable Crash crash;
+  private final @Nullable NodeFault nodeFault;
   private final Consumer<String> progress;
   private Evidence evidence = Evidence.NONE;
 
@@ -29,13 +27,13 @@ public final class Conductor {
       Fleet fleet,
       Servers servers,
       ServerMeter meter,
-      @Nullable Crash crash,
+      @Nullable NodeFault nodeFault,
       Consumer<String> progress) {
     this.workload = workload;
     this.fleet = fleet;
     this.servers = servers;
     this.meter = meter;
-    this.crash = crash;
+    this.nodeFault = nodeFault;
     this.progress = progress;
   }
 
@@ -80,16 +78,15 @@ public final class Conductor {
   }
 
   private void injectFault(Step step) {
-    if (crash == null || step.trial()) {
+    if (nodeFault == null || step.trial()) {
       return;
     }
     try {
       ServerMeter.sleepUntil(step.startMillis() + step.faultSecond() * 1000L);
-      progress.accept(
-          "  killing node '" + crash.which() + "' for " + crash.down().toSeconds() + " s");
-      servers.crash(crash.which(), crash.down());
+      progress.accept("  " + nodeFault.describe());
+      servers.suffer(nodeFault);
     } catch (IOException | InterruptedException e) {
-      throw new IllegalStateException("The node could not be killed and restarted", e);
+      throw new IllegalStateException("The node's fault could not be carried out", e);
     }
   }
 }

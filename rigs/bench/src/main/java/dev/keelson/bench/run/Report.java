@@ -88,7 +88,7 @@ public final class Report implements Figures {
     fields.put(name, rounded(value));
   }
 
-  /** Adds how the run got over the node that {@code --kill-node} killed. */
+  /** Adds how the run got over its fault. */
   public void addRecovery() {
     int struck = run.step().faultSecond();
     int from = struck;

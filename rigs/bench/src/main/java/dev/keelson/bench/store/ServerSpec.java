@@ -1,5 +1,6 @@
 package dev.keelson.bench.store;
 
+import dev.keelson.torture.fault.Slowdown;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param heapMegabytes the most heap of each JVM
  * @param connections how many the workstations open in all, if they share them
  * @param programs the folder with the store's programs, if it has any and they are not on the path
+ * @param slowdown how a node will be slowed, if at all
  */
 public record ServerSpec(
     int nodes,
@@ -21,4 +23,5 @@ public record ServerSpec(
     int heapMegabytes,
     List<String> jvmArguments,
     int connections,
-    @Nullable Path programs) {}
+    @Nullable Path programs,
+    @Nullable Slowdown slowdown) {}

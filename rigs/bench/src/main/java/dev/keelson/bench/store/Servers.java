@@ -2,7 +2,6 @@ package dev.keelson.bench.store;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,9 +23,9 @@ public interface Servers extends AutoCloseable {
     return Map.of();
   }
 
-  /** Kills the node that {@code --kill-node} names, and starts it again after a while. */
-  default void crash(String which, Duration down) throws IOException, InterruptedException {
-    throw new IllegalArgumentException("--kill-node needs a Keelson cluster that bench started");
+  /** Returns once the fault is over. */
+  default void suffer(NodeFault fault) throws IOException, InterruptedException {
+    throw new IllegalArgumentException("A node's fault needs a Keelson cluster that bench started");
   }
 
   @Override

@@ -21,6 +21,12 @@ public enum FaultKind {
   CUT_LINK(Target.NODE),
   /** Everything to and from a node is late. */
   DELAY(Target.NODE),
+  /** A node's network, CPU or disk is slow, for long enough to be noticed. */
+  SLOW_NETWORK(Target.NODE),
+  LOSS(Target.NODE),
+  SLOW_CPU(Target.NODE),
+  SLOW_FSYNC(Target.NODE),
+  HUNG_DISK(Target.NODE),
   /** A gateway's replies vanish. */
   DROP_REPLIES(Target.NODE),
   /** A gateway and its clients lose each other, one way or both. */

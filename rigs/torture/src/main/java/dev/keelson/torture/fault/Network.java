@@ -7,7 +7,6 @@ import dev.keelson.protocol.Wire;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -40,6 +39,9 @@ public final class Network implements AutoCloseable {
 
     /** Each piece waits up to this long. */
     record Delay(int millis) implements Effect {}
+
+    /** This share of the pieces arrives so much later. Those behind it keep their order. */
+    record Late(int millis, int percent) implements Effect {}
   }
 
   /** In force until it is closed. */
@@ -160,13 +162,12 @@ public final class Network implements AutoCloseable {
     private void pump(Socket source, Socket sink, String from, String to, byte[] first) {
       byte[] buffer = Arrays.copyOf(first, 1 << 16);
       boolean dropping = false;
-      try {
+      try (DelayLine out = new DelayLine(sink.getOutputStream())) {
         InputStream in = source.getInputStream();
-        OutputStream out = sink.getOutputStream();
         for (int count = first.length; count >= 0; count = read(in, buffer)) {
           dropping |= count > 0 && !admit(from, to);
           if (!dropping) {
-            out.write(buffer, 0, count);
+            out.write(buffer, count, lateness(from, to));
           } else if (rules.stream().noneMatch(rule -> rule.fromTo.test(from, to))) {
             break;
           }
@@ -189,6 +190,7 @@ public final class Network implements AutoCloseable {
           switch (rule.effect) {
             case Effect.Delay(int millis) ->
                 Thread.sleep(ThreadLocalRandom.current().nextInt(millis + 1));
+            case Effect.Late _ -> {}
             case Effect.Hold _ -> {
               while (rules.contains(rule)) {
                 Thread.sleep(5);
@@ -204,8 +206,20 @@ public final class Network implements AutoCloseable {
       return true;
     }
 
+    private int lateness(String from, String to) {
+      int total = 0;
+      for (Rule rule : rules) {
+        if (rule.effect instanceof Effect.Late(int millis, int percent)
+            && rule.fromTo.test(from, to)
+            && ThreadLocalRandom.current().nextInt(100) < percent) {
+          total += millis;
+        }
+      }
+      return total;
+    }
+
     private static boolean blocks(Rule rule) {
-      return !(rule.effect instanceof Effect.Delay);
+      return rule.effect instanceof Effect.Hold || rule.effect instanceof Effect.Drop;
     }
 
     private static int read(InputStream in, byte[] buffer) {

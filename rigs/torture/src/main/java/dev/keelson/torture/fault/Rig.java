@@ -52,6 +52,7 @@ public final class Rig implements AutoCloseable {
                 .withReplication(replication)
                 .withHeapMegabytes(HEAP_MEGABYTES)
                 .withDiskLimitBytes(DISK_LIMIT_BYTES)
+                .withJvmOptions(List.of(Slowdown.jvmOption(folder.resolve("cluster"))))
                 .withAdvertise(network::proxy));
     members.addAll(cluster.nodes());
     admin =

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -23,7 +22,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One fault, from its start until its cause has been removed. */
@@ -79,6 +77,11 @@ final class Strike {
       case ONE_WAY -> oneWay();
       case CUT_LINK -> cutLink();
       case DELAY -> delay();
+      case SLOW_NETWORK -> slowDown(Slowdown.NETWORK);
+      case LOSS -> slowDown(Slowdown.LOSS);
+      case SLOW_CPU -> slowDown(Slowdown.CPU);
+      case SLOW_FSYNC -> slowDown(Slowdown.FSYNC);
+      case HUNG_DISK -> slowDown(Slowdown.HUNG_DISK);
       case DROP_REPLIES ->
           disturb((from, to) -> from.equals(node) && isWorkstation(to), new Effect.Drop());
       case CUT_GATEWAY -> cut(anyWay(node::equals, Strike::isWorkstation));
@@ -108,10 +111,14 @@ final class Strike {
     cluster.start(victim);
   }
 
+  private void slowDown(Slowdown how) throws IOException, InterruptedException {
+    how.inflict(cluster, rig.network, victim, 2000 + shortWhile());
+  }
+
   private void killAll() throws IOException, InterruptedException {
     tolerated = false;
     List<Integer> nodes = everyNodeLeft();
-    signal("KILL", nodes.stream().mapToLong(cluster::pid).toArray());
+    Signals.send("KILL", nodes.stream().mapToLong(cluster::pid).toArray());
     nodes.forEach(cluster::kill);
     Thread.sleep(random.nextLong(3000));
     for (int target : nodes) {
@@ -121,18 +128,11 @@ final class Strike {
   }
 
   private Span freeze(long pid, long millis) throws IOException, InterruptedException {
-    signal("STOP", pid);
+    Signals.send("STOP", pid);
     try {
       return sleep(millis);
     } finally {
-      signal("CONT", pid);
-    }
-  }
-
-  private static void signal(String name, long... pids) throws IOException, InterruptedException {
-    String targets = Arrays.stream(pids).mapToObj(Long::toString).collect(Collectors.joining(" "));
-    if (new ProcessBuilder("sh", "-c", "kill -" + name + " " + targets).start().waitFor() != 0) {
-      throw new Rig.StuckException("Process " + targets + " died unasked");
+      Signals.send("CONT", pid);
     }
   }
 
@@ -224,9 +224,9 @@ final class Strike {
     Path data = cluster.dataFolder(victim);
     Path copy = Files.createTempDirectory(rig.folder, "old-disk");
     long pid = cluster.pid(victim);
-    signal("STOP", pid);
+    Signals.send("STOP", pid);
     Disks.copy(data, copy);
-    signal("CONT", pid);
+    Signals.send("CONT", pid);
     Thread.sleep(shortWhile());
     cluster.kill(victim);
     Disks.wipe(data);
