@@ -41,11 +41,14 @@ final class Sessions {
   /**
    * A change that waits to be told, shared by all the sessions that it waits for.
    *
-   * @param own whether the session made it, and so needs no value
+   * @param longest the length up to which its value is sent unasked, or {@link #NO_VALUE}
    */
-  record Change(Version version, int valueBytes, boolean own) {
-    Change(Version version, boolean own) {
-      this(version, version.bytes().length, own);
+  record Change(Version version, int valueBytes, int longest) {
+    /** For a deletion, and for the session that made the change. */
+    static final int NO_VALUE = -1;
+
+    Change(Version version, int longest) {
+      this(version, version.bytes().length, longest);
     }
   }
 
@@ -151,7 +154,7 @@ final class Sessions {
     }
     holders.clear();
     for (long id : decision.commit().deleted()) {
-      Change deletion = new Change(Version.deleted(id, decision.number()), false);
+      Change deletion = new Change(Version.deleted(id, decision.number()), Change.NO_VALUE);
       interest.forEachHolder(Ids.page(id), session -> note(session, deletion));
     }
   }
@@ -212,20 +215,21 @@ final class Sessions {
 
   private void tellHolders(
       long id, long number, byte @Nullable [] value, @Nullable Session writer) {
-    Change bare = new Change(Version.withheld(id, number), false);
+    int longest = values.longestPushed(id, value);
+    Change bare = new Change(Version.withheld(id, number), longest);
     Change full = bare;
     if (value != null) {
       values.offerIfHot(id, number, value);
       if (value.length <= Limits.SMALL_OBJECT_BYTES
           && pendingBytes < context.tuning().valueCacheBytes()) {
-        full = new Change(Version.value(id, number, value), false);
+        full = new Change(Version.value(id, number, value), longest);
       }
     }
     boolean awaited = false;
     long activeSince = value == null ? context.now() - ACTIVE_MICROS : Long.MAX_VALUE;
     for (Session session : holders) {
       if (session.equals(writer)) {
-        note(session, new Change(bare.version, true));
+        note(session, new Change(bare.version, Change.NO_VALUE));
       } else {
         note(session, session.pendingBytes < 2 * PUSHED_BYTES_PER_ANSWER ? full : bare);
         awaited |= session.activeMicros > activeSince || session.pushDue;
@@ -310,15 +314,14 @@ final class Sessions {
     for (Change change : pending.values()) {
       Version version = change.version;
       long id = version.id();
-      boolean small =
-          version.kind() == Version.Kind.VALUE && change.valueBytes <= Values.PUSHED_BYTES;
-      if (valueBytes <= 0 || change.own) {
+      boolean small = version.kind() == Version.Kind.VALUE && change.valueBytes <= change.longest;
+      if (valueBytes <= 0 || change.longest == Change.NO_VALUE) {
         version = Version.mark(id, version.number(), version.kind() == Version.Kind.DELETED);
       } else if (!small) {
         int longest =
             session.watched.contains(id) || wanted.test(id)
                 ? Limits.SMALL_OBJECT_BYTES
-                : Values.PUSHED_BYTES;
+                : change.longest;
         version =
             change.valueBytes > longest
                 ? Version.withheld(id, version.number())

@@ -2,6 +2,7 @@ package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Delta;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.shard.ShardReader;
@@ -22,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * and those from other nodes' shards. It reads each from its shard once at most.
  */
 final class Values {
-  /** Up to this size a changed value is sent unasked. Above it, a delta is worth trying. */
+  /**
+   * Up to this size even a hot object's value is sent unasked. Above it, a delta is worth trying.
+   */
   static final int PUSHED_BYTES = 1024;
 
   private static final int ENTRY_BYTES = 128;
@@ -65,6 +68,16 @@ final class Values {
     byte[] value =
         mark.kind() == Version.Kind.WITHHELD ? peek(mark.id(), mark.number(), longest) : null;
     return value == null ? mark : Version.value(mark.id(), mark.number(), value);
+  }
+
+  /**
+   * The length up to which a changed object's value is sent unasked. Most of a hot object's
+   * versions are replaced unread, while holding back another's value only costs its next reader a
+   * wait.
+   */
+  int longestPushed(long id, byte @Nullable [] value) {
+    boolean small = value != null && value.length <= PUSHED_BYTES;
+    return small || hot.isHot(id) ? PUSHED_BYTES : Limits.SMALL_OBJECT_BYTES;
   }
 
   /** The version as a delta from one that the client holds, if that is at hand and pays. */
