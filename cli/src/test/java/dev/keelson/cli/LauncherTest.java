@@ -22,7 +22,12 @@ class LauncherTest {
     checkout = scratch.resolve("a checkout");
     script(checkout.resolve("keelson"), Files.readString(Path.of("../keelson")));
     for (String file :
-        List.of("pom.xml", "cli/pom.xml", "cli/src/main/resources/dev/keelson/cli/jvm.options")) {
+        List.of(
+            "pom.xml",
+            "cli/pom.xml",
+            "rigs/bench/pom.xml",
+            "rigs/bench/src/main/Bench.java",
+            "cli/src/main/resources/dev/keelson/cli/jvm.options")) {
       script(checkout.resolve(file), "");
     }
     script(
@@ -31,9 +36,9 @@ class LauncherTest {
         #!/bin/sh
         echo built >>../builds
         for module in bench torture peers; do
-          mkdir -p $module/target
-          touch $module/target/keelson-$module.jar
-          echo "$PWD/pom.xml" >$module/target/classpath
+          mkdir -p rigs/$module/target
+          touch rigs/$module/target/keelson-$module.jar
+          echo "$PWD/pom.xml" >rigs/$module/target/classpath
         done
         """);
     jdk("old", "17.0.1");
@@ -65,6 +70,10 @@ class LauncherTest {
     Files.writeString(source, "changed");
     finish(launch("status"));
     assertThat(Files.readAllLines(scratch.resolve("builds"))).hasSize(2);
+
+    Files.writeString(checkout.resolve("rigs/bench/src/main/Bench.java"), "changed");
+    finish(launch("status"));
+    assertThat(Files.readAllLines(scratch.resolve("builds"))).hasSize(3);
   }
 
   private Process launch(String... arguments) throws IOException {

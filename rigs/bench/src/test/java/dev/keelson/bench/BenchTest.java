@@ -97,6 +97,9 @@ class BenchTest {
       assertThat(result.fieldNames())
           .toIterable()
           .contains("fetch_waits_per_tx", "shipped_per_byte_read");
+      // On a busy machine nothing may commit within the measured seconds.
+      assertThat(result.get("shipped_bytes_per_tx").asDouble() > 0)
+          .isEqualTo(result.get("committed_per_s").asDouble() > 0);
     }
   }
 

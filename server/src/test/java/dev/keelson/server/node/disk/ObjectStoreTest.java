@@ -447,6 +447,16 @@ class ObjectStoreTest {
   }
 
   @Test
+  void aFullDiskBeginsNoRewriteThatDoesNotFit() throws Exception {
+    store.store(checkpoint("", List.of(), ship(1, 1, 1)), CUT);
+    store.store(checkpoint("", List.of(), ship(2, 1, 0.3)), CUT);
+    long used = usedBytes();
+    assertThat(store.merge(() -> new Space(used, used / 4, -1))).isFalse();
+    mergeAll(new Space(used, used, -1));
+    assertThat(usedBytes()).isLessThan(used);
+  }
+
+  @Test
   void anOldPictureCostsOnlyWhatWasReplacedSince() throws Exception {
     NavigableMap<Long, Row> loaded = ship(1, 4, 1);
     store.store(checkpoint("", List.of(), loaded), CUT);
