@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
  * Judges whether a gateway is worth staying with. It is not if it is <i>silent</i>, sending nothing
  * while an answer is due, or <i>stalled</i>, unable to show that it reaches the sequencer.
  *
+ * <p>The silence that it puts up with follows the longest that has lately ended in an answer, so a
+ * dead gateway is left within half a second where answers are prompt.
+ *
  * <p>It counts ticks, not time, so a pause of the client's own is not held against the gateway.
  * Each verdict doubles its patience until answers have come promptly for a while, so that a slow
  * cluster is not made slower by clients that keep moving.
@@ -14,8 +17,17 @@ import org.jspecify.annotations.Nullable;
 public final class Liveness {
   public static final long TICK_NANOS = 125_000_000;
 
-  private static final int PING_TICKS = 2;
+  private static final int PING_TICKS = 1;
+  private static final int LEAST_SILENT_TICKS = 3;
   private static final int SILENT_TICKS = 6;
+  private static final int CONNECTING_TICKS = 8;
+
+  /**
+   * For the gateway after one that died in silence. Whatever struck that one may have struck it.
+   */
+  private static final int SECOND_CHOICE_TICKS = 4;
+
+  private static final int SILENCE_REMEMBERED_TICKS = 240;
   private static final int PROBE_TICKS = 4;
   private static final int STALLED_TICKS = 12;
   private static final int IDLE_PROBE_TICKS = 16;
@@ -23,6 +35,12 @@ public final class Liveness {
   private static final int MAX_PATIENCE = 6;
 
   private boolean heard;
+  private boolean wasDue;
+  private boolean connecting;
+  private boolean diedInSilence;
+  private int connectingTicks = CONNECTING_TICKS;
+  private int longestSilence;
+  private int ticksSinceLongest;
   private boolean turnedAway;
   private int silentTicks;
   private int stalledTicks;
@@ -34,7 +52,12 @@ public final class Liveness {
     silentTicks = 0;
     stalledTicks = 0;
     turnedAway = false;
-    heard = true;
+    connecting = true;
+    connectingTicks =
+        diedInSilence ? SECOND_CHOICE_TICKS : Math.max(CONNECTING_TICKS, SILENT_TICKS * patience);
+    diedInSilence = false;
+    heard = false;
+    wasDue = true;
   }
 
   /** Bytes of a large message moved. Calls behind it cannot be answered yet. */
@@ -44,6 +67,11 @@ public final class Liveness {
   }
 
   void onReply(Reply reply) {
+    if (!connecting && silentTicks >= longestSilence) {
+      longestSilence = silentTicks;
+      ticksSinceLongest = 0;
+    }
+    connecting = false;
     heard = true;
     Reply.Reason refusal = reply instanceof Reply.Refused refused ? refused.reason() : null;
     if (refusal == Reply.Reason.UNAVAILABLE) {
@@ -64,17 +92,24 @@ public final class Liveness {
    * @param workDue whether one of them is not a heartbeat
    */
   @Nullable String tick(boolean answerDue, boolean workDue) {
-    silentTicks = answerDue && !heard ? silentTicks + 1 : 0;
+    silentTicks = answerDue && wasDue && !heard ? silentTicks + 1 : 0;
+    wasDue = answerDue;
+    if (++ticksSinceLongest > SILENCE_REMEMBERED_TICKS) {
+      longestSilence = 0;
+    }
     stalledTicks = workDue || turnedAway ? stalledTicks + 1 : 0;
     heard = false;
     turnedAway = false;
     ticksSinceQuorum++;
-    promptTicks = silentTicks < PING_TICKS && stalledTicks < PROBE_TICKS ? promptTicks + 1 : 0;
+    promptTicks = silentTicks <= PING_TICKS && stalledTicks < PROBE_TICKS ? promptTicks + 1 : 0;
     if (promptTicks > FORGIVEN_TICKS * (patience - 1)) {
       patience = 1;
     }
+    int usual = Math.min(LEAST_SILENT_TICKS + Math.max(0, longestSilence - 1) * 3, SILENT_TICKS);
+    int limit = connecting ? connectingTicks : patience == 1 ? usual : SILENT_TICKS * patience;
+    diedInSilence = silentTicks >= limit && limit == LEAST_SILENT_TICKS;
     String verdict =
-        silentTicks >= SILENT_TICKS * patience
+        silentTicks >= limit
             ? "it fell silent"
             : stalledTicks > STALLED_TICKS * patience ? "it cannot reach a quorum" : null;
     if (verdict != null) {
