@@ -50,6 +50,12 @@ public final class Session {
 
     default void onAnswer() {}
 
+    /** Is shown each answer once the cache has taken it in. */
+    default void onNews(Answer answer) {}
+
+    /** A caller's request is about to be written, and what is posted now goes with it. */
+    default void onRequest() {}
+
     default void onTick() {}
 
     /** Whether it needs a gateway that reaches the sequencer even while nothing is asked. */
@@ -202,6 +208,7 @@ public final class Session {
       queued.add(exchange);
       sendForget();
       sendQueued();
+      tenants.forEach(Tenant::onRequest);
       unflushed = false;
     }
     flush();
@@ -379,7 +386,10 @@ public final class Session {
       exchange.reply = reply;
     }
     cache.trim();
-    tenants.forEach(Tenant::onAnswer);
+    for (Tenant tenant : tenants) {
+      tenant.onNews(answer);
+      tenant.onAnswer();
+    }
     sent.remove(answer.id());
     sendQueued();
     if (reply instanceof Reply.Redirect nearer) {
