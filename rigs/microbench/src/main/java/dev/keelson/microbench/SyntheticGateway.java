@@ -30,6 +30,7 @@ import java.util.stream.LongStream;
  */
 final class SyntheticGateway implements Platform {
   static final int OBJECT_BYTES = 400;
+  static final int IDS_A_PAGE = 16;
   static final int PAGE_BYTES = OBJECT_BYTES * Ids.SLOTS;
 
   private static final Answer.Changes NO_CHANGES = new Answer.Changes(1, 1, List.of());
@@ -42,9 +43,12 @@ final class SyntheticGateway implements Platform {
     return Ids.of(Ids.FIRST_FREE_PAGE, 0) + n;
   }
 
-  /** One id on each of these pages of the ship. */
+  /** Enough ids on each of these pages of the ship for it to be fetched whole. */
   static long[] pages(long from, long to) {
-    return LongStream.range(from, to).map(page -> id(page * Ids.SLOTS)).toArray();
+    return LongStream.range(from * Ids.SLOTS, to * Ids.SLOTS)
+        .filter(n -> n % Ids.SLOTS < IDS_A_PAGE)
+        .map(SyntheticGateway::id)
+        .toArray();
   }
 
   Database connect(long cacheBytes) {
@@ -143,7 +147,9 @@ final class SyntheticGateway implements Platform {
     pagesServed.incrementAndGet();
     List<Version> versions = new ArrayList<>();
     for (int slot = 0; slot < Ids.SLOTS && query.since() == 0; slot++) {
-      versions.add(Version.value(Ids.of(query.page(), slot), 1, value));
+      if ((query.mask() & 1L << slot) != 0) {
+        versions.add(Version.value(Ids.of(query.page(), slot), 1, value.clone()));
+      }
     }
     return new PageImage(query.page(), versions, true, List.of());
   }

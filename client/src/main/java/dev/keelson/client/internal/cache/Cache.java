@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,7 @@ public final class Cache {
   private static final int COLD_TRANSACTIONS = 128;
   private static final int FAVOURITE_TRANSACTIONS = 16;
   private static final int OLD_COPIES_SHARE = 8;
+  private static final int POOL_SHARE = 64;
   private static final int LAST_ROOM_SHARE = 8;
   private static final int MAX_TO_REFRESH = 1024;
   private static final int MAX_TO_TIDY = 256;
@@ -71,7 +73,10 @@ public final class Cache {
   private final PageTable pages = new PageTable();
   private final Eviction eviction = new Eviction();
   private final OldCopies oldCopies = new OldCopies();
-  private final Set<Reader> readers = new LinkedHashSet<>();
+  private final ArrayPool pool;
+
+  /** The open views with their ticks of the clock, the oldest first. */
+  private final LinkedHashMap<Reader, Long> readers = new LinkedHashMap<>();
 
   /** Objects that the gateway may still track though the cache no longer follows them. */
   private PageMasks toForget = new PageMasks();
@@ -105,6 +110,7 @@ public final class Cache {
 
   public Cache(long budgetBytes) {
     this.budgetBytes = budgetBytes;
+    this.pool = new ArrayPool(budgetBytes / POOL_SHARE);
     this.granularity = new Granularity(pages, budgetBytes);
   }
 
@@ -170,12 +176,14 @@ public final class Cache {
 
   /** Registers a view and returns its tick of the clock. */
   public long open(Reader reader) {
-    readers.add(reader);
-    return ++clock;
+    readers.put(reader, ++clock);
+    pool.onOpened(clock);
+    return clock;
   }
 
   public void close(Reader reader) {
     readers.remove(reader);
+    freeArrays();
     if (!keepsOldCopies()) {
       oldCopies.trim(0, 0);
     }
@@ -209,7 +217,7 @@ public final class Cache {
     if (readers.isEmpty()) {
       return new long[0];
     }
-    return readers.stream()
+    return readers.keySet().stream()
         .filter(reader -> reader.needsPin(nowNanos))
         .mapToLong(Reader::snapshot)
         .sorted()
@@ -220,7 +228,7 @@ public final class Cache {
 
   public void dropUnneededCopies() {
     if (oldCopies.bytes() > 0) {
-      LongStream snapshots = readers.stream().mapToLong(Reader::snapshot);
+      LongStream snapshots = readers.keySet().stream().mapToLong(Reader::snapshot);
       oldCopies.trim(Long.MAX_VALUE, snapshots.reduce(offlinePins.lowest(), Math::min));
     }
   }
@@ -482,19 +490,32 @@ public final class Cache {
   /** Gets back within the budget. */
   public void trim() {
     oldCopies.trim(budgetBytes / OLD_COPIES_SHARE, 0);
-    if (bytes() > budgetBytes - budgetBytes / LAST_ROOM_SHARE) {
+    if (bytes() - eviction.decodedBytes() > budgetBytes - budgetBytes / LAST_ROOM_SHARE) {
       granularity.onShortOfRoom();
     }
-    while (bytes() > budgetBytes && eviction.evict() instanceof Eviction.Victim victim) {
-      Page page = victim.page();
-      if (victim.keep() != 0) {
-        thin(page, victim.keep() | watchedSlots(page.id));
-      } else if (watchedSlots(page.id) != 0) {
-        page.strip();
-      } else {
-        untrack(page);
-        pages.remove(page);
-      }
+    while (bytes() > budgetBytes && (eviction.dropDecoded() || evict())) {}
+    freeArrays();
+  }
+
+  /** Tells whether there was anything to evict. */
+  private boolean evict() {
+    if (!(eviction.evict() instanceof Eviction.Victim(Page page, long keep))) {
+      return false;
+    } else if (keep != 0) {
+      thin(page, keep | watchedSlots(page.id));
+    } else if (watchedSlots(page.id) != 0) {
+      page.strip();
+    } else {
+      untrack(page);
+      pages.remove(page);
+      page.retire();
+    }
+    return true;
+  }
+
+  private void freeArrays() {
+    if (pool.hasRetired()) {
+      pool.freeBefore(readers.isEmpty() ? Long.MAX_VALUE : readers.firstEntry().getValue());
     }
   }
 
@@ -512,7 +533,7 @@ public final class Cache {
   }
 
   private Page addEmpty(long id, long verified) {
-    Page page = new Page(id, verified);
+    Page page = new Page(id, verified, pool);
     page.lastUsed = clock - 1;
     pages.add(page);
     return page;
@@ -620,7 +641,7 @@ public final class Cache {
       oldCopies.add(id, copy, until);
       return;
     }
-    for (Reader reader : readers) {
+    for (Reader reader : readers.keySet()) {
       long snapshot = reader.snapshot();
       if (copy.number() <= snapshot && snapshot <= until) {
         oldCopies.add(id, copy, until);

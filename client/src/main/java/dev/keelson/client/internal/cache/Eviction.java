@@ -1,7 +1,9 @@
 package dev.keelson.client.internal.cache;
 
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>In the main queue, a page of which little is read keeps just those objects, as in Thor's
  * hybrid adaptive caching (Castro and others, SOSP 1997).
+ *
+ * <p>Decoded values can be made again without a round trip, so they go first, down to a small
+ * share.
  */
 final class Eviction {
   enum Place {
@@ -23,6 +28,7 @@ final class Eviction {
   record Victim(Page page, long keep) {}
 
   private static final int PROBATION_SHARE = 8;
+  private static final int DECODED_SHARE = 16;
 
   /** With this many objects in use, a page is well clustered, and stays or goes as one. */
   private static final int DENSE_SLOTS = 16;
@@ -30,6 +36,11 @@ final class Eviction {
   private final ArrayDeque<Page> probation = new ArrayDeque<>();
   private final ArrayDeque<Page> main = new ArrayDeque<>();
   private final LinkedHashSet<Long> recentlyGone = new LinkedHashSet<>();
+
+  /** The pages with decoded values, and when each was last used as of its joining the queue. */
+  private final LinkedHashMap<Page, Long> decoded = new LinkedHashMap<>();
+
+  private long decodedBytes;
   private long probationBytes;
   private long bytes;
 
@@ -37,11 +48,31 @@ final class Eviction {
     return bytes;
   }
 
+  long decodedBytes() {
+    return decodedBytes;
+  }
+
+  /** Drops the decoded values of one page that has not been used lately, unless they are few. */
+  boolean dropDecoded() {
+    while (decodedBytes > bytes / DECODED_SHARE) {
+      Map.Entry<Page, Long> oldest = decoded.pollFirstEntry();
+      Page page = oldest.getKey();
+      if (page.lastUsed == oldest.getValue()) {
+        page.dropDecoded();
+        charge(page);
+        return true;
+      }
+      decoded.put(page, page.lastUsed);
+    }
+    return false;
+  }
+
   /** Accounts for a page that is new or whose weight has changed, and makes it a candidate. */
   void charge(Page page) {
     long growth = page.weight() - page.chargedBytes;
     page.chargedBytes += growth;
     bytes += growth;
+    chargeDecoded(page, page.decodedBytes());
     if (page.place == Place.PROBATION) {
       probationBytes += growth;
     } else if (page.place == Place.NOWHERE) {
@@ -96,7 +127,18 @@ final class Eviction {
     }
   }
 
+  private void chargeDecoded(Page page, long weight) {
+    if (page.chargedDecodedBytes == 0 && weight > 0) {
+      decoded.put(page, page.lastUsed);
+    } else if (page.chargedDecodedBytes > 0 && weight == 0) {
+      decoded.remove(page);
+    }
+    decodedBytes += weight - page.chargedDecodedBytes;
+    page.chargedDecodedBytes = weight;
+  }
+
   private Victim discharge(Page page) {
+    chargeDecoded(page, 0);
     bytes -= page.chargedBytes;
     page.chargedBytes = 0;
     page.place = Place.NOWHERE;

@@ -5,6 +5,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A page's heads in one array, so that a full cache is few objects and a read touches few cache
@@ -27,7 +28,7 @@ public final class Packed {
   private static final long UNKNOWN = entry(Long.BYTES, Cursor.ABSENT);
   private static final int HEADER_BYTES = 2 * Long.BYTES;
 
-  static final Packed EMPTY = new Packed(0, 0);
+  static final Packed EMPTY = new Packed(0, new byte[HEADER_BYTES]);
 
   private final long known;
 
@@ -37,12 +38,13 @@ public final class Packed {
   private final byte[] bytes;
   private int end = HEADER_BYTES;
 
-  /** Starts with these slots unused, and room for heads of this size in all. */
-  private Packed(long known, int room) {
+  /** Starts with these slots unused. */
+  private Packed(long known, byte[] bytes) {
     this.known = known;
     entries = new long[Long.bitCount(known)];
-    bytes = new byte[end + room];
+    this.bytes = bytes;
     Arrays.fill(entries, UNUSED);
+    NUMBER.set(bytes, offset(UNUSED), 0L);
     NUMBER.set(bytes, offset(UNKNOWN), Page.UNKNOWN_NUMBER);
   }
 
@@ -147,12 +149,12 @@ public final class Packed {
    * @param room what it must have room for
    * @param sparePercent how much more it gets
    */
-  Packed copy(long slots, int room, int sparePercent) {
+  Packed copy(long slots, int room, int sparePercent, ArrayPool pool) {
     for (long rest = slots & known; rest != 0; rest &= rest - 1) {
       long entry = entries[index(Long.numberOfTrailingZeros(rest))];
       room += isLoose(entry) || entry == UNUSED ? 0 : sizeOf(length(entry));
     }
-    Packed next = new Packed(slots, room + room / 100 * sparePercent);
+    Packed next = new Packed(slots, pool.take(HEADER_BYTES + room + room / 100 * sparePercent));
     for (long rest = slots & known; rest != 0; rest &= rest - 1) {
       int slot = Long.numberOfTrailingZeros(rest);
       long entry = entries[index(slot)];
@@ -165,6 +167,10 @@ public final class Packed {
       }
     }
     return next;
+  }
+
+  void retire(ArrayPool pool, @Nullable Page evicted) {
+    pool.retire(bytes, evicted);
   }
 
   private int index(int slot) {

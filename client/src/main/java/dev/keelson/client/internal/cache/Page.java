@@ -40,6 +40,7 @@ public final class Page {
   record Decoded(Object decoder, long number, Object value, long weight, @Nullable Decoded other) {}
 
   public final long id;
+  private final ArrayPool pool;
   private volatile long verified;
   private volatile long newest;
   private volatile Packed packed = Packed.EMPTY;
@@ -48,6 +49,7 @@ public final class Page {
   private long patchedSlots;
   private long withheldSlots;
   private long looseBytes;
+  private long decodedBytes;
 
   /** Slots that were packed soon after a change at about this time, which may yet prove hot. */
   private long freshSlots;
@@ -74,11 +76,13 @@ public final class Page {
 
   // Kept by Eviction and CacheFile.
   long chargedBytes;
+  long chargedDecodedBytes;
   Eviction.Place place = Eviction.Place.NOWHERE;
   public boolean saved;
 
   /** Starts with no slot known. */
-  Page(long id, long verified) {
+  Page(long id, long verified, ArrayPool pool) {
+    this.pool = pool;
     this.id = id;
     this.verified = verified;
   }
@@ -206,14 +210,14 @@ public final class Page {
     }
     arrivedSlots |= slots;
     newest = Math.max(newest, highestNumber(heads));
-    packed = pack(packed, slots, heads);
+    replace(pack(packed, slots, heads));
     saved = false;
   }
 
   /** Forgets all but these slots. */
   void retain(long slots) {
     long dropped = known() & ~slots;
-    packed = packed.copy(known() & slots, 0, 0);
+    replace(packed.copy(known() & slots, 0, 0, pool));
     for (long rest = dropped; rest != 0; rest &= rest - 1) {
       int slot = Long.numberOfTrailingZeros(rest);
       setDecoded(slot, null);
@@ -277,7 +281,7 @@ public final class Page {
         dropPatch(slot, patch, clock);
       } else if (crowded || (!patch.isRecent(clock) && !patch.isWithheld() && unread)) {
         if (packed.room() < Packed.sizeOf(patch)) {
-          packed = packed.copy(known(), Packed.sizeOf(patch), SPARE_PERCENT);
+          replace(packed.copy(known(), Packed.sizeOf(patch), SPARE_PERCENT, pool));
         }
         packed.append(slot, patch);
         dropPatch(slot, patch, clock);
@@ -296,16 +300,42 @@ public final class Page {
       int slot = Long.numberOfTrailingZeros(rest);
       heads[index++] = Copy.of(number(slot), length(slot) != Cursor.ABSENT, null);
     }
-    decoded = null;
-    packed = pack(Packed.EMPTY, known(), heads);
+    dropDecoded();
+    replace(pack(Packed.EMPTY, known(), heads));
     patches = null;
     patchedSlots = 0;
     looseBytes = 0;
   }
 
+  void dropDecoded() {
+    decoded = null;
+    decodedBytes = 0;
+  }
+
+  /** Gives up the array of a page that has been evicted. Open views can still read it. */
+  void retire() {
+    packed.retire(pool, this);
+  }
+
+  /** The retired array is about to be reused, so from now on the page knows nothing. */
+  void empty() {
+    packed = Packed.EMPTY;
+  }
+
   public long weight() {
-    int arrays = (patches == null ? 0 : 1) + (decoded == null ? 0 : 1);
-    return OVERHEAD_BYTES + packed.weight() + looseBytes + (long) arrays * SLOT_ARRAY_BYTES;
+    long patchBytes = looseBytes + (patches == null ? 0 : SLOT_ARRAY_BYTES);
+    return OVERHEAD_BYTES + packed.weight() + patchBytes + decodedBytes;
+  }
+
+  /** The part of the weight that is decoded values. */
+  long decodedBytes() {
+    return decodedBytes;
+  }
+
+  private void replace(Packed next) {
+    Packed last = packed;
+    packed = next;
+    last.retire(pool, null);
   }
 
   private @Nullable Copy patch(int slot) {
@@ -331,9 +361,10 @@ public final class Page {
         return;
       }
       all = new Decoded[Ids.SLOTS];
+      decodedBytes = SLOT_ARRAY_BYTES;
       decoded = all;
     }
-    looseBytes += weightOf(value) - weightOf(all[slot]);
+    decodedBytes += weightOf(value) - weightOf(all[slot]);
     all[slot] = value;
   }
 
@@ -371,7 +402,7 @@ public final class Page {
     for (Copy head : heads) {
       size += head.isPackable(0) ? Packed.sizeOf(head) : 0;
     }
-    Packed fresh = others.copy(others.known() | slots, size, 0);
+    Packed fresh = others.copy(others.known() | slots, size, 0, pool);
     for (Copy head : heads) {
       int slot = Long.numberOfTrailingZeros(slots);
       slots &= slots - 1;

@@ -190,7 +190,9 @@ public final class CacheFile {
               return capture(cache, page);
             });
     try {
-      log.append(record);
+      if (record.known() != 0) { // Or else it has been evicted meanwhile.
+        log.append(record);
+      }
     } catch (IOException e) {
       session.runInOrder(() -> page.saved = false);
       throw e;

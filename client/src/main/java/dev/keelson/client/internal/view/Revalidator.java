@@ -7,21 +7,42 @@ import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Brings the pages that came from the cache file, or that a lost session left behind, up to date in
- * the background, one batch at a time. Until then each costs its first reader a round trip, and an
- * offline view cannot combine it with newer pages.
+ * the background. Until then each costs its first reader a round trip, and an offline view cannot
+ * combine it with newer pages.
+ *
+ * <p>It works in rounds of calls, which grow fast while they are answered quickly. A slow round
+ * shows that the link or the gateway is busy, as when every workstation comes back at once. The
+ * next is then smaller, and starts after a pause.
  */
 public final class Revalidator implements Session.Tenant {
-  private static final int BATCH_PAGES = Limits.FETCH_PAGES / 2;
+  private static final int FIRST_CALLS = 2;
+  private static final int MAX_CALLS = 32;
+  private static final int GROWTH = 4;
+
+  /** A round is slow if it takes this much more than twice the session's quickest answer. */
+  private static final long SLOW_NANOS = 100_000_000;
+
+  /** A longer one is taken for queueing. */
+  private static final long MAX_ROUND_TRIP_NANOS = 300_000_000;
+
   private static final int TICKS_AFTER_REFUSAL = 8;
 
   private final Session session;
   private final Fetcher fetcher;
   private final List<Platform.Signal> waiting = new ArrayList<>();
-  private List<Page> inFlight = List.of();
+
+  /** The pages of the round's unanswered calls, by the first of each. */
+  private final Map<Page, List<Page>> inFlight = new LinkedHashMap<>();
+
+  private int calls = FIRST_CALLS;
+  private long roundNanos;
+  private long quickestNanos;
   private int ticksToWait;
 
   public Revalidator(Session session, Fetcher fetcher) {
@@ -40,10 +61,13 @@ public final class Revalidator implements Session.Tenant {
     session.runInOrder(() -> waiting.remove(done));
   }
 
-  /** A batch in flight was lost with the last session. */
+  /** Calls in flight were lost with the last session. */
   @Override
   public void onOpened() {
-    requeue();
+    inFlight.values().forEach(this::requeue);
+    inFlight.clear();
+    calls = FIRST_CALLS;
+    quickestNanos = MAX_ROUND_TRIP_NANOS;
     ticksToWait = 0;
     sendNext();
   }
@@ -74,26 +98,42 @@ public final class Revalidator implements Session.Tenant {
       return;
     }
     Cache cache = session.cache();
-    inFlight = cache.takeUnverified(BATCH_PAGES);
+    while (inFlight.size() < calls) {
+      List<Page> pages = cache.takeUnverified(Limits.FETCH_PAGES);
+      if (pages.isEmpty()) {
+        break;
+      }
+      inFlight.put(pages.getFirst(), pages);
+      fetcher.verifyLater(cache, pages, reply -> onReply(pages, reply));
+    }
     if (inFlight.isEmpty()) {
       waiting.forEach(Platform.Signal::raise);
     } else {
-      fetcher.verifyLater(cache, inFlight, this::onReply);
+      roundNanos = session.platform.nanoTime();
     }
   }
 
-  private void onReply(Reply reply) {
-    if (reply instanceof Reply.Pages) {
-      inFlight = List.of();
-      sendNext();
-    } else {
-      requeue();
+  private void onReply(List<Page> pages, Reply reply) {
+    long nanos = session.platform.nanoTime() - roundNanos;
+    quickestNanos = Math.min(quickestNanos, nanos);
+    inFlight.remove(pages.getFirst());
+    if (!(reply instanceof Reply.Pages)) {
+      requeue(pages);
       ticksToWait = TICKS_AFTER_REFUSAL;
     }
+    if (!inFlight.isEmpty()) {
+      return;
+    }
+    if (ticksToWait > 0 || nanos > SLOW_NANOS + 2 * quickestNanos) {
+      calls = Math.max(1, calls / 2);
+      ticksToWait = Math.max(ticksToWait, 1);
+    } else {
+      calls = Math.min(calls * GROWTH, MAX_CALLS);
+      sendNext();
+    }
   }
 
-  private void requeue() {
-    inFlight.forEach(session.cache()::queueUnverified);
-    inFlight = List.of();
+  private void requeue(List<Page> pages) {
+    pages.forEach(session.cache()::queueUnverified);
   }
 }

@@ -51,13 +51,26 @@ class CacheModelTest {
       Page page = expected.remove(id);
       assertThat(table.get(id)).isSameAs(page);
       if (page == null) {
-        expected.put(id, new Page(id, 0));
+        expected.put(id, new Page(id, 0, new ArrayPool(0)));
         table.add(expected.get(id));
       } else {
         table.remove(page);
       }
     }
     assertThat(table.all()).containsExactlyInAnyOrderElementsOf(expected.values());
+  }
+
+  @Test
+  void anArrayIsReusedOnlyOnceTheViewsThatCouldSeeItHaveClosed() {
+    ArrayPool pool = new ArrayPool(1 << 20);
+    byte[] array = pool.take(5000);
+    pool.onOpened(3);
+    pool.retire(array, null);
+    pool.freeBefore(3);
+    assertThat(pool.take(5000)).isNotSameAs(array);
+    pool.freeBefore(4);
+    assertThat(pool.take(array.length + 1)).isNotSameAs(array);
+    assertThat(pool.take(4990)).isSameAs(array);
   }
 
   private static final class OpenView implements Cache.Reader {

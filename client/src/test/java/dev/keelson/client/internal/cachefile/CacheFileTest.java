@@ -9,6 +9,7 @@ import dev.keelson.client.internal.ScriptedCluster;
 import dev.keelson.client.internal.ScriptedTest;
 import dev.keelson.client.internal.cache.ModelDatabase;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Version;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +45,42 @@ class CacheFileTest extends ScriptedTest {
     assertThat(
             PosixFilePermissions.toString(Files.getPosixFilePermissions(folder.resolve("cache"))))
         .isEqualTo("rw-------");
+  }
+
+  @Test
+  void partsOfPagesSurviveARestartAndTheRestIsNotTakenForAbsent() {
+    long[] ids = fill(12);
+    long[] some = Arrays.stream(ids).filter(id -> Ids.slot(id) == 3).toArray();
+    assertThat(fetchedBytes("cache", some)).isEqualTo(400L * some.length);
+    set(1, ids[3], ids[4]);
+    assertThat(fetchedBytes("cache", some)).isEqualTo(Long.BYTES);
+    assertThat(fetchedBytes("cache", ids)).isEqualTo(400L * (ids.length - some.length - 1) + 8);
+  }
+
+  @Test
+  void aFileOfFormatOneStillOpens() throws IOException {
+    long[] ids = fill(3);
+    fetchedBytes("cache", ids);
+    byte[] file = Files.readAllBytes(folder.resolve("cache"));
+    file["KEELSON CACHE".length()] = 1;
+    Files.write(folder.resolve("cache"), file);
+    assertThat(fetchedBytes("cache", ids)).isZero();
+  }
+
+  @Test
+  void anIndexDoesNotVouchForARecordWithOtherSlots() throws IOException {
+    try (PageLog log = new PageLog(folder.resolve("log"), 1 << 20)) {
+      List<Version> versions = List.of(Version.deleted(X, 3), Version.deleted(NEAR_X, 2));
+      log.append(SavedPages.of(new PageLog.Stamp(7, 1, 5), Ids.page(X), 5, 0b11, versions));
+      long[] page = {Ids.page(X)};
+      long[] verified = {9};
+      long[] fewer = {SavedPages.fingerprint(0b01, 3)};
+      log.appendIndex(new SavedPages.Index(7, 1, 9, page, fewer, verified));
+      assertThat(log.read(page[0]).verified()).isEqualTo(5);
+      long[] same = {SavedPages.fingerprint(0b11, 3)};
+      log.appendIndex(new SavedPages.Index(7, 1, 9, page, same, verified));
+      assertThat(log.read(page[0]).verified()).isEqualTo(9);
+    }
   }
 
   @Test

@@ -1,0 +1,120 @@
+package dev.keelson.client.internal.view;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.ConflictException;
+import dev.keelson.client.Database;
+import dev.keelson.client.Decoder;
+import dev.keelson.client.OpenTransaction;
+import dev.keelson.client.internal.ScriptedCluster;
+import dev.keelson.client.internal.ScriptedTest;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Request;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** When objects are shipped and kept alone, and when with their pages. */
+class ScatteredObjectsTest extends ScriptedTest {
+  private static final int PAGES = 400;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void aBatchOfScatteredObjectsShipsJustThoseInOneWait() {
+    long[] ids = oneOfEachPage(fill(PAGES), 5);
+    Database db = connect(1 << 30);
+    db.read(view -> view.getMany(ids));
+    assertThat(db.stats().bytesReceived()).isEqualTo(400L * ids.length);
+    assertThat(db.stats().fetchWaits()).isEqualTo(1);
+    db.read(view -> view.getMany(ids));
+    assertThat(db.stats().fetchWaits()).isEqualTo(1);
+  }
+
+  @Test
+  void singleMissesTurnToObjectsAndBackToPagesAsTheReadsChange() {
+    long[] ids = fill(PAGES);
+    Database db = connect(1 << 20);
+    readAtRandom(db, ids, 500);
+    long bytes = db.stats().bytesReceived();
+    readAtRandom(db, ids, 500);
+    assertThat(db.stats().bytesReceived() - bytes).isLessThan(2 * 400 * 500);
+
+    long waits = db.stats().fetchWaits();
+    db.read(view -> Arrays.stream(ids).map(id -> value(view, id)).sum());
+    assertThat(db.stats().fetchWaits() - waits).isLessThan(PAGES * 3 / 2);
+  }
+
+  @Test
+  void theHotObjectsOfColdPagesStayThoughThePagesWouldNotFit() {
+    long[] ids = fill(PAGES);
+    long[] hot = oneOfEachPage(ids, 7);
+    Database db = connect(1 << 20);
+    for (int round = 0; round < 10; round++) {
+      Arrays.stream(hot).forEach(id -> read(db, id));
+      readAtRandom(db, ids, 200);
+    }
+    long misses = db.stats().misses();
+    Arrays.stream(hot).forEach(id -> read(db, id));
+    assertThat(db.stats().misses() - misses).isLessThan(PAGES / 20);
+  }
+
+  @Test
+  void aReadIsStillCheckedAfterItsObjectHasLeftAPageThatStays() {
+    long[] ids = fill(PAGES);
+    long[] hot = oneOfEachPage(ids, 7);
+    Database db = connect(1 << 20);
+    try (OpenTransaction tx = db.begin()) {
+      tx.getMany(oneOfEachPage(ids, 8));
+      for (int round = 0; round < 30; round++) {
+        db.read(view -> view.getMany(hot));
+        readAtRandom(db, ids, 300);
+      }
+      set(1, oneOfEachPage(ids, 8));
+      assertThatThrownBy(tx::commit).isInstanceOf(ConflictException.class);
+    }
+  }
+
+  @Test
+  void aChangeToAnObjectThatIsNotCachedIsNoConflict() {
+    long[] ids = fill(PAGES);
+    Database db = cluster.connect();
+    try (OpenTransaction tx = db.begin()) {
+      tx.getMany(oneOfEachPage(ids, 8));
+      set(1, oneOfEachPage(ids, 9));
+      int fetches = cluster.seen(Request.Fetch.class).size();
+      tx.commit();
+      assertThat(cluster.seen(Request.Fetch.class)).hasSize(fetches);
+    }
+    assertThat(read(db, ids[9])).isEqualTo(1);
+  }
+
+  @Test
+  void decodedValuesGoBeforeStoredOnes() {
+    long[] ids = fill(30);
+    Decoder<String> decoder = Arrays::toString;
+    Database db = connect(1 << 20);
+    for (int round = 0; round < 3; round++) {
+      db.read(view -> Arrays.stream(ids).map(id -> view.get(id, decoder).length()).sum());
+    }
+    assertThat(db.stats().bytesReceived()).isEqualTo(400L * ids.length);
+    assertThat(db.stats().cachedBytes()).isLessThanOrEqualTo(1 << 20);
+  }
+
+  private Database connect(int cacheBytes) {
+    return cluster.connect(ScriptedCluster.options().withCacheBytes(cacheBytes));
+  }
+
+  private void readAtRandom(Database db, long[] ids, int count) {
+    for (int i = 0; i < count; i++) {
+      long id = ids[random.nextInt(ids.length)];
+      assertThat(read(db, id)).isEqualTo(id);
+    }
+  }
+
+  private static long[] oneOfEachPage(long[] ids, int slot) {
+    return IntStream.range(0, PAGES).mapToLong(page -> ids[page * Ids.SLOTS + slot]).toArray();
+  }
+}
