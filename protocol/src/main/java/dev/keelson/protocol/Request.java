@@ -51,7 +51,10 @@ public sealed interface Request {
   record Refresh(List<Held> wanted, boolean startsUpdate) implements Request {}
 
   /** An object, and the number of the version whose value the client has, or 0. */
-  record Held(long id, long number) {}
+  record Held(long id, long number) {
+    /** The most objects that one call may want. Any more are ignored. */
+    public static final int MAX_WANTED = 64;
+  }
 
   /** Reads at a number that the client has been told. Answered {@link Reply.Pages}, in order. */
   @Tag(4)
@@ -136,14 +139,24 @@ public sealed interface Request {
   record Resolve(TxId id) implements Sequenced {}
 
   /**
-   * Waits for a turn at these objects. Answered {@link Reply.Done} with changes that reach the
-   * grant. That is no quorum read, so the transaction still needs a commit or a sync to end.
+   * Waits for a reservation of these objects. Answered {@link Reply.Refreshed} with changes that
+   * reach the grant. That is no quorum read, so the transaction still needs a commit or a sync.
    *
    * @param reservation a random positive number
-   * @param holdMillis how long it expects to hold them, if it gives way to quicker turns; else 0
+   * @param holdMillis how long it expects to hold them, if it gives way to their writers; else 0
+   * @param limitMillis how long after the grant others may stop waiting for it
+   * @param wanted as in a {@link Refresh}
+   * @param startsUpdate as in a {@link Refresh}
    */
   @Tag(13)
-  record Reserve(long reservation, ObjectSet shared, ObjectSet exclusive, long holdMillis)
+  record Reserve(
+      long reservation,
+      ObjectSet shared,
+      ObjectSet exclusive,
+      long holdMillis,
+      long limitMillis,
+      List<Held> wanted,
+      boolean startsUpdate)
       implements Sequenced {
     public int pageCount() {
       return shared.pageCount() + exclusive.pageCount();

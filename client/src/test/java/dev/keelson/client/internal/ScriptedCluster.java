@@ -276,6 +276,7 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
       }
       case Request.Sync sync -> new Reply.Synced(newest(from, sync.wanted()));
       case Request.Refresh refresh -> new Reply.Refreshed(newest(from, refresh.wanted()));
+      case Request.Reserve reserve -> new Reply.Refreshed(newest(from, reserve.wanted()));
       case Request.Fetch fetch when fetch.snapshot() < model.floor -> tooOld();
       case Request.Fetch fetch -> {
         List<PageImage> images =

@@ -37,7 +37,6 @@ import java.util.List;
  */
 public final class Gateway implements GatewayLogic, LedgerView.Listener {
   private static final int MAX_SESSIONS = 20_000;
-  private static final int MAX_WANTED = 64;
 
   private static final long REPORT_MICROS = 100_000;
 
@@ -302,7 +301,10 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
       case Request.Open open when !session.open -> open(session, call, open);
       case Request.Describe _ when session.open -> sessions.answer(session, call, describe());
       case Request.Sync sync when session.open -> sync(session, call, sync);
-      case Request.Refresh refresh when session.open -> admitAndRefresh(session, call, refresh);
+      case Request.Refresh refresh when session.open ->
+          admit(session, call, refresh.startsUpdate(), () -> refresh(session, call, refresh));
+      case Request.Reserve reserve when session.open ->
+          admit(session, call, reserve.startsUpdate(), () -> forward(session, call, reserve));
       case Request.Fetch fetch when session.open -> fetches.fetch(session, call, fetch);
       case Request.Scan scan when session.open -> fetches.scan(session, call, scan);
       case Request.Commit commit when session.open -> commits.commit(session, call, commit);
@@ -335,13 +337,26 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
       forwarder.forward(
           session,
           request,
-          reply -> sessions.answer(session, call, reply, id -> isReserved(request, id)));
+          reply -> {
+            if (request instanceof Request.Reserve reserve && reply instanceof Reply.Done) {
+              grant(session, call, reserve);
+            } else {
+              sessions.answer(session, call, reply);
+            }
+          });
     }
   }
 
-  private static boolean isReserved(Request request, long id) {
-    return request instanceof Request.Reserve reserve
-        && (reserve.shared().contains(id) || reserve.exclusive().contains(id));
+  /** Others wait while the client reads what it has reserved, so the values come along. */
+  private void grant(Session session, long call, Request.Reserve reserve) {
+    List<Version> wanted = atHand(reserve.wanted());
+    sessions.answer(
+        session,
+        call,
+        new Reply.Refreshed(wanted),
+        id ->
+            (reserve.shared().contains(id) || reserve.exclusive().contains(id))
+                && wanted.stream().noneMatch(version -> version.id() == id));
   }
 
   private void open(Session session, long call, Request.Open request) {
@@ -383,9 +398,9 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
   }
 
   /** An update that must wait is best held before it reads, so that it has nothing to go stale. */
-  private void admitAndRefresh(Session session, long call, Request.Refresh request) {
-    if (!request.startsUpdate() || admission.isOpen()) {
-      refresh(session, call, request);
+  private void admit(Session session, long call, boolean startsUpdate, Runnable then) {
+    if (!startsUpdate || admission.isOpen()) {
+      then.run();
     } else if (admission.isBacklogged()) {
       sessions.refuse(
           session, call, Reason.OVERLOADED, "Too many updates are waiting at this gateway");
@@ -393,7 +408,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
       admission.await(
           pass -> {
             admission.keepFor(session, pass);
-            refresh(session, call, request);
+            then.run();
           });
     }
   }
@@ -420,7 +435,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     }
     List<Version> found = new ArrayList<>();
     long bytes = 0;
-    for (Request.Held held : wanted.subList(0, Math.min(wanted.size(), MAX_WANTED))) {
+    for (Request.Held held : wanted.subList(0, Math.min(wanted.size(), Request.Held.MAX_WANTED))) {
       List<Version> newest = new ArrayList<>(1);
       if (bytes < Limits.FETCH_BYTES
           && feed.changes()

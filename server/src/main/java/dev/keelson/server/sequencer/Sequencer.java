@@ -1,7 +1,5 @@
 package dev.keelson.server.sequencer;
 
-import dev.keelson.protocol.Ids;
-import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
@@ -12,7 +10,6 @@ import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.support.Context;
-import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
@@ -21,14 +18,9 @@ import dev.keelson.server.wire.PeerMessage.Decide;
 import dev.keelson.server.wire.PeerMessage.Forward;
 import dev.keelson.server.wire.PeerMessage.ToSequencer;
 import dev.keelson.server.wire.Principal;
-import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +34,7 @@ public final class Sequencer {
   private final Raft raft;
   private final Feed feed;
   private final SpeculativeState tip;
-  private final Turns turns;
+  private final Reservations reservations;
   private final Placer placer;
   private final LoggedWrites loggedWrites;
   private final Balancer balancer;
@@ -55,7 +47,7 @@ public final class Sequencer {
     this.raft = raft;
     this.feed = feed;
     this.tip = new SpeculativeState(context, raft, feed.ledger());
-    this.turns = new Turns(context, this::hurry);
+    this.reservations = new Reservations(context);
     this.loggedWrites = new LoggedWrites(context, raft, feed, tip);
     this.balancer = new Balancer(context);
     this.placer = new Placer(context, raft, tip);
@@ -83,16 +75,15 @@ public final class Sequencer {
     switch (message) {
       case Decide decide when !decide.unstaged().isEmpty() && !loggedWrites.haveRoomFor(decide) ->
           context.send(from, new PeerMessage.StageFirst(decide.call()));
-      // A holder never waits again, or two holders could wait for each other.
-      case Decide decide ->
-          decide(from, decide, turns.release(decide.name(), decide.reservation()));
+      case Decide decide -> decide(from, decide, false);
       case Forward forward -> {
         if (carryOut(from, forward) instanceof Reply reply) {
           loggedWrites.answer(from, forward.call(), reply);
         }
       }
       case PeerMessage.Renew renew -> renew(renew);
-      case PeerMessage.Release release -> turns.release(release.name(), release.reservation());
+      case PeerMessage.Release release ->
+          reservations.release(release.name(), release.reservation());
       case PeerMessage.LoadReport crowd -> balancer.onLoadReport(from, crowd);
       case PeerMessage.Report report -> {
         placer.onReport(from, report);
@@ -102,11 +93,11 @@ public final class Sequencer {
   }
 
   public void onLinkDown(int node) {
-    turns.onGatewayLost(node);
+    reservations.onGatewayLost(node);
   }
 
   public void step() {
-    turns.step();
+    reservations.step();
     tip.step();
     loggedWrites.step();
   }
@@ -114,7 +105,7 @@ public final class Sequencer {
   public void tick() {
     long now = context.now();
     if (lapsing.isDue(now)) {
-      turns.lapseSilentHolders();
+      reservations.sweep();
     }
     if (!heardLockHolders.isEmpty() && renewing.isDue(now)) {
       tip.log(new Command.Renew(heardLockHolders.toLongArray()));
@@ -124,32 +115,38 @@ public final class Sequencer {
     balancer.tick();
   }
 
-  private void decide(int from, Decide request, boolean hasTurn) {
+  /** A commit that has had to wait for reservations is validated again, and does not wait twice. */
+  private void decide(int from, Decide request, boolean hasWaited) {
     tip.open();
-    Command.Commit commit = request.commit();
     Reply objection =
         raft.backlog() > MAX_BACKLOG_BYTES ? busy() : Validator.objection(request, tip, feed);
+    if (objection == null) {
+      if (hasWaited || admit(from, request)) {
+        loggedWrites.commit(from, request);
+      }
+      return;
+    }
+    reservations.release(request.name(), request.reservation());
     if (objection instanceof Reply.Conflict) {
       tip.answerAbout(List.of(request.reads(), request.blind()), from, request.call(), objection);
-    } else if (objection != null) {
-      loggedWrites.answer(from, request.call(), objection);
-    } else if (!hasTurn
-        && (turns.isReserved(commit.written()) || turns.isReserved(commit.deleted()))) {
-      long[] writes =
-          LongStream.concat(Arrays.stream(commit.written()), Arrays.stream(commit.deleted()))
-              .toArray();
-      turns.park(
-          ObjectSet.of(writes),
-          granted -> {
-            if (granted) {
-              decide(from, request, true);
-            } else {
-              tip.answer(from, request.call(), busy());
-            }
-          });
     } else {
-      loggedWrites.commit(from, request);
+      loggedWrites.answer(from, request.call(), objection);
     }
+  }
+
+  private boolean admit(int from, Decide request) {
+    return reservations.admitCommit(
+        request.name(),
+        request.reservation(),
+        request.commit().written(),
+        request.commit().deleted(),
+        granted -> {
+          if (granted) {
+            decide(from, request, true);
+          } else {
+            tip.answer(from, request.call(), busy());
+          }
+        });
   }
 
   /** Returns the reply, or null if it comes later. */
@@ -160,7 +157,7 @@ public final class Sequencer {
     }
     return switch (forward.request()) {
       case Request.Reserve reserve -> {
-        turns.reserve(
+        reservations.reserve(
             name,
             from,
             reserve,
@@ -260,24 +257,11 @@ public final class Sequencer {
 
   private void renew(PeerMessage.Renew renew) {
     for (long reservation : renew.reservations()) {
-      turns.renew(renew.name(), reservation);
+      reservations.renew(renew.name(), reservation);
     }
     if (renew.name().equals(tip.ledger().clients().nameOf(renew.lockingClient()))) {
       heardLockHolders.add(renew.lockingClient());
     }
-  }
-
-  /** Hurries the nodes that a commit from this gateway to these pages will pass through. */
-  private void hurry(int gateway, long[] pages) {
-    Set<Integer> nodes = new TreeSet<>(raft.voters());
-    nodes.add(gateway);
-    Topology topology = feed.ledger().topology();
-    Arrays.stream(pages)
-        .mapToInt(Ids::shardOfPage)
-        .filter(topology::hasShard)
-        .forEach(shard -> nodes.addAll(topology.shards().get(shard).replicas()));
-    nodes.forEach(node -> context.send(node, new PeerMessage.Hurry()));
-    context.count(Counter.HURRIES);
   }
 
   private static Refused busy() {

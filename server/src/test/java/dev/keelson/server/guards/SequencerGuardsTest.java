@@ -22,6 +22,7 @@ import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.PeerMessage.Append;
 import dev.keelson.server.wire.PeerMessage.Appended;
 import dev.keelson.server.wire.PeerMessage.Decide;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What the sequencer checks itself, because it can change after the gateway has looked. */
@@ -111,7 +112,7 @@ class SequencerGuardsTest {
   @Test
   void commitThatWaitedForAReservationIsValidatedAgain() {
     Decide late = stage(put(a, "2"));
-    bob.ask(new Request.Reserve(5, ObjectSet.EMPTY, ObjectSet.of(a), 0));
+    bob.ask(new Request.Reserve(5, ObjectSet.EMPTY, ObjectSet.of(a), 0, 1000, List.of(), false));
     cluster.deliver(STRANGER, 1, late);
     assertThat(cluster.verdicts()).isEmpty();
     bob.ask(with(bob.transaction(put(a, "1")), "reservation", 5L));

@@ -28,6 +28,11 @@ public final class Deadline {
     return endNanos - platform.nanoTime();
   }
 
+  /** Counts a wait that took place inside the application's code. */
+  public void shorten(long nanos) {
+    endNanos -= nanos;
+  }
+
   /** Runs the application's own code, whose time does not count. */
   public <T extends @Nullable Object> T excluding(Supplier<T> body) {
     long remaining = remainingNanos();

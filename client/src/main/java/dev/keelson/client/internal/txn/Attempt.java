@@ -52,6 +52,8 @@ class Attempt extends OnlineView {
   private @Nullable Deadline deadline;
   private long waitedNanos;
   private int pageIndex;
+  private long hotSlots;
+  private long firstHotRead;
   private int pagesAtLastCheck;
   private boolean numberShown;
   private boolean mayRunAgain = true;
@@ -67,9 +69,10 @@ class Attempt extends OnlineView {
   public void locate(long id, Need need) {
     if (turnTo(id)) {
       pageIndex = reads.indexOf(Ids.page(id));
+      hotSlots = slotsKnownHot(Ids.page(id));
     }
     boolean first = (reads.mask(pageIndex) & Ids.bit(id)) == 0 && need != Need.EXISTENCE;
-    if (isCached(id, need) && !(first && at.hot)) {
+    if (isCached(id, need) && !(first && (at.hot || (hotSlots & Ids.bit(id)) != 0))) {
       countHit(id);
     } else {
       locateSlowly(id, need, first);
@@ -130,6 +133,11 @@ class Attempt extends OnlineView {
     if (cached.pageCount() > 0) {
       prefetch(cached);
     }
+  }
+
+  /** The first of the hot objects read, or 0. */
+  final long firstHotRead() {
+    return firstHotRead;
   }
 
   final long present() {
@@ -242,6 +250,11 @@ class Attempt extends OnlineView {
     return 0;
   }
 
+  /** The slots of a page that are to be taken as hot, whatever the cache has seen of them. */
+  long slotsKnownHot(long pageId) {
+    return 0;
+  }
+
   /** Whether a later snapshot is of any use. */
   boolean gainsByAdvancing() {
     return !isConfirmed();
@@ -282,9 +295,10 @@ class Attempt extends OnlineView {
         cached != null
             && cached.peek(Ids.slot(id), clock, at) > snapshot()
             && at.number != Page.UNKNOWN_NUMBER;
-    boolean hot = cached != null && at.hot && first;
+    boolean hot = first && ((cached != null && at.hot) || (hotSlots & Ids.bit(id)) != 0);
     if (hot) {
       hotReads.add(id);
+      firstHotRead = firstHotRead == 0 ? id : firstHotRead;
     }
     if (gainsByAdvancing() && !isKnownStale()) {
       if (hot && movesForHotObject(id)) {

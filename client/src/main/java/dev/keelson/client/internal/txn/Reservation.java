@@ -1,10 +1,12 @@
 package dev.keelson.client.internal.txn;
 
 import dev.keelson.client.internal.cache.Cache;
-import dev.keelson.client.internal.session.Caller;
+import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
+import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,23 +14,46 @@ import org.jspecify.annotations.Nullable;
  * result.
  */
 final class Reservation {
+  /** What is asked for. See {@link Request.Reserve}. */
+  record Terms(
+      ObjectSet shared,
+      ObjectSet exclusive,
+      long holdMillis,
+      long limitMillis,
+      boolean startsUpdate) {
+    Request request(long id, List<Request.Held> wanted) {
+      return new Request.Reserve(
+          id, shared, exclusive, holdMillis, limitMillis, wanted, startsUpdate);
+    }
+  }
+
   private final Session session;
   private final long id;
+  private final Terms terms;
   private boolean ended;
 
-  private Reservation(Session session) {
+  private Reservation(Session session, Terms terms) {
+    this.terms = terms;
     this.session = session;
     this.id = Math.max(1, session.platform.randomLong() >>> 1);
   }
 
-  /** Waits for the grant, after which the cache has reached it. Null if it is refused. */
-  static @Nullable Reservation await(Session session, Caller caller, Cache cache, Needs needs) {
-    Reservation reservation = new Reservation(session);
+  /**
+   * Waits for the grant, after which the cache has reached it. Null if it is refused.
+   *
+   * @param wanted the objects whose newest values should come with the grant
+   */
+  static @Nullable Reservation await(
+      Transactions shared, Cache cache, Terms terms, ObjectSet wanted, Deadline deadline) {
+    Session session = shared.session;
+    Reservation reservation = new Reservation(session, terms);
     long start = session.platform.nanoTime();
     session.leases.addReservation(reservation.id);
     boolean granted = false;
     try {
-      granted = caller.call(cache, needs.request(reservation.id)) instanceof Reply.Done;
+      Reply reply =
+          shared.fetcher.move(cache, wanted, held -> terms.request(reservation.id, held), deadline);
+      granted = reply instanceof Reply.Refreshed;
       return granted ? reservation : null;
     } finally {
       session.counters.onReservationWait(session.platform.nanoTime() - start);
@@ -36,6 +61,10 @@ final class Reservation {
         reservation.release();
       }
     }
+  }
+
+  boolean covers(long object) {
+    return terms.shared.contains(object) || terms.exclusive.contains(object);
   }
 
   /** What a commit names, which is 0 once the reservation has ended. */

@@ -1,14 +1,15 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.ConflictException;
 import dev.keelson.client.OverloadedException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.PageMasks;
-import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.txn.ConcurrencyLimiter.Visit;
+import dev.keelson.protocol.Limits;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ public final class Runner {
   private final Session session;
   private final StartPolicy reads = new StartPolicy();
   private final StartPolicy updates = new StartPolicy();
+  private final HotObjectUsage hotUsage = new HotObjectUsage();
 
   // Apart, so that reads do not wait behind updates of a busy object.
   private final ConcurrencyLimiter readLimiter;
@@ -98,51 +100,55 @@ public final class Runner {
       shared.fetcher.refresh(cache, cache.favourite(), true, deadline);
     }
     Tx.Start start = askedFirst ? Tx.Start.FRESH : Tx.Start.STALE;
-    Needs needs = new Needs();
+    Reserver reserver = new Reserver(shared, hotUsage, cache, visit);
     PageMasks lastReads = new PageMasks();
-    Reservation reservation = null;
     try {
       for (int attempts = 1; ; attempts++) {
         boolean mayBeLast = attempts >= SURE_ATTEMPTS;
-        Tx tx = new Tx(shared, cache, present, start, mayBeLast);
+        boolean wasTooLong = reserver.isTooLong();
+        Tx tx = new Tx(shared, cache, present, start, mayBeLast || wasTooLong);
+        tx.reserveThrough(reserver);
         try {
           // While others wait, what has gone stale comes in one round trip instead of many.
           tx.refresh(lastReads);
           Returned<T> returned = run(tx, body, deadline);
           if (returned != null) {
-            // Of the commits that wait for a hot object only one can win. The rest would come back
-            // too late for the reservation that they had waited for.
-            if (reservation == null && tx.writesHotObject()) {
-              needs.learnFrom(tx);
-              reservation = reserve(cache, needs, deadline, visit);
-            }
             boolean stale = !tx.wasRefreshed();
-            long number = tx.tryCommit(reservation);
+            long number = tx.tryCommit(reserver.prepareCommit(tx, deadline));
             if (attempts == 1) {
               updates.record(tx.computeNanos(), askedFirst, stale && number == Tx.CONFLICT);
             }
             if (number != Tx.CONFLICT) {
+              reserver.onCommitted(tx);
               return new Result<T>(returned.value(), number);
             }
           }
         } finally {
           tx.abort();
         }
-        if (mayBeLast && session.platform.nanoTime() - lastAttemptNanos >= 0) {
+        reserver.onLost(tx);
+        if (wasTooLong && reserver.isTooLong() && tx.isKnownStale()) {
+          throw tooLong(tx.conflict());
+        } else if (mayBeLast && session.platform.nanoTime() - lastAttemptNanos >= 0) {
           throw tx.conflict();
         }
         present = retry(tx);
         lastReads = tx.reads;
-        needs.onLost(tx);
-        if (reservation == null || reservation.id() == 0 || tx.ranReserved()) {
-          release(reservation);
-          reservation = needs.wantsReservation() ? reserve(cache, needs, deadline, visit) : null;
-        }
-        start = reservation == null ? Tx.Start.FRESH : Tx.Start.RESERVED;
+        start = reserver.prepareRetry(deadline);
       }
     } finally {
-      release(reservation);
+      reserver.release();
     }
+  }
+
+  private static ConflictException tooLong(ConflictException conflict) {
+    return new ConflictException(
+        conflict.id(),
+        conflict.versionRead(),
+        conflict.currentVersion(),
+        ("The body takes longer than the %d s for which an update can reserve objects, and has lost"
+                + " twice. Lock the objects first, or do the slow work before the update.")
+            .formatted(Limits.RESERVATION_LIFE_MILLIS / 1000));
   }
 
   /** Returns null if the body threw because of what it had read. */
@@ -163,25 +169,8 @@ public final class Runner {
     return new Returned<T>(value);
   }
 
-  private static void release(@Nullable Reservation reservation) {
-    if (reservation != null) {
-      reservation.release();
-    }
-  }
-
   private boolean asksFirst(StartPolicy policy) {
     return policy.asksReadIndexFirst() || !session.isRecent();
-  }
-
-  private @Nullable Reservation reserve(Cache cache, Needs needs, Deadline deadline, Visit visit) {
-    Caller caller = new Caller(session, deadline);
-    Reservation reservation =
-        visit.<@Nullable Reservation>awaitReservation(
-            () -> Reservation.await(session, caller, cache, needs));
-    if (reservation == null) {
-      shared.fetcher.refresh(cache, 0, false, deadline);
-    }
-    return reservation;
   }
 
   private long retry(Attempt attempt) {

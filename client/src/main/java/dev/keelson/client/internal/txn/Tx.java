@@ -45,6 +45,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   private boolean refreshed;
   private long refreshedNanos;
   private @Nullable Placement placement;
+  private @Nullable Reserver reserver;
   private int readCount;
   private boolean over;
 
@@ -205,6 +206,11 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     return false;
   }
 
+  /** Lets the attempt reserve hot objects as it meets them. Only the body of an update may. */
+  void reserveThrough(Reserver reserver) {
+    this.reserver = reserver;
+  }
+
   /** Ends a transaction whose reading has ended. Returns its commit number or {@link #CONFLICT}. */
   long tryCommit(@Nullable Reservation reservation) {
     long number = CONFLICT;
@@ -306,12 +312,22 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   }
 
   @Override
+  long slotsKnownHot(long pageId) {
+    return reserver == null ? 0 : reserver.oftenLost().maskOf(pageId);
+  }
+
+  @Override
   boolean movesForHotObject(long id) {
-    if (ranReserved()
-        || (refreshed && session.platform.nanoTime() - refreshedNanos <= FRESH_NANOS)) {
-      return false;
+    if (reserver == null || !reserver.reserveForHotRead(id, !refreshed)) {
+      boolean fresh = refreshed && session.platform.nanoTime() - refreshedNanos <= FRESH_NANOS;
+      if (fresh
+          || (reserver != null
+              && reserver.reservation() instanceof Reservation held
+              && held.covers(id))) {
+        return false;
+      }
+      fetcher.refresh(cache, id, false, deadline());
     }
-    fetcher.refresh(cache, id, false, deadline());
     refreshed = true;
     refreshedNanos = session.platform.nanoTime();
     return true;

@@ -21,7 +21,9 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -82,7 +84,7 @@ public final class Fetcher {
 
   /** Also asks for the newest value of one object, unless that is 0. */
   public long readIndex(Cache cache, long id, Deadline deadline) {
-    move(cache, id, Request.Sync::new, Reply.Synced.class, deadline);
+    Caller.expect(move(cache, oneOrNone(id), Request.Sync::new, deadline), Reply.Synced.class);
     return cache.through();
   }
 
@@ -91,12 +93,9 @@ public final class Fetcher {
    * It suits an update, which is validated anyway.
    */
   public void refresh(Cache cache, long id, boolean startsUpdate, Deadline deadline) {
-    move(
-        cache,
-        id,
-        held -> new Request.Refresh(held, startsUpdate),
-        Reply.Refreshed.class,
-        deadline);
+    Caller.expect(
+        move(cache, oneOrNone(id), held -> new Request.Refresh(held, startsUpdate), deadline),
+        Reply.Refreshed.class);
   }
 
   /** Finds an object's version at the snapshot of a view that is open. */
@@ -243,25 +242,41 @@ public final class Fetcher {
     }
   }
 
-  private void move(
+  /** Makes a call that moves the cache, and asks it for the newest values of a few objects. */
+  public Reply move(
       Cache cache,
-      long id,
+      ObjectSet objects,
       Function<List<Request.Held>, Request> request,
-      Class<? extends Reply.Moved> expected,
       Deadline deadline) {
-    Copy base = id == 0 ? null : deltaBase(cache, id);
-    List<Request.Held> wanted =
-        id == 0 ? List.of() : List.of(new Request.Held(id, base == null ? 0 : base.number()));
+    List<Request.Held> wanted = new ArrayList<>();
+    Map<Long, Copy> bases = new HashMap<>();
+    objects.forEach(
+        id -> {
+          if (wanted.size() < Request.Held.MAX_WANTED) {
+            Copy base = deltaBase(cache, id);
+            wanted.add(new Request.Held(id, base == null ? 0 : base.number()));
+            if (base != null) {
+              bases.put(id, base);
+            }
+          }
+        });
     Exchange exchange =
         session.submit(
             cache,
             request.apply(wanted),
             reply -> {
               if (reply instanceof Reply.Moved moved) {
-                moved.wanted().forEach(v -> cache.offer(v.id(), Copy.of(v, base), cache.through()));
+                for (Version version : moved.wanted()) {
+                  cache.offer(
+                      version.id(), Copy.of(version, bases.get(version.id())), cache.through());
+                }
               }
             });
-    Caller.expect(new Caller(session, deadline).finish(exchange), expected);
+    return new Caller(session, deadline).finish(exchange);
+  }
+
+  private static ObjectSet oneOrNone(long id) {
+    return id == 0 ? ObjectSet.EMPTY : ObjectSet.of(id);
   }
 
   private @Nullable Copy deltaBase(Cache cache, long id) {

@@ -167,12 +167,25 @@ class OutcomeTest extends ScriptedTest {
   }
 
   @Test
-  void aWriterOfAHotObjectTakesItsTurnBeforeItCommitsAndKeepsItForTheRerun() {
-    Database db = cluster.connect();
-    for (int change = 1; change <= 5; change++) {
-      set(change, X);
-      read(db, X);
-    }
+  void anUpdateReservesAHotObjectBeforeItReadsIt() {
+    Database db = clientThatFindsXHot();
+    db.write(
+        tx -> {
+          tx.put(Y, bytes(value(tx, X)));
+          assertThat(cluster.seen(Request.Reserve.class)).hasSize(1);
+        });
+    Request.Reserve reserve = cluster.seen(Request.Reserve.class).getFirst();
+    assertThat(ids(reserve.shared())).containsExactly(X);
+    assertThat(ids(reserve.exclusive())).isEmpty();
+    assertThat(reserve.limitMillis()).isGreaterThan(reserve.holdMillis());
+    assertThat(cluster.seen(Request.Commit.class))
+        .extracting(Request.Commit::reservation)
+        .containsExactly(reserve.reservation());
+  }
+
+  @Test
+  void aWriterOfAHotObjectReservesItBeforeItCommitsAndKeepsItForTheRerun() {
+    Database db = clientThatFindsXHot();
     AtomicInteger attempts = new AtomicInteger();
     db.write(
         tx -> {
@@ -182,12 +195,20 @@ class OutcomeTest extends ScriptedTest {
           }
         });
     assertThat(read(db, X)).isEqualTo(11);
-    assertThat(cluster.seen(Request.Reserve.class)).hasSize(1);
-    Request.Reserve reserve = cluster.seen(Request.Reserve.class).getFirst();
+    assertThat(cluster.seen(Request.Reserve.class))
+        .extracting(reserve -> ids(reserve.exclusive()))
+        .containsExactly(List.of(), List.of(X));
+    Request.Reserve reserve = cluster.seen(Request.Reserve.class).getLast();
     assertThat(reserve.holdMillis()).isZero();
     assertThat(cluster.seen(Request.Commit.class))
         .extracting(Request.Commit::reservation)
         .containsExactly(reserve.reservation());
+
+    set(12, X);
+    db.write(tx -> tx.put(X, bytes(value(tx, X) + 1)));
+    assertThat(cluster.seen(Request.Reserve.class))
+        .as("a known writer never queues to read")
+        .hasSize(3);
   }
 
   @Test
@@ -220,6 +241,15 @@ class OutcomeTest extends ScriptedTest {
     read(db, Y);
     assertThatThrownBy(tx::commit).isInstanceOf(ConflictException.class);
     assertThat(cluster.seen(Request.Commit.class)).isEmpty();
+  }
+
+  private Database clientThatFindsXHot() {
+    Database db = cluster.connect();
+    for (int change = 1; change <= 5; change++) {
+      set(change, X);
+      read(db, X);
+    }
+    return db;
   }
 
   private static void computeForLong() {

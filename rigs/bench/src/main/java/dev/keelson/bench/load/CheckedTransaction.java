@@ -6,6 +6,8 @@ import dev.keelson.bench.ship.Ship;
 import dev.keelson.bench.store.Client;
 import dev.keelson.bench.store.StoreException;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,7 @@ final class CheckedTransaction implements Job {
   private int[] witnessed = new int[0];
   private int[] seen = new int[0];
 
+  private final Set<Integer> planVersions = new HashSet<>();
   private int attempts;
   private long computedNanos;
   private boolean judgeEveryRun;
@@ -94,6 +97,11 @@ final class CheckedTransaction implements Job {
   }
 
   @Override
+  public int planVersions() {
+    return planVersions.size();
+  }
+
+  @Override
   public long computedNanos() {
     return computedNanos;
   }
@@ -101,6 +109,7 @@ final class CheckedTransaction implements Job {
   @Override
   public void execute(Client client) {
     attempts = 0;
+    planVersions.clear();
     flaw = null;
     judgeEveryRun = client.everyRunIsConsistent();
     noteAcknowledged();
@@ -145,6 +154,9 @@ final class CheckedTransaction implements Job {
     Arrays.fill(witnessed, 0, reads.objects(), 0);
     for (int visit = 0, position = 0; visit < reads.visits(); visit++) {
       position = readAssembly(reader, reads.assembly(visit), reads.mask(visit), position);
+    }
+    if (script.reads.assembly(0) < ship.plans()) {
+      planVersions.add(seen[0]);
     }
     int torn = firstOlderThan(witnessed);
     if (torn >= 0 && flaw == null) {

@@ -9,7 +9,9 @@ import dev.keelson.bench.store.Navigator;
 import dev.keelson.bench.store.StoreException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,7 @@ final class CheckedWalk implements Job {
   private long[] links = new long[0];
 
   private int positions;
+  private final Set<Integer> planVersions = new HashSet<>();
   private int attempts;
   private long computedNanos;
   private long bytesRead;
@@ -94,6 +97,11 @@ final class CheckedWalk implements Job {
   }
 
   @Override
+  public int planVersions() {
+    return planVersions.size();
+  }
+
+  @Override
   public long computedNanos() {
     return computedNanos;
   }
@@ -111,6 +119,7 @@ final class CheckedWalk implements Job {
   @Override
   public void execute(Client client) {
     attempts = 0;
+    planVersions.clear();
     judgeEveryRun = client.everyWalkIsConsistent();
     noteAcknowledged();
     try {
@@ -162,6 +171,9 @@ final class CheckedWalk implements Job {
     Arrays.fill(seen, 0, positions, UNREAD);
     for (int visit = 0; visit < walk.visits.size() && flaw == null; visit++) {
       read(navigator, visit);
+    }
+    if (walk.visits.getFirst().assembly() < ship.plans()) {
+      planVersions.add(seen[0]);
     }
     expectAtLeast(
         witnessed,

@@ -8,6 +8,10 @@ public enum Count {
   HOT_WRITES,
   /** Changes of assemblies under review acknowledged while measuring. */
   REVIEWS,
+  /** The engineers' updates that read the deck plan. */
+  PLAN_READERS,
+  /** Their reruns that found it changed. Some of those were lost to something else. */
+  PLAN_LOSSES,
   STARVED,
   REFUSED,
   IN_DOUBT,

@@ -63,6 +63,13 @@ final class Tally {
     }
   }
 
+  void readPlan(Kind kind, int versions) {
+    if (kind == Kind.UPDATE && versions > 0 && isMeasuring(System.nanoTime())) {
+      add(Count.PLAN_READERS, 1);
+      add(Count.PLAN_LOSSES, versions - 1);
+    }
+  }
+
   void failed(Kind kind, long scheduled, StoreException failure) {
     long now = System.nanoTime();
     if (now - start >= 0) {

@@ -1,0 +1,110 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Version;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one client's updates have lately done with hot objects. From that it predicts, when a body
+ * first reads one, what the body should reserve and for how long. A wrong prediction costs a wait
+ * or an attempt.
+ */
+final class HotObjectUsage {
+  private static final int MAX_OBJECTS = 64;
+  private static final long GUESSED_COMMIT_NANOS = 10_000_000;
+
+  /** An object that costs two attempts within this time counts as hot for a while. */
+  private static final long QUICK_LOSS_NANOS = 500_000_000;
+
+  private static final long HOT_NANOS = 5_000_000_000L;
+
+  /** The hot objects that a body is expected to read, and the time from there to its commit. */
+  record Prediction(ObjectSet reads, long holdNanos) {}
+
+  /** The attempts that read one particular hot object before any other. */
+  private static final class Usage {
+    final Durations bodies = new Durations();
+    ObjectSet reads = ObjectSet.EMPTY;
+    boolean writes;
+  }
+
+  private final LinkedHashMap<Long, Usage> usages = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, Long> lostAtNanos = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, Long> hotSinceNanos = new LinkedHashMap<>();
+  private final Durations commits = new Durations();
+  private final Durations hotCommits = new Durations();
+  private volatile ObjectSet oftenLost = ObjectSet.EMPTY;
+  private long lastBodyNanos;
+
+  /**
+   * The objects that have proved hot by costing attempts. The cache calls an object hot only if it
+   * changes about as often as the client runs transactions, which a busy client outpaces.
+   */
+  ObjectSet oftenLost() {
+    return oftenLost;
+  }
+
+  /** What a body that is about to read this object will do, or null if it will write a hot one. */
+  synchronized @Nullable Prediction predict(long id) {
+    Usage usage = usages.get(id);
+    if (usage == null) {
+      boolean writes = !usages.isEmpty() && usages.lastEntry().getValue().writes;
+      return writes ? null : new Prediction(ObjectSet.of(id), lastBodyNanos + commitNanos(false));
+    }
+    return usage.writes
+        ? null
+        : new Prediction(usage.reads, usage.bodies.medianOr(0) + commitNanos(false));
+  }
+
+  /** How long a commit usually takes to be answered. One that writes a hot object waits longer. */
+  synchronized long commitNanos(boolean writesHotObject) {
+    return (writesHotObject ? hotCommits : commits).medianOr(GUESSED_COMMIT_NANOS);
+  }
+
+  /** Learns from a body that has returned, this long after it read its first hot object. */
+  synchronized void onBody(Tx tx, long sinceHotReadNanos) {
+    lastBodyNanos = tx.computeNanos();
+    if (hotSinceNanos.values().removeIf(since -> tx.endedNanos() - since > HOT_NANOS)) {
+      publish();
+    }
+    long first = tx.firstHotRead();
+    if (first == 0) {
+      return;
+    }
+    Usage usage = Objects.requireNonNullElseGet(usages.get(first), Usage::new);
+    keep(usages, first, usage);
+    usage.bodies.add(sinceHotReadNanos);
+    usage.reads = tx.hotReads.size() <= MAX_OBJECTS ? tx.hotReads.toSet() : ObjectSet.of(first);
+    usage.writes = tx.writesHotObject();
+  }
+
+  synchronized void onCommitted(boolean writesHotObject, long nanos) {
+    (writesHotObject ? hotCommits : commits).add(nanos);
+  }
+
+  synchronized void onLost(List<Version> conflicts, long nowNanos) {
+    for (Version newer : conflicts.subList(0, Math.min(conflicts.size(), MAX_OBJECTS))) {
+      Long before = lostAtNanos.get(newer.id());
+      keep(lostAtNanos, newer.id(), nowNanos);
+      if (before != null && before != nowNanos && nowNanos - before < QUICK_LOSS_NANOS) {
+        keep(hotSinceNanos, newer.id(), nowNanos);
+        publish();
+      }
+    }
+  }
+
+  private void publish() {
+    oftenLost = ObjectSet.of(hotSinceNanos.keySet().stream().mapToLong(id -> id).toArray());
+  }
+
+  private static <V> void keep(SequencedMap<Long, V> recent, long id, V value) {
+    recent.putLast(id, value);
+    if (recent.size() > MAX_OBJECTS) {
+      recent.pollFirstEntry();
+    }
+  }
+}

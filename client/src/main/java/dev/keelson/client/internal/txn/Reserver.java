@@ -1,0 +1,206 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.session.Deadline;
+import dev.keelson.client.internal.txn.ConcurrencyLimiter.Visit;
+import dev.keelson.client.internal.txn.HotObjectUsage.Prediction;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what the attempts of one update reserve, and holds the reservation of the current one. An
+ * attempt has one at most, so a holder never waits for another.
+ *
+ * <ul>
+ *   <li>A body reserves hot objects for reading when it meets the first, by {@link HotObjectUsage
+ *       prediction}.
+ *   <li>One that has written a hot object reserves before it commits, and keeps that if it must run
+ *       again. Otherwise it would queue twice.
+ *   <li>If losses show that this is not enough, the next attempt reserves what the earlier ones
+ *       needed before it begins.
+ * </ul>
+ */
+final class Reserver {
+  /** A body this short that lost to a passing writer is likely to win next time, unaided. */
+  private static final long SHORT_BODY_NANOS = 8_000_000;
+
+  /** More pages than this are not reserved just in case. */
+  private static final int MODEST_PAGES = 1024;
+
+  /** A hot object's writers wait for the slowest of its many readers, so those get little slack. */
+  private static final double READER_SLACK = 1.5;
+
+  private static final long SLACK = 8;
+  private static final long SHORTEST_LIMIT_MILLIS = 100;
+
+  private final Transactions shared;
+  private final HotObjectUsage hotUsage;
+  private final Cache cache;
+  private final Visit visit;
+
+  /** What conflicted or is hot. */
+  private final PageMasks contested = new PageMasks();
+
+  private final PageMasks read = new PageMasks();
+  private final PageMasks written = new PageMasks();
+  private @Nullable Reservation reservation;
+  private boolean asked;
+  private long hotReadNanos;
+  private long waitedNanos;
+  private long bodyNanos;
+  private long holdNanos;
+  private long commitNanos;
+  private int losses;
+  private boolean writesHotObject;
+  private boolean keepsForRerun;
+  private boolean reservesAhead;
+
+  Reserver(Transactions shared, HotObjectUsage hotUsage, Cache cache, Visit visit) {
+    this.shared = shared;
+    this.hotUsage = hotUsage;
+    this.cache = cache;
+    this.visit = visit;
+  }
+
+  ObjectSet oftenLost() {
+    return hotUsage.oftenLost();
+  }
+
+  /** The reservation of the current attempt, if it has one. */
+  @Nullable Reservation reservation() {
+    return reservation;
+  }
+
+  /** Whether the body outlasts any reservation, so that one would hold writers up in vain. */
+  boolean isTooLong() {
+    return millis(bodyNanos) >= Limits.RESERVATION_LIFE_MILLIS;
+  }
+
+  /**
+   * Reserves for a body that is about to read a hot object, and tells whether that moved the cache.
+   *
+   * @param startsUpdate whether the gateway has not heard of this update yet
+   */
+  boolean reserveForHotRead(long id, boolean startsUpdate) {
+    if (asked) {
+      return false;
+    }
+    asked = true;
+    long start = now();
+    if (!isTooLong()
+        && hotUsage.predict(id) instanceof Prediction(ObjectSet reads, long nanos)
+        && millis(nanos) < Limits.RESERVATION_LIFE_MILLIS) {
+      long hold = millis(nanos);
+      long limit = (long) Math.ceil(READER_SLACK * hold);
+      await(
+          new Reservation.Terms(reads, ObjectSet.EMPTY, hold, limit, startsUpdate),
+          reads,
+          shared.fetcher.newDeadline());
+    }
+    hotReadNanos = now();
+    waitedNanos = hotReadNanos - start;
+    return reservation != null;
+  }
+
+  /** Learns from a body that has returned, and returns the reservation for its commit, if any. */
+  @Nullable Reservation prepareCommit(Tx tx, Deadline deadline) {
+    deadline.shorten(waitedNanos);
+    hotUsage.onBody(tx, tx.endedNanos() - (asked ? hotReadNanos : tx.beganNanos));
+    keepsForRerun = !tx.ranReserved() && tx.writesHotObject();
+    if (keepsForRerun) {
+      learnFrom(tx);
+      reserveNeeds(deadline);
+    }
+    commitNanos = now();
+    return reservation;
+  }
+
+  void onCommitted(Tx tx) {
+    hotUsage.onCommitted(tx.writesHotObject(), now() - commitNanos);
+  }
+
+  /** Learns from an attempt that did not commit, and gives up a reservation that it has used. */
+  void onLost(Tx tx) {
+    hotUsage.onLost(tx.conflicts, now());
+    learnFrom(tx);
+    losses++;
+    reservesAhead = losses > 1 || isLong() || writesHotObject || tx.lostARaceToWrite();
+    if (!keepsForRerun || isTooLong() || (reservation != null && reservation.id() == 0)) {
+      release();
+    }
+    keepsForRerun = false;
+    waitedNanos = 0;
+  }
+
+  /** Reserves for the next attempt if the losses so far call for it, and says how that starts. */
+  Tx.Start prepareRetry(Deadline deadline) {
+    asked = reservesAhead && !isTooLong();
+    if (asked && reservation == null) {
+      reserveNeeds(deadline);
+    }
+    hotReadNanos = now();
+    return reservation == null ? Tx.Start.FRESH : Tx.Start.RESERVED;
+  }
+
+  void release() {
+    if (reservation != null) {
+      reservation.release();
+      reservation = null;
+    }
+  }
+
+  private void learnFrom(Tx tx) {
+    tx.conflicts.forEach(newer -> contested.add(newer.id()));
+    contested.addAll(tx.hotReads);
+    read.addAll(contested);
+    written.addAll(tx.writes.ids().without(tx.created));
+    writesHotObject |= tx.writesHotObject();
+    bodyNanos = tx.wasInterrupted() ? Math.max(bodyNanos, tx.computeNanos()) : tx.computeNanos();
+    // Under a reservation, waits for the cluster count too: they may be why it ran out.
+    holdNanos = tx.ranReserved() ? now() - tx.beganNanos : bodyNanos + hotUsage.commitNanos(false);
+    if (tx.ranReserved() || (isLong() && tx.reads.pageCount() <= MODEST_PAGES)) {
+      read.addAll(tx.reads.without(tx.created));
+    }
+  }
+
+  private boolean isLong() {
+    return bodyNanos > SHORT_BODY_NANOS;
+  }
+
+  /** A body that would hold up the writers of something contested gives way to them. */
+  private void reserveNeeds(Deadline deadline) {
+    release();
+    long hold = millis(holdNanos);
+    long longest = millis(holdNanos + (writesHotObject ? hotUsage.commitNanos(true) : 0));
+    boolean givesWay = contested.without(written).pageCount() > 0;
+    await(
+        new Reservation.Terms(
+            read.without(written),
+            written.toSet(),
+            givesWay ? hold : 0,
+            Math.max(SLACK * longest, SHORTEST_LIMIT_MILLIS),
+            false),
+        contested.toSet(),
+        deadline);
+    if (reservation == null) {
+      shared.fetcher.refresh(cache, 0, false, deadline);
+    }
+  }
+
+  private void await(Reservation.Terms terms, ObjectSet wanted, Deadline deadline) {
+    reservation =
+        visit.<@Nullable Reservation>awaitReservation(
+            () -> Reservation.await(shared, cache, terms, wanted, deadline));
+  }
+
+  private long now() {
+    return shared.session.platform.nanoTime();
+  }
+
+  private static long millis(long nanos) {
+    return TimeUnit.NANOSECONDS.toMillis(nanos) + 1;
+  }
+}

@@ -1,0 +1,310 @@
+package dev.keelson.server.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.support.ManualHost;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ReservationsTest {
+  private static final long PLAN = 128;
+  private static final long KEEL = 129;
+  private static final long NO_LIMIT = 10_000;
+  private static final long[] NONE = {};
+
+  private final ManualHost host = new ManualHost();
+  private final Reservations reservations = new Reservations(host.context(Tuning.forHeap(1 << 26)));
+  private final List<Long> granted = new ArrayList<>();
+  private final List<Long> committed = new ArrayList<>();
+
+  @Test
+  void allWaitingWritersGoBeforeTheNextReaders() {
+    read(1, PLAN);
+    write(2, PLAN);
+    read(3, PLAN);
+    write(4, PLAN);
+    read(5, PLAN);
+    release(1);
+    commit(2, PLAN);
+    assertThat(granted).containsExactly(1L, 2L, 4L);
+    commit(4, PLAN);
+    assertThat(granted).containsExactly(1L, 2L, 4L, 3L, 5L);
+  }
+
+  @Test
+  void aWriterRunsBesideReadersAndItsCommitWaitsForThem() {
+    read(1, PLAN);
+    read(2, PLAN);
+    write(3, PLAN);
+    write(4, PLAN);
+    assertThat(granted).containsExactly(1L, 2L, 3L);
+    commit(3, PLAN);
+    commit(1, KEEL);
+    assertThat(granted).containsExactly(1L, 2L, 3L);
+    commit(2, KEEL);
+    assertThat(committed).containsExactly(1L, 2L, 3L);
+    assertThat(granted).endsWith(4L);
+  }
+
+  @Test
+  void aWaitingCommitKeepsWhatItReserved() {
+    read(1, PLAN);
+    reserve(2, ObjectSet.of(KEEL), ObjectSet.of(PLAN), 0, NO_LIMIT);
+    commit(2, PLAN);
+    commit(0, KEEL);
+    assertThat(committed).isEmpty();
+    release(1);
+    assertThat(committed).containsExactly(2L, 0L);
+  }
+
+  @Test
+  void holdersThatWriteEachOthersObjectsDoNotDeadlock() {
+    write(1, PLAN);
+    write(2, KEEL);
+    commit(2, PLAN, KEEL);
+    assertThat(committed).isEmpty();
+    commit(1, PLAN, KEEL);
+    assertThat(committed).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aReaderPastItsLimitHoldsUpNoWriter() {
+    reserve(1, ObjectSet.of(PLAN), ObjectSet.EMPTY, 10, 15);
+    write(2, PLAN);
+    commit(2, PLAN);
+    pass(14_999);
+    assertThat(committed).isEmpty();
+    pass(1);
+    assertThat(committed).containsExactly(2L);
+  }
+
+  @Test
+  void aWriterPastItsLimitHoldsUpNoOther() {
+    reserve(1, ObjectSet.EMPTY, ObjectSet.of(PLAN), 0, 100);
+    write(2, PLAN);
+    pass(100_000);
+    assertThat(granted).containsExactly(1L, 2L);
+    commit(1, PLAN);
+    assertThat(committed).isEmpty();
+  }
+
+  @Test
+  void shortReadersGoBesideLongOnesUntilThoseAreNearlyDone() {
+    reserve(1, ObjectSet.of(PLAN), ObjectSet.EMPTY, 500, 750);
+    write(2, PLAN);
+    commit(2, PLAN);
+    pass(400_000);
+    read(3, PLAN);
+    reserve(4, ObjectSet.of(PLAN), ObjectSet.EMPTY, 500, 750);
+    pass(70_000);
+    read(5, PLAN);
+    assertThat(granted).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void aLongReaderDoesNotJoinShortOnesAheadOfWriters() {
+    write(1, PLAN);
+    read(2, PLAN);
+    reserve(3, ObjectSet.of(PLAN), ObjectSet.EMPTY, 500, 750);
+    pass(30_000);
+    write(4, PLAN);
+    commit(1, PLAN);
+    assertThat(granted).containsExactly(1L, 2L, 4L);
+  }
+
+  @Test
+  void aReaderThatWaitsForAnotherHoldsUpNoWriter() {
+    reserve(1, ObjectSet.EMPTY, ObjectSet.of(KEEL), 20, NO_LIMIT);
+    reserve(2, ObjectSet.of(PLAN), ObjectSet.of(KEEL), 20, NO_LIMIT);
+    pass(900_000);
+    write(3, PLAN);
+    assertThat(granted).containsExactly(1L, 3L);
+    release(1);
+    release(3);
+    assertThat(granted).containsExactly(1L, 3L, 2L);
+  }
+
+  @Test
+  void aReaderThatCannotGoYetIsPassedOnlySoOften() {
+    reserve(1, ObjectSet.EMPTY, ObjectSet.of(KEEL), 20, NO_LIMIT);
+    reserve(2, ObjectSet.EMPTY, ObjectSet.of(KEEL, PLAN), 20, NO_LIMIT);
+    for (long passer = 101; passer <= 132; passer++) {
+      read(passer, PLAN);
+      release(passer);
+    }
+    read(133, PLAN);
+    assertThat(granted).endsWith(132L);
+    release(1);
+    release(2);
+    assertThat(granted).endsWith(2L, 133L);
+  }
+
+  @Test
+  void writersThatNeverLetUpGiveWayToAllWaitingReadersAtOnce() {
+    write(100, PLAN);
+    read(1, PLAN);
+    host.now += 10_000;
+    read(2, PLAN);
+    for (long writer = 100; granted.getLast() == writer && !granted.contains(1L); writer++) {
+      host.now += 6_000;
+      write(writer + 1, PLAN);
+      release(writer);
+    }
+    assertThat(granted).containsExactly(100L, 101L, 1L, 2L, 102L);
+  }
+
+  @Test
+  void neighboursOnAPageDoNotWaitForEachOther() {
+    write(1, PLAN);
+    write(2, KEEL);
+    assertThat(granted).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aSilentHolderLapsesAndOneThatRenewsDoesAfterTenSeconds() {
+    read(1, PLAN);
+    reserve(2, ObjectSet.of(KEEL), ObjectSet.EMPTY, 20, Long.MAX_VALUE);
+    for (long id : new long[] {PLAN, KEEL}) {
+      reservations.admitCommit("bob", 0, new long[] {id}, NONE, _ -> committed.add(host.now));
+    }
+    for (; host.now < 11_000_000; host.now += 250_000) {
+      reservations.renew("ann", 2);
+      reservations.renew("bob", 1);
+      reservations.sweep();
+      reservations.step();
+    }
+    assertThat(committed).containsExactly(1_250_000L, 10_000_000L);
+  }
+
+  @Test
+  void onlyItsOwnerEndsAReservation() {
+    write(1, PLAN);
+    reservations.release("bob", 1);
+    assertThat(reservations.admitCommit("bob", 1, NONE, new long[] {PLAN}, _ -> {})).isFalse();
+  }
+
+  @Test
+  void noCommitWritesWhatAnotherHoldsAndAllGetThrough() {
+    for (int seed = 0; seed < 500; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      Map<Long, Request.Reserve> holding = new HashMap<>();
+      List<Long> running = new ArrayList<>();
+      int[] done = {0};
+      for (long next = 1; next <= 60 || !running.isEmpty(); ) {
+        if (next <= 60 && (running.isEmpty() || random.nextBoolean())) {
+          host.now += random.nextInt(20_000);
+          Request.Reserve request =
+              request(
+                  next++, someOf(random, 3), someOf(random, 2), 15L * random.nextInt(4), NO_LIMIT);
+          reservations.reserve(
+              "ann",
+              1,
+              request,
+              ok -> {
+                assertThat(ok).isTrue();
+                running.add(request.reservation());
+                holding.put(request.reservation(), request);
+              });
+        } else {
+          long id = running.remove(random.nextInt(running.size()));
+          LongStream.Builder ids = LongStream.builder();
+          Objects.requireNonNull(holding.remove(id)).exclusive().forEach(ids);
+          someOf(random, 2).forEach(ids);
+          long[] writes = ids.build().toArray();
+          Reservations.Waiter check =
+              ok -> {
+                done[0] += ok ? 1 : 0;
+                for (long object : writes) {
+                  assertThat(holding.values())
+                      .noneMatch(
+                          other ->
+                              other.shared().contains(object)
+                                  || other.exclusive().contains(object));
+                }
+              };
+          if (reservations.admitCommit("ann", id, writes, NONE, check)) {
+            check.onOutcome(true);
+          }
+        }
+        reservations.step();
+      }
+      assertThat(done[0]).as("commits with seed %d", seed).isEqualTo(60);
+    }
+  }
+
+  private static ObjectSet someOf(SplittableRandom random, int bound) {
+    return ObjectSet.of(random.longs(random.nextInt(bound), 4, 10).map(n -> n * 32).toArray());
+  }
+
+  @Test
+  void aReservationEndsWithItsGateway() {
+    write(1, PLAN);
+    reservations.reserve(
+        "bob",
+        2,
+        request(2, ObjectSet.EMPTY, ObjectSet.of(PLAN), 0, NO_LIMIT),
+        ok -> granted.add(ok ? 2L : -1L));
+    reservations.onGatewayLost(3);
+    reservations.step();
+    assertThat(granted).containsExactly(1L);
+    reservations.onGatewayLost(1);
+    reservations.step();
+    assertThat(granted).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aWaitingCommitIsRefusedWhenItsGatewayGivesUp() {
+    read(1, PLAN);
+    write(2, PLAN);
+    commit(2, PLAN);
+    release(2);
+    release(1);
+    assertThat(committed).containsExactly(-1L);
+  }
+
+  private void read(long reservation, long id) {
+    reserve(reservation, ObjectSet.of(id), ObjectSet.EMPTY, 20, NO_LIMIT);
+  }
+
+  private void write(long reservation, long id) {
+    reserve(reservation, ObjectSet.EMPTY, ObjectSet.of(id), 0, NO_LIMIT);
+  }
+
+  private void reserve(long id, ObjectSet shared, ObjectSet exclusive, long hold, long limit) {
+    reservations.reserve(
+        "ann", 1, request(id, shared, exclusive, hold, limit), ok -> granted.add(ok ? id : -1));
+    reservations.step();
+  }
+
+  private static Request.Reserve request(
+      long id, ObjectSet shared, ObjectSet exclusive, long hold, long limit) {
+    return new Request.Reserve(id, shared, exclusive, hold, limit, List.of(), false);
+  }
+
+  private void commit(long reservation, long... written) {
+    if (reservations.admitCommit(
+        "ann", reservation, written, NONE, ok -> committed.add(ok ? reservation : -1))) {
+      committed.add(reservation);
+    }
+    reservations.step();
+  }
+
+  private void release(long reservation) {
+    reservations.release("ann", reservation);
+    reservations.step();
+  }
+
+  private void pass(long micros) {
+    host.now += micros;
+    reservations.step();
+  }
+}
