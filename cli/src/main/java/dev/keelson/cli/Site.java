@@ -1,6 +1,7 @@
 package dev.keelson.cli;
 
 import dev.keelson.server.node.NodeConfig;
+import dev.keelson.server.node.disk.HistoryLimits;
 import dev.keelson.server.node.net.Addresses;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -51,6 +52,7 @@ record Site(String address, String zone) {
         data,
         null,
         NodeConfig.NO_DISK_LIMIT,
-        database);
+        database,
+        HistoryLimits.DEFAULT);
   }
 }

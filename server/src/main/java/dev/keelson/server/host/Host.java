@@ -13,6 +13,11 @@ public interface Host {
   /** Monotonic time. It decides when to stop waiting, never what is right. Any agent may ask. */
   long nowMicros();
 
+  /** The time since 1970. It dates commits and ages the history, and may jump. */
+  default long wallMillis() {
+    return 1 + nowMicros() / 1000;
+  }
+
   RandomGenerator random();
 
   /** A mailbox for one sender. The receiver runs as part of the agent with this number. */
@@ -52,6 +57,10 @@ public interface Host {
    * Runs slow work, such as a read of the store, on another thread, then its sequel on the logic's.
    */
   <T> void read(Supplier<T> work, Consumer<T> then);
+
+  default HistoryStore history() {
+    return HistoryStore.NONE;
+  }
 
   /** Whether so little disk is left that new writes must be refused. */
   boolean diskIsFull();

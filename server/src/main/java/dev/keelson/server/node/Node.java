@@ -157,7 +157,7 @@ public final class Node implements AutoCloseable {
 
   private static Disk.Settings folderOf(NodeConfig config) {
     return new Disk.Settings(
-        config.data(), config.node(), config.database(), config.diskLimitBytes());
+        config.data(), config.node(), config.database(), config.diskLimitBytes(), config.history());
   }
 
   private static Network.Settings portOf(NodeConfig config) {

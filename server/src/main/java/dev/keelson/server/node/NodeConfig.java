@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import dev.keelson.server.node.disk.HistoryLimits;
 import dev.keelson.server.node.net.Addresses;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,12 +34,23 @@ public record NodeConfig(
     Path data,
     @Nullable Path credentials,
     long diskLimitBytes,
-    long database) {
+    long database,
+    HistoryLimits history) {
   public static final String DEFAULT_LISTEN = "127.0.0.1:7400";
   public static final long NO_DISK_LIMIT = Long.MAX_VALUE;
 
+  private static final int MAX_HISTORY_DAYS = 36_500;
   private static final List<String> KEYS =
-      List.of("node", "listen", "advertise", "data", "credentials", "disk_limit_bytes", "database");
+      List.of(
+          "node",
+          "listen",
+          "advertise",
+          "data",
+          "credentials",
+          "disk_limit_bytes",
+          "database",
+          "history_days",
+          "history_disk_percent");
 
   public NodeConfig {
     if (node < 1) {
@@ -46,6 +58,12 @@ public record NodeConfig(
     }
     if (diskLimitBytes < 1) {
       throw mistake("disk_limit_bytes", "must be 1 or more");
+    }
+    if (history.days() < 0 || history.days() > MAX_HISTORY_DAYS) {
+      throw mistake("history_days", "must be from 0 to " + MAX_HISTORY_DAYS);
+    }
+    if (history.diskPercent() < 1 || history.diskPercent() > 90) {
+      throw mistake("history_disk_percent", "must be from 1 to 90");
     }
     checkAddress("listen", listen);
     checkAddress("advertise", advertise);
@@ -56,23 +74,28 @@ public record NodeConfig(
 
   /** A node without TLS or a disk limit, which advertises the address that it listens on. */
   public static NodeConfig of(int node, String listen, Path data) {
-    return new NodeConfig(node, listen, listen, data, null, NO_DISK_LIMIT, 0);
+    return new NodeConfig(
+        node, listen, listen, data, null, NO_DISK_LIMIT, 0, HistoryLimits.DEFAULT);
   }
 
   public NodeConfig withAdvertise(String advertise) {
-    return new NodeConfig(node, listen, advertise, data, credentials, diskLimitBytes, database);
+    return new NodeConfig(
+        node, listen, advertise, data, credentials, diskLimitBytes, database, history);
   }
 
   public NodeConfig withCredentials(@Nullable Path credentials) {
-    return new NodeConfig(node, listen, advertise, data, credentials, diskLimitBytes, database);
+    return new NodeConfig(
+        node, listen, advertise, data, credentials, diskLimitBytes, database, history);
   }
 
   public NodeConfig withDiskLimitBytes(long diskLimitBytes) {
-    return new NodeConfig(node, listen, advertise, data, credentials, diskLimitBytes, database);
+    return new NodeConfig(
+        node, listen, advertise, data, credentials, diskLimitBytes, database, history);
   }
 
   public NodeConfig withDatabase(long database) {
-    return new NodeConfig(node, listen, advertise, data, credentials, diskLimitBytes, database);
+    return new NodeConfig(
+        node, listen, advertise, data, credentials, diskLimitBytes, database, history);
   }
 
   /**
@@ -113,6 +136,9 @@ public record NodeConfig(
     if (database != 0) {
       table.put("database", HexFormat.of().toHexDigits(database));
     }
+    if (!history.equals(HistoryLimits.DEFAULT)) {
+      table.put("history_days", history.days()).put("history_disk_percent", history.diskPercent());
+    }
     try {
       return mapper.writeValueAsString(table);
     } catch (JacksonException e) {
@@ -143,7 +169,14 @@ public record NodeConfig(
         path(table, "data", file),
         table.has("credentials") ? path(table, "credentials", file) : null,
         table.has("disk_limit_bytes") ? number(table, "disk_limit_bytes") : NO_DISK_LIMIT,
-        table.has("database") ? identity(text(table, "database")) : 0);
+        table.has("database") ? identity(text(table, "database")) : 0,
+        new HistoryLimits(
+            smallNumber(table, "history_days", HistoryLimits.DEFAULT.days()),
+            smallNumber(table, "history_disk_percent", HistoryLimits.DEFAULT.diskPercent())));
+  }
+
+  private static int smallNumber(JsonNode table, String key, int otherwise) {
+    return table.has(key) ? Math.clamp(number(table, key), -1, Integer.MAX_VALUE) : otherwise;
   }
 
   private static JsonNode value(JsonNode table, String key) {

@@ -4,6 +4,7 @@ import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Agent;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.GatewayLogic;
+import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Host;
 import dev.keelson.server.host.Mailbox;
 import dev.keelson.server.host.NodeLogic;
@@ -89,6 +90,16 @@ final class RealHost implements Host, Closeable {
   @Override
   public long nowMicros() {
     return scheduler.clock().nowMicros();
+  }
+
+  @Override
+  public long wallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public HistoryStore history() {
+    return disk.history();
   }
 
   @Override

@@ -68,7 +68,12 @@ final class Generation {
   }
 
   void add(long id, long number, boolean deleted, byte[] value) {
-    int size = VALUE + value.length;
+    add(id, number, deleted, value, value.length);
+  }
+
+  /** Adds a version whose value is the start of an array. */
+  void add(long id, long number, boolean deleted, byte[] value, int length) {
+    int size = VALUE + length;
     byte[] chunk = chunks[chunks.length - 1];
     if (size > chunk.length - used) {
       bytes += chunk.length - used;
@@ -84,8 +89,8 @@ final class Generation {
       pages.add(Ids.page(id));
     }
     LONG.set(chunk, used + PREVIOUS, previous);
-    INT.set(chunk, used + LENGTH, deleted ? ObjectVisitor.DELETED : value.length);
-    System.arraycopy(value, 0, chunk, used + VALUE, value.length);
+    INT.set(chunk, used + LENGTH, deleted ? ObjectVisitor.DELETED : length);
+    System.arraycopy(value, 0, chunk, used + VALUE, length);
     used += size;
     bytes += size;
   }
@@ -131,6 +136,39 @@ final class Generation {
         }
       }
     }
+  }
+
+  /** Visits every version, by id and then newest first. Any thread may, once nothing is added. */
+  void forEachVersion(IntPredicate wantsShard, ObjectVisitor visitor) {
+    for (long page : pagesIn(0, Long.MAX_VALUE, Integer.MAX_VALUE)) {
+      if (wantsShard.test(Ids.shardOfPage(page)) && !forEachVersion(page, visitor)) {
+        return;
+      }
+    }
+  }
+
+  /** The same for one page. Returns whether the visitor would go on. */
+  boolean forEachVersion(long page, ObjectVisitor visitor) {
+    LongArrayList places = new LongArrayList();
+    for (long place = heads.get(page); place != NOWHERE; place = field(place, PREVIOUS)) {
+      places.add(place);
+    }
+    places.unstableSort(
+        (long a, long b) ->
+            field(a, 0) != field(b, 0)
+                ? Long.compare(field(a, 0), field(b, 0))
+                : Long.compare(field(b, NUMBER), field(a, NUMBER)));
+    for (int i = 0; i < places.size(); i++) {
+      long place = places.getLong(i);
+      if (!visit(chunks[(int) (place >>> 32)], (int) place, visitor)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private long field(long place, int offset) {
+    return (long) LONG.get(chunks[(int) (place >>> 32)], (int) place + offset);
   }
 
   private static boolean visit(byte[] chunk, int at, ObjectVisitor visitor) {

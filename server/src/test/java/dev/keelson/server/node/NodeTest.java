@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.Host;
+import dev.keelson.server.node.disk.HistoryLimits;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.WalRecord;
 import java.io.IOException;
@@ -165,7 +166,15 @@ class NodeTest {
   @Test
   void offLoopbackANodeNeedsCredentials() {
     NodeConfig open =
-        new NodeConfig(1, "0.0.0.0:7400", config.listen(), config.data(), null, 1 << 30, 0);
+        new NodeConfig(
+            1,
+            "0.0.0.0:7400",
+            config.listen(),
+            config.data(),
+            null,
+            1 << 30,
+            0,
+            HistoryLimits.DEFAULT);
     assertRefused(open, "`credentials` must be set");
     assertThat(config.data()).doesNotExist();
   }

@@ -6,6 +6,7 @@ import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.core.Genesis;
+import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Topology;
@@ -21,6 +22,12 @@ public final class Cluster {
   public static final long PATIENCE_MICROS = 90 * World.SECONDS;
 
   private static final int FIRST_WORKSTATION = 100;
+
+  /** The time of day at which a simulation starts. */
+  public static final long START_MILLIS = 1_800_000_000_000L;
+
+  private HistoryStore.Budget historyBudget =
+      new HistoryStore.Budget(Long.MAX_VALUE, Long.MAX_VALUE, 0, 1L << 30);
 
   private final World world;
   private final Network network;
@@ -159,5 +166,14 @@ public final class Cluster {
     public void onAnswer(Connection connection, Request request, Answer answer) {
       taps.forEach(each -> each.onAnswer(connection, request, answer));
     }
+  }
+
+  public HistoryStore.Budget historyBudget() {
+    return historyBudget;
+  }
+
+  /** Limits each node's history from now on. At first there is no limit. */
+  public void limitHistory(long keepMillis, long shareBytes) {
+    historyBudget = new HistoryStore.Budget(keepMillis, shareBytes, 0, historyBudget.spareBytes());
   }
 }

@@ -23,6 +23,13 @@ public final class Disk {
   private final List<byte[]> log = new ArrayList<>();
   private int syncedRecords;
 
+  final Map<Long, byte[]> historyFiles = new TreeMap<>();
+
+  /** The old pictures that the last checkpoint recorded, and those that the next one will. */
+  private Map<Long, NavigableMap<Long, Version>> recordedPictures = Map.of();
+
+  private final Map<Long, Picture> keptPictures = new TreeMap<>();
+
   /** A disk with nothing on it. */
   public Disk() {}
 
@@ -31,6 +38,11 @@ public final class Disk {
     Disk left = new Disk();
     left.state = state;
     left.objects = objects;
+    left.historyFiles.putAll(historyFiles);
+    left.recordedPictures = new TreeMap<>(recordedPictures);
+    if (!keptPictures.isEmpty() && world.chance(0.5)) {
+      left.recordedPictures.keySet().removeIf(name -> !isKept(name));
+    }
     left.syncedRecords =
         world.chance(0.5) ? syncedRecords : world.random().nextInt(syncedRecords, log.size() + 1);
     left.log.addAll(log.subList(0, left.syncedRecords));
@@ -51,6 +63,20 @@ public final class Disk {
 
   StoredObjects picture(boolean warm) {
     return new Picture(objects, warm);
+  }
+
+  Map<Long, StoredObjects> recoverPictures() {
+    keptPictures.clear();
+    recordedPictures.forEach((name, old) -> keptPictures.put(name, new Picture(old, false)));
+    return new TreeMap<>(keptPictures);
+  }
+
+  void keep(long name, StoredObjects picture) {
+    keptPictures.put(name, (Picture) picture);
+  }
+
+  private boolean isKept(long name) {
+    return !(keptPictures.get(name) instanceof Picture picture && picture.released);
   }
 
   int records() {
@@ -95,6 +121,9 @@ public final class Disk {
               return true;
             });
     state = checkpoint.state().get();
+    keptPictures.values().removeIf(picture -> picture.released);
+    recordedPictures = new TreeMap<>();
+    keptPictures.forEach((name, picture) -> recordedPictures.put(name, picture.objects));
     log.subList(0, cut).clear();
     syncedRecords -= cut;
   }

@@ -6,6 +6,7 @@ import dev.keelson.protocol.Request;
 import dev.keelson.server.core.NodeCore;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.ClientLink;
+import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Host;
 import dev.keelson.server.host.Mailbox;
 import dev.keelson.server.host.NodeLogic;
@@ -33,6 +34,7 @@ final class SimulatedHost implements Host {
   private final Cluster cluster;
   private final Machine machine;
   private final Disk disk;
+  private final HistoryStore history;
   private final RandomGenerator random;
   private final Set<Integer> knownNodes = new HashSet<>();
   private final List<SimulatedAgent> agents = new ArrayList<>();
@@ -48,6 +50,7 @@ final class SimulatedHost implements Host {
     this.cluster = cluster;
     this.machine = machine;
     this.disk = machine.disk();
+    this.history = new HistoryDisk(cluster, machine);
     this.random = world.random().split();
     this.program = new Program(world, cluster.network().conditions().drift());
     this.mailboxCapacity = random.nextBoolean() ? Mailbox.CAPACITY : random.nextInt(4, 64);
@@ -145,6 +148,16 @@ final class SimulatedHost implements Host {
   @Override
   public long nowMicros() {
     return program.nowMicros();
+  }
+
+  @Override
+  public long wallMillis() {
+    return Cluster.START_MILLIS + world.nowMicros() / 1000;
+  }
+
+  @Override
+  public HistoryStore history() {
+    return history;
   }
 
   @Override

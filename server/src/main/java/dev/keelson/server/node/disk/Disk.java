@@ -3,6 +3,7 @@ package dev.keelson.server.node.disk;
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.DamagedBlockException;
+import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.wire.WalRecord;
@@ -37,7 +38,8 @@ public final class Disk implements Closeable {
    * @param database the identity that the folder must have if it has any, or 0
    * @param limitBytes the folder's size past which the disk counts as full
    */
-  public record Settings(Path folder, int node, long database, long limitBytes) {
+  public record Settings(
+      Path folder, int node, long database, long limitBytes, HistoryLimits history) {
     /** The log's preallocated files take a modest share of a small limit. */
     private WriteAheadLog.Layout layout() {
       int segmentBytes = Math.clamp(Long.highestOneBit(limitBytes / 32), 64 << 10, 16 << 20);
@@ -138,7 +140,10 @@ public final class Disk implements Closeable {
 
   /** Opens a stopped node's folder, whichever node that is, to read what it holds. */
   public static Disk openStopped(Path folder, Consumer<Throwable> halt) throws IOException {
-    return open(new Settings(folder, DataFolder.ownerOf(folder), 0, Long.MAX_VALUE), _ -> {}, halt);
+    return open(
+        new Settings(folder, DataFolder.ownerOf(folder), 0, Long.MAX_VALUE, HistoryLimits.DEFAULT),
+        _ -> {},
+        halt);
   }
 
   /** What the folder held when it was opened. Valid until the first checkpoint. */
@@ -173,6 +178,10 @@ public final class Disk implements Closeable {
       unsubmitted = null;
     }
     log.submit();
+  }
+
+  public HistoryStore history() {
+    return HistoryStore.NONE;
   }
 
   public boolean isFull() {

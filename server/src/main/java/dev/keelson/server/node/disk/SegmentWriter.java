@@ -1,16 +1,11 @@
 package dev.keelson.server.node.disk;
 
 import static dev.keelson.server.node.disk.Segment.BLOCK_BYTES;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.OpenOption;
-import java.nio.file.Path;
 
 /**
  * Writes batches durably at the end of the log.
@@ -24,11 +19,7 @@ final class SegmentWriter implements Closeable {
   private static final byte[] ZEROS = new byte[BLOCK_BYTES];
 
   /** Holds the file's bytes from {@link #bufferOffset}, a multiple of the block size. */
-  private final ByteBuffer buffer =
-      ByteBuffer.allocateDirect(BUFFER_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
-
-  /** Direct writes must be whole blocks of the file system too, and ZFS's are 128 KiB. */
-  private final boolean blocksAlign;
+  private final ByteBuffer buffer = DirectIo.buffer(BUFFER_BYTES);
 
   private long bufferOffset;
   private Segment segment;
@@ -38,8 +29,7 @@ final class SegmentWriter implements Closeable {
   SegmentWriter(Segment segment, LogPosition end) throws IOException {
     this.segment = segment;
     this.end = end;
-    blocksAlign = BLOCK_BYTES % Files.getFileStore(segment.file()).getBlockSize() == 0;
-    channel = open(segment.file());
+    channel = DirectIo.open(segment.file());
     bufferOffset = end.offset() & -BLOCK_BYTES;
     channel.read(buffer.limit(BLOCK_BYTES), bufferOffset);
     buffer.clear().position(end.offset() % BLOCK_BYTES);
@@ -51,7 +41,7 @@ final class SegmentWriter implements Closeable {
 
   void moveTo(Segment next) throws IOException {
     channel.close();
-    channel = open(next.file());
+    channel = DirectIo.open(next.file());
     segment = next;
     end = end.inNextSegment();
     bufferOffset = end.offset();
@@ -99,22 +89,5 @@ final class SegmentWriter implements Closeable {
     int whole = filled & -BLOCK_BYTES;
     buffer.limit(filled).position(whole).compact();
     bufferOffset += whole;
-  }
-
-  private FileChannel open(Path file) throws IOException {
-    if (!blocksAlign) {
-      return FileChannel.open(file, READ, WRITE);
-    }
-    try {
-      return FileChannel.open(file, READ, WRITE, direct());
-    } catch (IOException | ReflectiveOperationException | UnsupportedOperationException e) {
-      return FileChannel.open(file, READ, WRITE);
-    }
-  }
-
-  /** O_DIRECT, which only a module that a JDK may lack has a name for. */
-  private static OpenOption direct() throws ReflectiveOperationException {
-    return (OpenOption)
-        Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
   }
 }

@@ -17,6 +17,9 @@ final class StoreSnapshot implements StoredObjects {
   private final ObjectStore store;
   private volatile Manifest manifest;
 
+  /** What the history calls it, if it is to outlast restarts, or else -1. */
+  private volatile long name = -1;
+
   StoreSnapshot(Manifest manifest, ObjectStore store) {
     this.manifest = manifest;
     this.store = store;
@@ -24,6 +27,14 @@ final class StoreSnapshot implements StoredObjects {
 
   Manifest manifest() {
     return manifest;
+  }
+
+  long name() {
+    return name;
+  }
+
+  void keepAs(long name) {
+    this.name = name;
   }
 
   synchronized void onMerged(List<Merge> merges, List<List<Run>> made) {

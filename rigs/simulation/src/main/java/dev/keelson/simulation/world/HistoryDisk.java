@@ -1,0 +1,65 @@
+package dev.keelson.simulation.world;
+
+import dev.keelson.server.host.HistoryStore;
+import dev.keelson.server.host.StoredObjects;
+import java.io.ByteArrayOutputStream;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The history of one run of a node, on its {@link Disk}. */
+final class HistoryDisk implements HistoryStore {
+  private final Cluster cluster;
+  private final Machine machine;
+  private final Disk disk;
+
+  HistoryDisk(Cluster cluster, Machine machine) {
+    this.cluster = cluster;
+    this.machine = machine;
+    disk = machine.disk();
+  }
+
+  @Override
+  public Found recover() {
+    return new Found(Set.copyOf(disk.historyFiles.keySet()), disk.recoverPictures());
+  }
+
+  @Override
+  public Budget budget() {
+    Budget budget = cluster.historyBudget();
+    return machine.diskIsFull()
+        ? new Budget(budget.keepMillis(), budget.shareBytes(), 0, -budget.spareBytes())
+        : budget;
+  }
+
+  @Override
+  public void keep(long name, StoredObjects picture) {
+    disk.keep(name, picture);
+  }
+
+  @Override
+  public boolean write(long file, Consumer<Sink> contents) {
+    if (machine.diskIsFull()) {
+      return false;
+    }
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    contents.accept(bytes::write);
+    disk.historyFiles.put(file, bytes.toByteArray());
+    return true;
+  }
+
+  @Override
+  public boolean read(long file, long offset, byte[] into) {
+    if (!(disk.historyFiles.get(file) instanceof byte[] bytes)) {
+      throw new Violation("host", "a history file is read after it was deleted");
+    }
+    System.arraycopy(bytes, (int) offset, into, 0, into.length);
+    return true;
+  }
+
+  @Override
+  public void delete(long file) {
+    if (disk.historyFiles.remove(file) == null) {
+      throw new Violation("host", "a history file is deleted twice");
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package dev.keelson.server.host;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Where a node keeps its past: files that never change, and old pictures of the store. The logic
+ * names both, and lists them in its checkpoints. Either may be gone after a crash.
+ *
+ * <p>The defaults keep nothing, so that old versions last only as long as they are in memory.
+ */
+public interface HistoryStore {
+  HistoryStore NONE = new HistoryStore() {};
+
+  /**
+   * How much history there may be just now.
+   *
+   * @param keepMillis how long it is kept
+   * @param shareBytes the most that its files and pictures may take
+   * @param pictureBytes what the store holds only for old pictures
+   * @param spareBytes the room left before history must give way to new writes; may be negative
+   */
+  record Budget(long keepMillis, long shareBytes, long pictureBytes, long spareBytes) {}
+
+  /** What an earlier run left. The logic deletes or releases what it has no use for. */
+  record Found(Set<Long> files, Map<Long, StoredObjects> pictures) {}
+
+  /** Takes a file's bytes, in order. */
+  interface Sink {
+    void write(byte[] bytes, int offset, int length);
+  }
+
+  /** Asked once, at the start. */
+  default Found recover() {
+    return new Found(Set.of(), Map.of());
+  }
+
+  default Budget budget() {
+    return new Budget(0, 0, 0, 0);
+  }
+
+  /** Has a picture outlast restarts, from the next checkpoint until it is released. */
+  default void keep(long name, StoredObjects picture) {}
+
+  /** Writes a file durably, or returns false if there is no room. Waits, on any thread. */
+  default boolean write(long file, Consumer<Sink> contents) {
+    return false;
+  }
+
+  /** Fills the array, or returns false if those bytes cannot be read. Waits, on any thread. */
+  default boolean read(long file, long offset, byte[] into) {
+    return false;
+  }
+
+  /** No read of the file is running or will follow. Never waits. */
+  default void delete(long file) {}
+}

@@ -1,0 +1,10 @@
+package dev.keelson.server.shard.past;
+
+/** A history file cannot be read. The node gives it up, and fetches its versions from a peer. */
+public final class DamagedHistoryException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  DamagedHistoryException(long file, long offset) {
+    super("History file %016x is damaged at byte %d".formatted(file, offset));
+  }
+}

@@ -1,0 +1,34 @@
+package dev.keelson.server.shard.past;
+
+import dev.keelson.server.host.ObjectVisitor;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/** Reads several history files as one. */
+public final class MergedFiles {
+  private MergedFiles() {}
+
+  /** Visits each version once, in the files' order, from an object's newest up to a number. */
+  public static void scan(List<HistoryFile> files, long id, long number, ObjectVisitor visitor) {
+    PriorityQueue<HistoryCursor> cursors =
+        new PriorityQueue<>((a, b) -> HistoryFile.compare(a.id(), a.number(), b.id(), b.number()));
+    for (HistoryFile file : files) {
+      HistoryCursor cursor = new HistoryCursor(file);
+      if (cursor.seek(id, number)) {
+        cursors.add(cursor);
+      }
+    }
+    long lastId = -1;
+    long lastNumber = 0;
+    while (cursors.poll() instanceof HistoryCursor cursor) {
+      if ((cursor.id() != lastId || cursor.number() != lastNumber) && !cursor.visit(visitor)) {
+        return;
+      }
+      lastId = cursor.id();
+      lastNumber = cursor.number();
+      if (cursor.next()) {
+        cursors.add(cursor);
+      }
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package dev.keelson.server.shard.past;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.host.StoredObjects;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The store as it was at one commit, for reading on any thread.
+ *
+ * <p>A later picture lists every id, since deleted ids are kept, and most of its objects have not
+ * changed since. Only the others are looked for in the files, and then in an earlier picture.
+ *
+ * @param files in the order in which they are searched. The first version found that is not after
+ *     the snapshot is the right one.
+ */
+public record PastObjects(
+    long snapshot, StoredObjects later, List<HistoryFile> files, StoredObjects earlier)
+    implements StoredObjects {
+  @Override
+  public void scan(long fromId, long toId, ObjectVisitor visitor) {
+    later.scan(fromId, toId, rewinding(visitor));
+  }
+
+  @Override
+  public void scanNewer(long fromId, long toId, long since, ObjectVisitor visitor) {
+    later.scanNewer(fromId, toId, since, rewinding(visitor));
+  }
+
+  /** Its parts belong to the history. */
+  @Override
+  public void release() {}
+
+  public Finder finder() {
+    return new Finder(this);
+  }
+
+  private ObjectVisitor rewinding(ObjectVisitor visitor) {
+    Finder finder = finder();
+    return (id, number, bytes, offset, length) ->
+        number <= snapshot
+            ? visitor.visit(id, number, bytes, offset, length)
+            : finder.visit(id, visitor);
+  }
+
+  /** Finds objects that have changed since the snapshot, in ascending order of id. */
+  public static final class Finder {
+    private record Copy(long number, byte @Nullable [] value, int length) {}
+
+    private final PastObjects past;
+    private final @Nullable HistoryCursor[] cursors;
+
+    // What is left of one page of the earlier picture, without its large values.
+    private final @Nullable Copy[] bySlot = new Copy[Ids.SLOTS];
+    private long page = -1;
+
+    private Finder(PastObjects past) {
+      this.past = past;
+      cursors = new HistoryCursor[past.files.size()];
+    }
+
+    /** Visits the object's version at the snapshot, if it had one. Returns whether to go on. */
+    public boolean visit(long id, ObjectVisitor visitor) {
+      for (int i = 0; i < cursors.length; i++) {
+        if (past.files.get(i).mayHold(id, id + 1, 0, past.snapshot)) {
+          HistoryCursor cursor = cursors[i];
+          if (cursor == null) {
+            cursor = new HistoryCursor(past.files.get(i));
+            cursors[i] = cursor;
+          }
+          if (cursor.seek(id, past.snapshot) && cursor.id() == id) {
+            return cursor.visit(visitor);
+          }
+        }
+      }
+      return visitEarlier(id, visitor);
+    }
+
+    private boolean visitEarlier(long id, ObjectVisitor visitor) {
+      if (Ids.page(id) != page) {
+        page = Ids.page(id);
+        Arrays.fill(bySlot, null);
+        past.earlier.scan(id, Ids.of(page + 1, 0), this::remember);
+      }
+      if (!(bySlot[Ids.slot(id)] instanceof Copy copy) || copy.number > past.snapshot) {
+        return true;
+      } else if (copy.value != null) {
+        return visitor.visit(id, copy.number, copy.value, 0, copy.length);
+      }
+      boolean[] more = {true};
+      past.earlier.scan(
+          id,
+          id + 1,
+          (_, number, bytes, offset, length) -> {
+            more[0] = visitor.visit(id, number, bytes, offset, length);
+            return false;
+          });
+      return more[0];
+    }
+
+    private boolean remember(long id, long number, byte[] bytes, int offset, int length) {
+      byte[] value =
+          length > Limits.SMALL_OBJECT_BYTES
+              ? null
+              : Arrays.copyOfRange(bytes, offset, offset + Math.max(0, length));
+      bySlot[Ids.slot(id)] = new Copy(number, value, length);
+      return true;
+    }
+  }
+}
