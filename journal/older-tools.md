@@ -34,10 +34,10 @@ The first guess was that an unchanged element is always certain. It is not:
 - Evenly spaced points that move one step equal their neighbours. So if some elements changed, an equal one that changed its position is refused.
 - Symmetric points that are mirrored equal the same points reversed. So records of numbers alone count as reordered only if the tool passes on the
   instances that it read. Records with text are exempt, or a tool that rebuilds its list from its own model could never sort it.
-- A removal is certain only if nothing of that type appears elsewhere in the object, and no equal record appears in another object of the transaction.
+- A removal is certain only if nothing of that type appears elsewhere in the object, nor in another object of the transaction unless its key differs.
 
 What remains cannot be seen from the library. An edit that yields exactly the value of a plain removal, insertion or no change is taken for that, and
-the property test skips those. A record that is moved to another object and also edited, or moved across two transactions, is a removal and a new record.
+the property test skips those. A record that is moved across two transactions is a removal and a new record.
 
 ## Overwrite
 

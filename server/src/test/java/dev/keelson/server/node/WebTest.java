@@ -104,7 +104,7 @@ class WebTest {
         .contains("<title>Keelson node 1</title>", "<li>Node 1 is copying shard 1.</li>")
         .contains(
             "class=\"badge bad\"", "Unavailable: ", "<li>Node 2 at " + absent + " does not answer")
-        .contains("<td>down, draining</td>", "<td>3.0 GiB</td>")
+        .contains("<td>voter</td><td>down, draining</td>", "<td>3.0 GiB</td>")
         .contains("<output>1,200</output>", "<output>2.50 ms</output>")
         .contains("<td>&lt;img src=x&gt; \"O'Hara\" &amp; Åse</td>")
         .doesNotContain("<img");
