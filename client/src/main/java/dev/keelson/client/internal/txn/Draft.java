@@ -35,12 +35,12 @@ final class Draft extends Tx {
       restOn(id);
     }
     if (need != Need.VERSION) {
-      at.pointAt(unsaved.at(UNCOMMITTED));
+      at.pointAt(unsaved.state().at(UNCOMMITTED));
     } else if (unsaved.created()) {
-      at.pointAt(unsaved.at(0));
+      at.pointAt(unsaved.state().at(0));
     } else {
       super.locate(id, need);
-      at.pointAt(unsaved.at(at.number));
+      at.pointAt(unsaved.state().at(at.number));
     }
   }
 

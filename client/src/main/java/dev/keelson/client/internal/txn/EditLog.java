@@ -32,14 +32,7 @@ final class EditLog {
       RecordedEdit edit,
       int position,
       Write.Kind kind,
-      byte[] value,
-      boolean created,
-      @Nullable Unsaved previous) {
-    Copy at(long number) {
-      boolean exists = kind != Write.Kind.DELETE;
-      return Copy.of(number, exists, exists ? value : null);
-    }
-  }
+      byte[] value, OverlayView.Written state, boolean created, @Nullable Unsaved previous) {}
 
   /** The history in which the edits were made. */
   final Cache cache;
@@ -79,7 +72,7 @@ final class EditLog {
       while (unsaved != null && unsaved.position >= size) {
         unsaved = unsaved.previous;
       }
-      return unsaved == null ? null : unsaved.at(BaseView.UNCOMMITTED);
+      return unsaved == null ? null : unsaved.state;
     };
   }
 
@@ -94,8 +87,9 @@ final class EditLog {
       Write.Kind kind =
           previous != null && write.kind() == Write.Kind.BLIND ? previous.kind : write.kind();
       boolean created = previous == null ? edit.created.contains(write.id()) : previous.created;
-      latest.put(
-          write.id(), new Unsaved(edit, edits.size(), kind, write.value(), created, previous));
+      var state = new OverlayView.Written(kind == Write.Kind.DELETE ? null : write.value());
+latest.put(
+          write.id(), new Unsaved(edit, edits.size(), kind, write.value(), state, created, previous));
     }
     synchronized (this) {
       edits.add(edit);

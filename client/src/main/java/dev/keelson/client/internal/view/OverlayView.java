@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.view;
 
+import dev.keelson.client.Decoder;
 import dev.keelson.client.internal.cache.Copy;
 import java.util.Arrays;
 import java.util.List;
@@ -9,9 +10,21 @@ import org.jspecify.annotations.Nullable;
 public final class OverlayView extends BaseView {
   /** The uncommitted writes. */
   public interface Overlay {
-    /** An object's state, at the number {@link #UNCOMMITTED}, or null if it is not written. */
-    @Nullable Copy find(long id);
-  }
+    /** An object's state, or null if it is not written. */
+@Nullable Written find(long id); }
+
+/** One uncommitted state of an object. It keeps what it was last decoded to, for all views. */
+public static final class Written {
+private record Decoded(Decoder<?> decoder, Object value) {}
+
+private final byte @Nullable [] value;
+private volatile @Nullable Decoded decoded;
+
+/** The value is null for a deletion. */
+public Written(byte @Nullable [] value) { this.value = value; }
+
+public Copy at(long number) { return Copy.of(number, value != null, value); }
+}
 
   private final BaseView below;
   private final Overlay overlay;
@@ -25,9 +38,9 @@ public final class OverlayView extends BaseView {
 
   @Override
   public void locate(long id, Need need) {
-    Copy written = need == Need.VERSION ? null : overlay.find(id);
+    Written written = need == Need.VERSION ? null : overlay.find(id);
     if (written != null) {
-      at.pointAt(written);
+      at.pointAt(written.at(UNCOMMITTED));
       return;
     }
     try (var guard = below.viewLock.acquire()) {
@@ -41,7 +54,13 @@ public final class OverlayView extends BaseView {
   }
 
   @Override
-  public List<byte @Nullable []> getMany(long... ids) {
+  @Nullable Object decodedUncommitted(long id, Decoder<?> decoder) { Written written = overlay.find(id); Written.Decoded kept = written == null ? null : written.decoded; return kept != null && kept.decoder.equals(decoder) ? kept.value : null; }
+
+@Override
+void keepUncommitted(long id, Decoder<?> decoder, Object value) { if (overlay.find(id) instanceof Written written) { written.decoded = new Written.Decoded(decoder, value); } }
+
+@Override
+public List<byte @Nullable []> getMany(long... ids) {
     prefetch(ids);
     return super.getMany(ids);
   }
