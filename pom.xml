@@ -27,6 +27,8 @@
     <!-- The oldest Java that applications may use. -->
     <workstation.release>21</workstation.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- Tests use the class path, as the command does. -->
+    <surefire.useModulePath>false</surefire.useModulePath>
     <!-- Messages are records that carry arrays, which nothing compares or hashes. A type pattern
          serves as a null check that names its value. -->
     <errorprone.options>-Xep:ArrayRecordComponent:OFF -Xep:BadInstanceof:OFF</errorprone.options>
@@ -120,6 +122,14 @@
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
         <version>3.16.0</version>
+        <executions>
+          <execution>
+            <id>default-testCompile</id>
+            <configuration>
+              <useModulePath>false</useModulePath>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

@@ -3,18 +3,23 @@ package dev.keelson.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The client and typed objects work on a real Java 21, over TLS. {@code .ci/run} installs one. */
 class Java21Test {
   @TempDir Path folder;
 
-  @Test
-  void aProgramOnJava21UsesTheCluster() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aProgramOnJava21UsesTheCluster(boolean asModules) throws Exception {
     String home = System.getenv("JAVA_21_HOME");
     assumeTrue(home != null, "Set JAVA_21_HOME to a JDK 21");
     Path output = folder.resolve("output");
@@ -23,8 +28,9 @@ class Java21Test {
       Process process =
           new ProcessBuilder(
                   Path.of(home, "bin", "java").toString(),
-                  "-cp",
-                  System.getProperty("java.class.path"),
+                  asModules ? "--module-path" : "--class-path",
+                  clientLibraries(),
+                  asModules ? "--add-modules=keelson.objects" : "-ea",
                   "src/test/resources/OnJava21.java",
                   cluster.addresses().getFirst(),
                   String.valueOf(cluster.credentials()),
@@ -46,5 +52,12 @@ class Java21Test {
               "cache file 50");
       assertThat(process.exitValue()).isZero();
     }
+  }
+
+  private static String clientLibraries() {
+    return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+        .filter(
+            entry -> entry.matches(".*(jackson|jspecify|(protocol|client|objects).target)[^:;]*"))
+        .collect(Collectors.joining(File.pathSeparator));
   }
 }

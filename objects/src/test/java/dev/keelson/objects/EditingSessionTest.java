@@ -236,10 +236,16 @@ class EditingSessionTest {
   }
 
   @Test
-  void anEditedValueIsDecodedOnceForAllDisplays() { widen(x, 10); Pipe first = session.read(view -> view.get(x)); assertThat(session.<Pipe>read(view -> view.get(x))).isSameAs(first); widen(x, 10); assertThat(shown()).containsExactly(21, 2, 3); }
+  void anEditedValueIsDecodedOnceForAllDisplays() {
+    widen(x, 10);
+    Pipe first = session.read(view -> view.get(x));
+    assertThat(session.<Pipe>read(view -> view.get(x))).isSameAs(first);
+    widen(x, 10);
+    assertThat(shown()).containsExactly(21, 2, 3);
+  }
 
-@Test
-void aDisplayKeepsTheEditsThatItBeganWith() {
+  @Test
+  void aDisplayKeepsTheEditsThatItBeganWith() {
     widen(x, 10);
     ObjectView display = session.offline();
     widen(x, 10);

@@ -174,7 +174,9 @@ final class Codecs {
         Arrays.stream(components).map(c -> of(c.getAnnotatedType())).toArray(Form[]::new);
     String layout =
         Arrays.stream(forms).map(Form::layout).collect(Collectors.joining(" ", "(", ")"));
-    MethodHandles.Lookup lookup = MethodHandles.publicLookup();
+    // The record's module may export it to this one alone.
+    Codecs.class.getModule().addReads(type.getModule());
+    MethodHandles.Lookup lookup = MethodHandles.lookup();
     try {
       // One method handle for each direction, which the JIT compiles into straight-line code.
       MethodHandle write =

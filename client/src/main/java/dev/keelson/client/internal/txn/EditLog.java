@@ -3,9 +3,7 @@ package dev.keelson.client.internal.txn;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.internal.cache.Cache;
-import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.PageMasks;
-import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.OverlayView;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Write;
@@ -32,7 +30,10 @@ final class EditLog {
       RecordedEdit edit,
       int position,
       Write.Kind kind,
-      byte[] value, OverlayView.Written state, boolean created, @Nullable Unsaved previous) {}
+      byte[] value,
+      OverlayView.Written state,
+      boolean created,
+      @Nullable Unsaved previous) {}
 
   /** The history in which the edits were made. */
   final Cache cache;
@@ -88,8 +89,9 @@ final class EditLog {
           previous != null && write.kind() == Write.Kind.BLIND ? previous.kind : write.kind();
       boolean created = previous == null ? edit.created.contains(write.id()) : previous.created;
       var state = new OverlayView.Written(kind == Write.Kind.DELETE ? null : write.value());
-latest.put(
-          write.id(), new Unsaved(edit, edits.size(), kind, write.value(), state, created, previous));
+      latest.put(
+          write.id(),
+          new Unsaved(edit, edits.size(), kind, write.value(), state, created, previous));
     }
     synchronized (this) {
       edits.add(edit);

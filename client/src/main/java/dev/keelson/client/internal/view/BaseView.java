@@ -144,19 +144,32 @@ public abstract class BaseView implements View {
   private <T> T decode(long id, Decoder<T> decoder) {
     long number = at.number;
     Page holder = number == UNCOMMITTED ? null : page;
-    Object kept = holder == null ? decodedUncommitted(id, decoder) : holder.decoded(Ids.slot(id), number, decoder);
+    Object kept =
+        holder == null
+            ? decodedUncommitted(id, decoder)
+            : holder.decoded(Ids.slot(id), number, decoder);
     if (kept != null) {
       return (T) kept;
     }
     int reentries = viewLock.reentries();
     T value = decoder.decode(at.copyOfValue());
     // A decoder that used the view made its value from more than this one version.
-    if (value != null && viewLock.reentries() == reentries && !isMutable(value)) { if (holder != null) { session.keepDecoded(cache, id, number, decoder, value); } else { keepUncommitted(id, decoder, value); } } return value; }
+    if (value != null && viewLock.reentries() == reentries && !isMutable(value)) {
+      if (holder != null) {
+        session.keepDecoded(cache, id, number, decoder, value);
+      } else {
+        keepUncommitted(id, decoder, value);
+      }
+    }
+    return value;
+  }
 
-/** What a view has kept of decoding an object that is on no cached page, or null. */
-@Nullable Object decodedUncommitted(long id, Decoder<?> decoder) { return null; }
+  /** What a view has kept of decoding an object that is on no cached page, or null. */
+  @Nullable Object decodedUncommitted(long id, Decoder<?> decoder) {
+    return null;
+  }
 
-void keepUncommitted(long id, Decoder<?> decoder, Object value) {}
+  void keepUncommitted(long id, Decoder<?> decoder, Object value) {}
 
   /** Whether the value is of a kind that can never be shared safely. */
   private static boolean isMutable(Object value) {

@@ -11,20 +11,25 @@ public final class OverlayView extends BaseView {
   /** The uncommitted writes. */
   public interface Overlay {
     /** An object's state, or null if it is not written. */
-@Nullable Written find(long id); }
+    @Nullable Written find(long id);
+  }
 
-/** One uncommitted state of an object. It keeps what it was last decoded to, for all views. */
-public static final class Written {
-private record Decoded(Decoder<?> decoder, Object value) {}
+  /** One uncommitted state of an object. It keeps what it was last decoded to, for all views. */
+  public static final class Written {
+    private record Decoded(Decoder<?> decoder, Object value) {}
 
-private final byte @Nullable [] value;
-private volatile @Nullable Decoded decoded;
+    private final byte @Nullable [] value;
+    private volatile @Nullable Decoded decoded;
 
-/** The value is null for a deletion. */
-public Written(byte @Nullable [] value) { this.value = value; }
+    /** The value is null for a deletion. */
+    public Written(byte @Nullable [] value) {
+      this.value = value;
+    }
 
-public Copy at(long number) { return Copy.of(number, value != null, value); }
-}
+    public Copy at(long number) {
+      return Copy.of(number, value != null, value);
+    }
+  }
 
   private final BaseView below;
   private final Overlay overlay;
@@ -54,13 +59,21 @@ public Copy at(long number) { return Copy.of(number, value != null, value); }
   }
 
   @Override
-  @Nullable Object decodedUncommitted(long id, Decoder<?> decoder) { Written written = overlay.find(id); Written.Decoded kept = written == null ? null : written.decoded; return kept != null && kept.decoder.equals(decoder) ? kept.value : null; }
+  @Nullable Object decodedUncommitted(long id, Decoder<?> decoder) {
+    Written written = overlay.find(id);
+    Written.Decoded kept = written == null ? null : written.decoded;
+    return kept != null && kept.decoder.equals(decoder) ? kept.value : null;
+  }
 
-@Override
-void keepUncommitted(long id, Decoder<?> decoder, Object value) { if (overlay.find(id) instanceof Written written) { written.decoded = new Written.Decoded(decoder, value); } }
+  @Override
+  void keepUncommitted(long id, Decoder<?> decoder, Object value) {
+    if (overlay.find(id) instanceof Written written) {
+      written.decoded = new Written.Decoded(decoder, value);
+    }
+  }
 
-@Override
-public List<byte @Nullable []> getMany(long... ids) {
+  @Override
+  public List<byte @Nullable []> getMany(long... ids) {
     prefetch(ids);
     return super.getMany(ids);
   }
