@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Cache {
   /** A page goes cold after this many changes, if this many transactions have not read it. */
-  private static final int COLD_CHANGES = 3;
+  private static final int COLD_CHANGES = 8;
 
   private static final int COLD_TRANSACTIONS = 128;
   private static final int FAVOURITE_TRANSACTIONS = 16;

@@ -86,7 +86,9 @@ final class Eviction {
       if (main.isEmpty() || probationBytes > bytes / PROBATION_SHARE) {
         Page page = probation.removeFirst();
         probationBytes -= page.chargedBytes;
-        if (page.uses == 1) {
+        if (page.uses == 0 && page.guessedSlots != 0) {
+          return discharge(page);
+        } else if (page.uses == 1) {
           remember(page);
           return discharge(page);
         }

@@ -59,6 +59,10 @@ public final class Page {
   // Hints, which readers write without the lock. A lost update costs nothing that matters.
   public long lastUsed;
   public int uses;
+
+  /** The slots that came as a guess and have not been read. */
+  public long guessedSlots;
+
   int changesSinceUse;
 
   /** The slots that were read in this period, which ends when eviction next comes by. */
