@@ -12,6 +12,8 @@ import static dev.keelson.bench.load.Count.IN_DOUBT;
 import static dev.keelson.bench.load.Count.MISSES;
 import static dev.keelson.bench.load.Count.NOTIFICATIONS;
 import static dev.keelson.bench.load.Count.PLAN_FETCHES;
+import static dev.keelson.bench.load.Count.PLAN_LOSSES;
+import static dev.keelson.bench.load.Count.PLAN_READERS;
 import static dev.keelson.bench.load.Count.REFUSED;
 import static dev.keelson.bench.load.Count.REQUESTS;
 import static dev.keelson.bench.load.Count.STARVED;
@@ -227,6 +229,9 @@ public final class Report implements Figures {
     addAttempts("", Kind.READ, Kind.UPDATE);
     addAttempts("update_", Kind.UPDATE);
     addAttempts("hot_write_", Kind.HOT_WRITE);
+    add(
+        "plan_losses_per_update",
+        (double) result.count(PLAN_LOSSES) / Math.max(1, result.count(PLAN_READERS)));
   }
 
   private void addAttempts(String prefix, Kind... kinds) {
