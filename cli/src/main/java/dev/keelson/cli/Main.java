@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.server.node.StartupException;
 import java.io.IOException;
@@ -93,6 +94,7 @@ public final class Main {
   private static String describe(Exception failure) {
     return switch (failure) {
       case UncheckedIOException e when e.getCause() != null -> describe(e.getCause());
+      case DamagedBlockException e when e.getCause() instanceof Exception cause -> describe(cause);
       case NoSuchFileException e -> e.getFile() + ": no such file or folder";
       case FileAlreadyExistsException e -> e.getFile() + " already exists";
       case AccessDeniedException e -> e.getFile() + ": permission denied";

@@ -1,15 +1,13 @@
 package dev.keelson.server.host;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 
 /** A block of a page could not be read, or failed its checksum. */
-public final class DamagedBlockException extends UncheckedIOException {
+public final class DamagedBlockException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   private final long page;
 
-  public DamagedBlockException(long page, IOException cause) {
+  public DamagedBlockException(long page, Exception cause) {
     super(cause);
     this.page = page;
   }

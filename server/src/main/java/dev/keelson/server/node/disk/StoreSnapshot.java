@@ -72,7 +72,7 @@ final class StoreSnapshot implements StoredObjects {
               return visitor.visit(id, number, bytes, offset, length);
             });
         return;
-      } catch (UncheckedIOException e) {
+      } catch (UncheckedIOException | DamagedBlockException e) {
         if (!(e.getCause() instanceof ClosedChannelException) || tried.equals(manifest)) {
           if (e instanceof DamagedBlockException damage) {
             store.onDamaged(damage);

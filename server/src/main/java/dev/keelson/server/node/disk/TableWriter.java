@@ -64,8 +64,6 @@ final class TableWriter {
       DurableFiles.syncFolderOf(path);
       keep = bytes > 0;
       return result;
-    } catch (DamagedBlockException inAnInput) {
-      throw inAnInput;
     } catch (UncheckedIOException e) {
       throw e.getCause();
     } finally {
