@@ -29,8 +29,6 @@ final class DrainNodeCommand extends Subcommand {
     if (!noWait) {
       membership.awaitGone(node);
       membership.awaitBalance();
-    } else if (connection.clientOptions().credentials() != null) {
-      out().println("Run this again without --no-wait, which then revokes its certificate.");
     }
     return 0;
   }

@@ -176,7 +176,7 @@ public final class LocalCluster implements AutoCloseable {
     long identity = ClusterFolder.newIdentity();
     List<NodeConfig> configs = new ArrayList<>();
     while (configs.size() < spec.nodes) {
-      configs.add(newConfig(spec, configs).withDatabase(identity));
+      configs.add(newConfig(spec, configs.size() + 1, configs).withDatabase(identity));
     }
     FoundingTicket ticket =
         FoundingTicket.of(
@@ -226,8 +226,7 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private static NodeConfig newConfig(Spec spec, List<NodeConfig> others) {
-    int node = others.isEmpty() ? 1 : others.getLast().node() + 1;
+  private static NodeConfig newConfig(Spec spec, int node, List<NodeConfig> others) {
     Set<String> taken = others.stream().map(NodeConfig::listen).collect(Collectors.toSet());
     int port = spec.firstPort + node - 1;
     if (spec.firstPort != 0 && !isFree(port)) {
@@ -324,14 +323,14 @@ public final class LocalCluster implements AutoCloseable {
   /** Writes the files of one more node, with the next number. It is not yet a member. */
   public synchronized int prepareNode() {
     List<NodeConfig> configs = folder.nodes().stream().map(folder::config).toList();
-    NodeConfig config = newConfig(spec, configs).withDatabase(configs.getFirst().database());
     try {
-      folder.addNode(config);
+      int node = folder.highestNode() + 1;
+      folder.addNode(newConfig(spec, node, configs).withDatabase(configs.getFirst().database()));
+      processes.put(node, new NodeProcess(folder.nodeFolder(node)));
+      return node;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    processes.put(config.node(), new NodeProcess(folder.nodeFolder(config.node())));
-    return config.node();
   }
 
   /** Stops a node that has left the cluster, and deletes its files. */

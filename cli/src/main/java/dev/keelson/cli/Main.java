@@ -1,7 +1,7 @@
 package dev.keelson.cli;
 
-import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.client.KeelsonException;
+import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.node.StartupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -114,12 +114,15 @@ final class Membership {
   void awaitGone(int node) throws IOException {
     await(now -> now.leader() != 0 && now.node(node).isEmpty());
     out.printf("Node %d holds nothing and has left the cluster.%n", node);
+    if (cluster.credentials() != null) {
+      // The folder must know too, and 0.1.0 let nodes leave unrevoked.
+      CredentialsCommand.revoke(
+          CertificateAuthority.nodeName(node), cluster, local == null ? folder : local.folder());
+      out.println("Its certificate is revoked. It can be shut down.");
+    }
     if (local != null && local.nodes().contains(node)) {
       local.remove(node);
       out.println("It is stopped, and its files are deleted.");
-    } else if (cluster.credentials() != null) {
-      CredentialsCommand.revoke(CertificateAuthority.nodeName(node), cluster, folder);
-      out.println("Its certificate is revoked. It can be shut down.");
     }
   }
 

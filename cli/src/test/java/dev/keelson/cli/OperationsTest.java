@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
+import dev.keelson.client.internal.AdminClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.IntSummaryStatistics;
@@ -58,9 +59,13 @@ class OperationsTest {
         keelson("replace-node", 2, sites.get(4), "--folder", folder, admin).succeeds();
         assertEven(admin, "1", "3", "4", "5");
 
-        // It leaves while no command waits, and is still revoked when the command is run again.
+        // It is revoked as it leaves, though no command waits.
         keelson("drain-node", 1, "--no-wait", "--folder", folder, admin).succeeds();
         Waiting.until(PATIENCE, () -> !keelson("status", admin).out().contains(sites.get(0)));
+        ClientOptions rest = ClientOptions.of(sites.get(2)).withCredentials(first.credentials());
+        try (AdminClient operator = AdminClient.connect(rest)) {
+          assertThat(operator.describe().revoked()).contains("node-1");
+        }
         keelson("drain-node", 1, "--folder", folder, admin).succeeds();
         first.kill(1);
         assertEven(admin, "3", "4", "5");

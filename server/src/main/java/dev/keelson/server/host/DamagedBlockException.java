@@ -1,6 +1,5 @@
 package dev.keelson.server.host;
 
-
 /** A block of a page could not be read, or failed its checksum. */
 public final class DamagedBlockException extends RuntimeException {
   private static final long serialVersionUID = 1;

@@ -62,6 +62,11 @@ public interface Host {
     return HistoryStore.NONE;
   }
 
+  /** Whether nodes are known by their certificates. */
+  default boolean usesTls() {
+    return false;
+  }
+
   /** Whether so little disk is left that new writes must be refused. */
   boolean diskIsFull();
 

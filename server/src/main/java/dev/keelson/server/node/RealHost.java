@@ -152,6 +152,11 @@ final class RealHost implements Host, Closeable {
   }
 
   @Override
+  public boolean usesTls() {
+    return usesTls;
+  }
+
+  @Override
   public boolean diskIsFull() {
     return disk.isFull();
   }

@@ -71,6 +71,9 @@ final class Placer {
   }
 
   Reply addNode(Admin.AddNode add) {
+    if (ledger.isRevoked("node-" + add.node())) {
+      return new Refused(Reason.INVALID, "Node " + add.node() + " is revoked. Use a new number");
+    }
     if (ledger.topology().nodes().stream()
         .anyMatch(node -> node.id() != add.node() && node.address().equals(add.address()))) {
       return new Refused(Reason.INVALID, "Another node has the address " + add.address());
@@ -225,6 +228,9 @@ final class Placer {
           && ledger.topology().shards().stream().noneMatch(shard -> shard.isOn(node.id()))) {
         rearrange(ledger.topology().without(node.id()));
         heard.remove(node.id());
+        if (context.host().usesTls()) {
+          tip.log(new Command.Revoke("node-" + node.id()));
+        }
       }
     }
   }

@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.server.host.Checkpoint;
-import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.node.disk.CheckpointRecord.Directory;
 import dev.keelson.server.node.disk.CheckpointRecord.Kind;
