@@ -16,14 +16,16 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "overload",
-    description = "Find a small local cluster's capacity, offer three times that, then half of it.",
+    description = "Find a small local cluster's capacity, offer three times that, then 85%% of it.",
     showDefaultValues = true)
 final class OverloadCommand implements Callable<Integer> {
   private static final int HEAP_MEGABYTES = 1024;
   private static final int CLIENTS = 60;
   private static final long FIRST_RATE = 1000;
   private static final int STEP_SECONDS = 3;
-  private static final int CALM_SECONDS = 10;
+  private static final int WARM_UP_SECONDS = 10;
+  private static final int CALM_SECONDS = 15;
+  private static final int CALM_PERCENT = 85;
 
   @Spec CommandSpec command = CommandSpec.create();
 
@@ -32,6 +34,9 @@ final class OverloadCommand implements Callable<Integer> {
       paramLabel = "LIST",
       description = "The cores that all three nodes share.")
   String cpus = "0-2";
+
+  @Option(names = "--reads", description = "Offer reads that miss the cache, in place of updates.")
+  boolean reads;
 
   @Option(names = "--seconds", paramLabel = "N", description = "How long the overload lasts.")
   int seconds = 20;
@@ -50,7 +55,7 @@ final class OverloadCommand implements Callable<Integer> {
       cluster.start();
       cluster.awaitReady(Duration.ofMinutes(2));
       try (Surge surge =
-          new Surge(cluster.clientOptions(), CLIENTS, Duration.ofSeconds(timeoutSeconds))) {
+          new Surge(cluster.clientOptions(), CLIENTS, Duration.ofSeconds(timeoutSeconds), reads ? Surge.Load.READS : Surge.Load.UPDATES)) {
         measure(surge);
         boolean alive = cluster.nodes().stream().allMatch(cluster::isRunning);
         Surge.Audit audit = surge.audit();
@@ -72,20 +77,21 @@ final class OverloadCommand implements Callable<Integer> {
             "%9s %9s %9s %9s %9s %9s%n",
             "offered", "committed", "refused", "timed out", "in doubt", "mean ms");
     // The first seconds and the first climb only warm the nodes up.
-    offer(surge, FIRST_RATE / 4, CALM_SECONDS);
+    offer(surge, FIRST_RATE / 4, WARM_UP_SECONDS);
     long warm = climb(surge, Math.max(FIRST_RATE, climb(surge, FIRST_RATE) / 2));
     long goodput = mean(offer(surge, 3 * warm, seconds));
-    List<Surge.Second> calm = offer(surge, warm / 2, CALM_SECONDS);
+    List<Surge.Second> calm = offer(surge, warm * CALM_PERCENT / 100, CALM_SECONDS);
     int recovery = calm.size();
     while (recovery > 0 && isHealthy(calm.get(recovery - 1))) {
       recovery--;
     }
     out()
         .printf(
-            "Capacity %,d updates a second. At three times that, %,d (%d%%). Recovered %s.%n",
+            "Capacity %,d a second. At three times that, %,d (%d%%). At %d%%, recovered %s.%n",
             warm,
             goodput,
             100 * goodput / Math.max(1, warm),
+ CALM_PERCENT,
             recovery == calm.size()
                 ? "not within " + CALM_SECONDS + " s"
                 : "within " + recovery + " s");

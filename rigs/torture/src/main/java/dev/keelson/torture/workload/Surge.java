@@ -1,5 +1,7 @@
 package dev.keelson.torture.workload;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.LongStream;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.InDoubtException;
@@ -22,15 +24,27 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Gatherers;
 
 /**
- * Offers updates at any rate, however the cluster answers. Each adds one to sixteen counters, and
- * so many counters take turns that capacity, not contention, is the limit.
+ * Offers transactions at any rate, however the cluster answers. An update adds one to sixteen
+ * counters, and so many counters take turns that capacity, not contention, is the limit. A read
+ * fetches four such groups that are not cached, and checks that each group's counters agree.
  */
 public final class Surge implements AutoCloseable {
   private static final int COUNTERS_PER_CLIENT = 16_384;
   private static final int WRITES = 16;
   private static final int VALUE_BYTES = 200;
+  private static final int GROUPS_READ = 4;
+
+  /** Among reads, one call in this many is an update, so that there is something to check. */
+  private static final int READS_PER_UPDATE = 50;
+
   private static final int RESOLVERS = 256;
   private static final long TICKS_PER_SECOND = 200;
+
+  /** What is offered. */
+  public enum Load {
+    UPDATES,
+    READS
+  }
 
   /**
    * What became of the calls that ended in one second.
@@ -41,10 +55,13 @@ public final class Surge implements AutoCloseable {
   public record Second(
       long offered, long committed, long refused, long timedOut, long inDoubt, long meanMs) {}
 
-  /** The counters' sum, what the known commits added, and how many outcomes were forgotten. */
-  public record Audit(long sum, long expected, long forgotten) {
+  /**
+   * The counters' sum, what the known commits added, how many outcomes were forgotten, and how many
+   * reads saw part of an update.
+   */
+  public record Audit(long sum, long expected, long forgotten, long tornReads) {
     public boolean addsUp() {
-      return sum % WRITES == 0 && expected <= sum && sum <= expected + WRITES * forgotten;
+      return tornReads == 0 && sum % WRITES == 0 && expected <= sum && sum <= expected + WRITES * forgotten;
     }
   }
 
@@ -59,31 +76,37 @@ public final class Surge implements AutoCloseable {
   private final LongAdder timedOut = new LongAdder();
   private final LongAdder inDoubt = new LongAdder();
   private final LongAdder waitedNanos = new LongAdder();
+  private final LongAdder tornReads = new LongAdder();
   private final ClientOptions options;
+  private final Load load;
   private int nextClient;
 
   /** Connects this many clients, whose calls give up after the timeout. */
-  public Surge(ClientOptions options, int clientCount, Duration timeout) {
+  public Surge(ClientOptions options, int clientCount, Duration timeout, Load load) {
     this.options = options;
+    this.load = load;
+    long cacheBytes = load == Load.READS ? 1 << 18 : 16 << 20;
     try (Database loader = Database.connect(options)) {
       for (int i = 0; i < clientCount; i++) {
         long[] counters = new long[COUNTERS_PER_CLIENT];
         loader.write(tx -> Arrays.setAll(counters, _ -> tx.create(new byte[VALUE_BYTES])));
-        Database database = Database.connect(options.withTimeout(timeout).withCacheBytes(16 << 20));
-        database.read(view -> view.getMany(counters));
-        clients.add(new Client(database, counters, new AtomicLong()));
+        Database database = Database.connect(options.withTimeout(timeout).withCacheBytes(cacheBytes));
+        if (load == Load.UPDATES) {
+ database.read(view -> view.getMany(counters));
+}
+ clients.add(new Client(database, counters, new AtomicLong()));
       }
     }
   }
 
-  /** Starts this many updates, evenly over one second. */
+  /** Starts this many transactions, evenly over one second. */
   public Second offer(long count) throws InterruptedException {
     long start = System.nanoTime();
     long started = 0;
     for (long tick = 1; tick <= TICKS_PER_SECOND; tick++) {
       for (; started < count * tick / TICKS_PER_SECOND; started++) {
         Client client = clients.get(nextClient++ % clients.size());
-        calls.execute(() -> update(client));
+        calls.execute(() -> call(client));
       }
       TimeUnit.NANOSECONDS.sleep(
           start + tick * 1_000_000_000 / TICKS_PER_SECOND - System.nanoTime());
@@ -98,21 +121,17 @@ public final class Surge implements AutoCloseable {
         waitedNanos.sumThenReset() / Math.max(1, good) / 1_000_000);
   }
 
-  private void update(Client client) {
+  private void call(Client client) {
     long start = System.nanoTime();
-    int first = (int) (client.turn.getAndAdd(WRITES) % COUNTERS_PER_CLIENT);
+    long turn = client.turn.getAndIncrement();
     try {
-      client.database.write(
-          tx -> {
-            for (int i = first; i < first + WRITES; i++) {
-              ByteBuffer value =
-                  ByteBuffer.wrap(Objects.requireNonNull(tx.get(client.counters[i])));
-              tx.put(client.counters[i], value.putLong(0, value.getLong(0) + 1).array());
-            }
-          });
+      if (load == Load.UPDATES || turn % READS_PER_UPDATE == 0) {
+        update(client, group(client, turn));
+      } else {
+        read(client, turn);
+      }
       waitedNanos.add(System.nanoTime() - start);
       committed.increment();
-      acknowledged.increment();
     } catch (OverloadedException e) {
       refused.increment();
     } catch (InDoubtException e) {
@@ -121,6 +140,36 @@ public final class Surge implements AutoCloseable {
     } catch (KeelsonException e) {
       timedOut.increment();
     }
+  }
+
+  private void update(Client client, long[] group) {
+    client.database.write(
+        tx -> {
+          for (long id : group) {
+            ByteBuffer value = ByteBuffer.wrap(Objects.requireNonNull(tx.get(id)));
+            tx.put(id, value.putLong(0, value.getLong(0) + 1).array());
+          }
+        });
+    acknowledged.increment();
+  }
+
+  private void read(Client client, long turn) {
+    // The step is odd and longer than a page, so that every group's turn comes and none is cached.
+    long[] ids =
+        LongStream.range(turn * GROUPS_READ, (turn + 1) * GROUPS_READ)
+            .flatMap(number -> LongStream.of(group(client, number * 37)))
+            .toArray();
+    List<byte @Nullable []> values = client.database.read(view -> view.getMany(ids));
+    for (int i = 0; i < ids.length; i++) {
+      if (!Arrays.equals(values.get(i), values.get(i - i % WRITES))) {
+        tornReads.increment();
+      }
+    }
+  }
+
+  private static long[] group(Client client, long number) {
+    int first = (int) (number * WRITES % COUNTERS_PER_CLIENT);
+    return Arrays.copyOfRange(client.counters, first, first + WRITES);
   }
 
   /** Waits for all calls, and reads the counters. */
@@ -137,7 +186,7 @@ public final class Surge implements AutoCloseable {
           sum += ByteBuffer.wrap(Objects.requireNonNull(value)).getLong();
         }
       }
-      return new Audit(sum, WRITES * (acknowledged.sum() + late), forgotten);
+      return new Audit(sum, WRITES * (acknowledged.sum() + late), forgotten, tornReads.sum());
     }
   }
 
