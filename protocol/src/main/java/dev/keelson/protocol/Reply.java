@@ -102,6 +102,10 @@ public sealed interface Reply {
   @Tag(29)
   record Members(List<String> gateways) implements Reply {}
 
+  /** Sent unasked while a call arrives slowly, which its sender cannot see for itself. */
+  @Tag(70)
+  record Progress() implements Reply {}
+
   /** Why a request was refused. */
   enum Reason {
     /** A leader changed or a shard did not answer. Try again soon, through the same gateway. */

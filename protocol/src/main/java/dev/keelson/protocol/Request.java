@@ -99,6 +99,19 @@ public sealed interface Request {
       long[] locks)
       implements Request {}
 
+  /**
+   * Waits for room at the gateway, before a bulk commit is sent. Answered {@link Reply.Done}.
+   *
+   * @param ticket the client's name for this credit
+   * @param bytes as {@link Limits#commitBytes} counts them
+   */
+  @Tag(70)
+  record Credit(long ticket, long bytes) implements Request {}
+
+  /** Follows the commit that used the credit, or ends the wait. Answered {@link Reply.Done}. */
+  @Tag(71)
+  record ReturnCredit(long ticket) implements Request {}
+
   /** Asks what a backup or a restore needs of the ledger. Answered {@link Reply.Described}. */
   @Tag(28)
   record Describe() implements Request {}

@@ -55,7 +55,11 @@ final class OverloadCommand implements Callable<Integer> {
       cluster.start();
       cluster.awaitReady(Duration.ofMinutes(2));
       try (Surge surge =
-          new Surge(cluster.clientOptions(), CLIENTS, Duration.ofSeconds(timeoutSeconds), reads ? Surge.Load.READS : Surge.Load.UPDATES)) {
+          new Surge(
+              cluster.clientOptions(),
+              CLIENTS,
+              Duration.ofSeconds(timeoutSeconds),
+              reads ? Surge.Load.READS : Surge.Load.UPDATES)) {
         measure(surge);
         boolean alive = cluster.nodes().stream().allMatch(cluster::isRunning);
         Surge.Audit audit = surge.audit();
@@ -91,7 +95,7 @@ final class OverloadCommand implements Callable<Integer> {
             warm,
             goodput,
             100 * goodput / Math.max(1, warm),
- CALM_PERCENT,
+            CALM_PERCENT,
             recovery == calm.size()
                 ? "not within " + CALM_SECONDS + " s"
                 : "within " + recovery + " s");

@@ -22,6 +22,7 @@ import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.StageAssembler;
 import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.WalRecord;
@@ -84,11 +85,10 @@ public final class NodeCore implements NodeLogic {
       raft.replay(new WalRecord.Snapshot(image.log()));
       shardsImage = image.shards();
     }
+    StageAssembler stages = new StageAssembler();
     for (WalRecord record : recovered.log()) {
       raft.replay(record);
-      if (record instanceof WalRecord.Stage stage) {
-        staged.add(stage.staged());
-      }
+      stages.replay(record, staged::add);
     }
 
     shards = new Shards(context, feed, reader, recovered.objects(), shardsImage, staged);

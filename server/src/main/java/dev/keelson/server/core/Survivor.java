@@ -12,6 +12,7 @@ import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.LogSnapshot;
 import dev.keelson.server.wire.SnapshotAssembler;
 import dev.keelson.server.wire.SnapshotPiece;
+import dev.keelson.server.wire.StageAssembler;
 import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.WalRecord;
 import java.util.ArrayList;
@@ -48,6 +49,7 @@ final class Survivor {
     List<LogEntry> tail = new ArrayList<>();
     List<Staged> staged = new ArrayList<>();
     SnapshotAssembler pieces = new SnapshotAssembler();
+    StageAssembler stages = new StageAssembler();
     for (WalRecord record : disk.log()) {
       switch (record) {
         case WalRecord.Snapshot(LogSnapshot snapshot) -> {
@@ -70,7 +72,7 @@ final class Survivor {
             }
           }
         }
-        case WalRecord.Stage stage -> staged.add(stage.staged());
+        case WalRecord.Stage _, WalRecord.StagedPiece _ -> stages.replay(record, staged::add);
         case WalRecord.Term _ -> {}
       }
     }

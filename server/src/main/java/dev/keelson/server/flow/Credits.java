@@ -3,6 +3,7 @@ package dev.keelson.server.flow;
 import dev.keelson.protocol.Limits;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class Credits {
   /** The most bytes that all accounts may hold, and that one may. */
   public record Limit(long total, long share) {}
+
+  /** An account counts as a newcomer until it has been granted this much without a pause. */
+  private static final long NEWCOMER_BYTES = 4 << 20;
 
   private final Budget small;
   private final Budget bulk;
@@ -47,7 +51,12 @@ public final class Credits {
 
   /** Grants the waiting claims that now fit, and runs their callbacks. */
   public void grant() {
-    while (small.grantNext() || bulk.grantNext()) {
+    grant(() -> true);
+  }
+
+  /** Like {@link #grant()}, but bulk claims are granted only while the condition holds. */
+  public void grant(BooleanSupplier mayGrantBulk) {
+    while (small.grantNext() || (mayGrantBulk.getAsBoolean() && bulk.grantNext())) {
       // A callback may release or claim in either budget.
     }
   }
@@ -179,7 +188,7 @@ public final class Credits {
     void offerTurn() {
       if (!hasTurn && wantsTurn()) {
         hasTurn = true;
-        (served < budget.limit.share ? budget.newcomers : budget.backlogged).add(this);
+        (served < NEWCOMER_BYTES ? budget.newcomers : budget.backlogged).add(this);
       }
     }
 

@@ -46,6 +46,7 @@ final class Commits {
   private static final long STAGE_LIFE_MILLIS = 20_000;
   private static final long STAGING_MICROS = 2_000_000;
   private static final long QUEUED_MICROS = 5_000_000;
+  private static final long BULK_QUEUED_MICROS = 30_000_000;
   private static final long RESEND_MICROS = 50_000;
   private static final long VERDICT_MICROS = 1_500_000;
 
@@ -72,14 +73,12 @@ final class Commits {
   private final Forwarder forwarder;
   private final Admission admission;
   private final Stager stager;
+  private final BulkStager bulkStager;
   private final Affinity affinity;
   private final CommitRoute route;
 
   /** The commits that have a pass, and wait for room at the replicas. */
   private final Set<Commit> queued = new LinkedHashSet<>();
-
-  /** Bulk commits that have started. Their first parts can fill the room that the rest need. */
-  private final Set<Commit> bulk = new LinkedHashSet<>();
 
   private final Long2ObjectLinkedOpenHashMap<Commit> inFlight =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -90,7 +89,6 @@ final class Commits {
   private final int[] inFlightByShard = new int[Ids.MAX_SHARDS];
 
   private final LongArrayList conflicts = new LongArrayList();
-  private long bytesInFlight;
 
   Commits(
       AgentContext context,
@@ -108,6 +106,7 @@ final class Commits {
     this.sessions = sessions;
     this.forwarder = forwarder;
     this.stager = new Stager(context);
+    this.bulkStager = new BulkStager(context, feed);
     this.affinity = affinity;
     this.route = route;
   }
@@ -134,7 +133,7 @@ final class Commits {
     long bytes = CommitChecks.bytesOf(request);
     Reply objection = CommitChecks.check(request, session.name, feed.ledger());
     Admission.Pass pass = objection == null ? passFor(session, request) : null;
-    if (objection == null && !hasRoom(session, request, bytes, pass != null)) {
+    if (objection == null && !hasRoom(session, request, pass != null)) {
       objection = new Refused(Reason.OVERLOADED, "Too many commits are waiting at this gateway");
     }
     if (objection == null) {
@@ -152,9 +151,9 @@ final class Commits {
     }
   }
 
-  /** Gives the replicas' room to the commits that have started, and then to the waiting ones. */
+  /** Gives the replicas' room to the waiting commits. */
   void step() {
-    bulk.forEach(commit -> commit.parts.forEach(Part::sendWhereRoomHasCome));
+
     int stayed = 0;
     for (Iterator<Commit> each = queued.iterator(); each.hasNext() && stayed < MAX_LOOKED_AT; ) {
       if (each.next().tryToStage()) {
@@ -167,12 +166,14 @@ final class Commits {
 
   void onLinkDown(int node) {
     stager.onLinkDown(node);
+    bulkStager.onLinkDown(node);
     inFlight.values().forEach(commit -> commit.onLinkDown(node));
   }
 
   void tick() {
     long now = context.now();
     stager.tick();
+    bulkStager.tick();
 
     List.copyOf(inFlight.values()).forEach(commit -> commit.tick(now));
   }
@@ -196,15 +197,13 @@ final class Commits {
   }
 
   /** What would have to wait for a pass is refused first. */
-  private boolean hasRoom(Session session, Request.Commit request, long bytes, boolean admitted) {
+  private boolean hasRoom(Session session, Request.Commit request, boolean admitted) {
     int quarters = admitted ? 4 : 3;
     return (admitted || !admission.isBacklogged())
         && inFlight.size() < MAX_IN_FLIGHT * quarters / 4
         && inFlightByShard[Ids.shard(request.writes().getFirst().id())]
             < MAX_PER_SHARD * quarters / 4
-        && bytesInFlight < context.tuning().stagedBytes() * quarters / 4
-        && session.commitsInFlight < MAX_PER_SESSION
-        && session.commitBytesInFlight + bytes <= Limits.TRANSACTION_BYTES;
+        && session.commitsInFlight < MAX_PER_SESSION;
   }
 
   private void answer(Session session, long call, Reply reply) {
@@ -247,6 +246,7 @@ final class Commits {
     private long expiryMillis;
     private List<Part> parts = List.of();
     private long weight;
+    private BulkStager.@Nullable Upload upload;
     private Phase phase = Phase.QUEUED;
     private long resendMicros;
     private long deadlineMicros = arrivedMicros + QUEUED_MICROS;
@@ -278,6 +278,11 @@ final class Commits {
         return;
       }
       pass = given;
+      proceed();
+    }
+
+    /** A bulk commit comes here twice, since it may go stale while it waits for its credit. */
+    private void proceed() {
       if (checkAgainstFeed(request, blind) instanceof Reply objection) {
         giveUp(objection);
         return;
@@ -289,8 +294,21 @@ final class Commits {
         phase = Phase.STAGED;
         deadlineMicros = context.now() + STAGING_MICROS;
         ask();
+      } else if (Limits.isBulk(weight)) {
+        stageInPieces();
       } else {
         stage();
+      }
+    }
+
+    private void stageInPieces() {
+      parts = stager.split(key, expiryMillis, request.writes(), feed.ledger());
+      if (upload == null) {
+        deadlineMicros = arrivedMicros + BULK_QUEUED_MICROS;
+        upload = bulkStager.new Upload(key, parts, this::proceed);
+      } else {
+        upload.send(parts);
+        beginStaging(Long.MAX_VALUE);
       }
     }
 
@@ -308,13 +326,14 @@ final class Commits {
         }
       }
       parts.forEach(Part::start);
-      if (Staged.isBulk(weight)) {
-        bulk.add(this);
-      }
-      phase = Phase.STAGING;
-      resendMicros = context.now() + RESEND_MICROS + Staged.transferMicros(bytes);
-      deadlineMicros = context.now() + STAGING_MICROS + Staged.transferMicros(bytes);
+      beginStaging(context.now() + RESEND_MICROS + Staged.transferMicros(bytes));
       return true;
+    }
+
+    private void beginStaging(long firstResendMicros) {
+      phase = Phase.STAGING;
+      resendMicros = firstResendMicros;
+      deadlineMicros = context.now() + STAGING_MICROS + Staged.transferMicros(bytes);
     }
 
     void tick(long now) {
@@ -471,7 +490,7 @@ final class Commits {
         context.count(Counter.COMMITS_UNSTAGED, parts.isEmpty() ? 1 : 0);
         context.count(Counter.COMMIT_MICROS, context.now() - arrivedMicros);
       } else if (!(reply instanceof Reply.Unknown) && phase != Phase.QUEUED) {
-        parts.forEach(Part::unstage);
+        parts.forEach(part -> part.unstage(upload != null));
       }
       answer(
           session,
@@ -484,18 +503,16 @@ final class Commits {
     private void end() {
       context.closeCall(key);
       inFlight.remove(key);
-      if (phase == Phase.QUEUED) {
-
+      if (upload != null) {
+        upload.close();
+      } else if (phase == Phase.QUEUED) {
         queued.remove(this);
-      } else if (Staged.isBulk(weight)) {
-        bulk.remove(this);
       }
       account(-1);
     }
 
     private void account(int sign) {
-      bytesInFlight += sign * bytes;
-      session.commitBytesInFlight += sign * bytes;
+
       session.commitsInFlight += sign;
       inFlightByShard[Ids.shard(request.writes().getFirst().id())] += sign;
     }

@@ -21,19 +21,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers fetches and scans. What the feed alone can tell is answered from memory: that a page has
- * not changed, or what a few changed objects now hold. The rest is read from the shards, when the
- * {@link ReadQueue} lets it.
+ * not changed, or what a few changed objects now hold. The rest is read from the shards, under
+ * {@link ReadCredits}.
  */
 final class Fetches {
   private static final int FROM_MEMORY_OBJECTS = 16;
 
   /** About what one answer to a scan holds. */
-  private static final int SCAN_PAGES = 40;
+  private static final int SCAN_BYTES = 1 << 20;
 
   private final AgentContext context;
   private final LedgerView feed;
@@ -41,7 +40,7 @@ final class Fetches {
   private final Values values;
   private final ShardReader reader;
   private final RemotePages remotePages;
-  private final ReadQueue queue;
+  private final ReadCredits credits;
 
   Fetches(
       AgentContext context,
@@ -56,7 +55,7 @@ final class Fetches {
     this.sessions = sessions;
     this.values = values;
     this.reader = reader;
-    this.queue = new ReadQueue(context);
+    this.credits = new ReadCredits(context, sessions::answer);
   }
 
   void fetch(Session session, long call, Request.Fetch request) {
@@ -84,37 +83,32 @@ final class Fetches {
     } else {
       PeerMessage.RangeAt range =
           new PeerMessage.RangeAt(request.snapshot(), request.fromId(), ShardReader.LIVE_OBJECTS);
-      admit(
-          session,
-          call,
-          SCAN_PAGES,
-          SCAN_PAGES,
-          done ->
-              reader.read(
-                  shard,
-                  range,
-                  result -> {
-                    done.run();
-                    sessions.answer(
-                        session,
-                        call,
-                        result.status() == Status.OK
-                            ? scanned(shard, result)
-                            : refusal(shard, result));
-                  }));
+      ReadCredits.Read credit = credits.new Read(session, call);
+      credit.start(SCAN_BYTES, () -> scan(shard, range, credit));
     }
   }
 
   void step() {
-    queue.step();
+    credits.step();
   }
 
-  private void admit(
-      Session session, long call, int pages, int wholePages, Consumer<Runnable> start) {
-    if (!queue.offer(session, pages, wholePages, start)) {
-      sessions.refuse(
-          session, call, Reason.OVERLOADED, "Too many reads are waiting at this gateway");
-    }
+  private void scan(int shard, PeerMessage.RangeAt range, ReadCredits.Read credit) {
+    reader.read(
+        shard,
+        range,
+        credit.limitBytes(),
+        result -> {
+          switch (result.status()) {
+            case OK -> {
+              AgentContext.check(
+                  credit.covers(ReadResult.valueBytes(result.versions())),
+                  "a replica keeps within the credit");
+              credit.answer(scanned(shard, result));
+            }
+            case TOO_LARGE -> credit.startAgain(result.nextId(), () -> scan(shard, range, credit));
+            default -> credit.answer(refusal(shard, result));
+          }
+        });
   }
 
   private Reply scanned(int shard, ReadResult result) {
@@ -144,7 +138,7 @@ final class Fetches {
 
   private final class Fetch {
     private final Session session;
-    private final long call;
+    private final ReadCredits.Read credit;
     private final long snapshot;
     private final List<PageQuery> queries;
 
@@ -153,11 +147,13 @@ final class Fetches {
 
     private Reply.@Nullable Refused failure;
     private int awaited;
-    private int wholePages;
+
+    /** The size of the shards' answers that were too large for the credit. */
+    private long uncoveredBytes;
 
     Fetch(Session session, long call, Request.Fetch request) {
       this.session = session;
-      this.call = call;
+      this.credit = credits.new Read(session, call);
       this.snapshot = request.snapshot();
       this.queries = request.queries();
     }
@@ -181,7 +177,7 @@ final class Fetches {
 
     private void plan() {
       Map<Integer, List<Integer>> byShard = new TreeMap<>();
-      int pages = 0;
+      List<PageQuery> fromShards = new ArrayList<>();
       long bytes = 0;
       for (PageQuery query : queries) {
         List<Version> versions = bytes < Limits.FETCH_BYTES ? fromMemory(query) : null;
@@ -189,26 +185,21 @@ final class Fetches {
           byShard
               .computeIfAbsent(Ids.shardOfPage(query.page()), _ -> new ArrayList<>())
               .add(results.size());
-          pages++;
-          wholePages += query.wantsWholePage() ? 1 : 0;
+          fromShards.add(query);
         } else {
-          bytes += versions.stream().mapToLong(version -> version.bytes().length).sum();
+          bytes += ReadResult.valueBytes(versions);
         }
         results.add(versions);
       }
       byShard.keySet().removeIf(shard -> !feed.ledger().topology().hasShard(shard));
-      context.count(Counter.PAGES_FROM_MEMORY, queries.size() - pages);
+      context.count(Counter.PAGES_FROM_MEMORY, queries.size() - fromShards.size());
 
       awaited = byShard.size();
       if (awaited == 0) {
         finish();
       } else {
-        admit(
-            session,
-            call,
-            pages,
-            wholePages,
-            done -> byShard.forEach((shard, places) -> read(shard, places, done)));
+        credit.start(
+            bytes + ReadCredits.likelyBytes(fromShards), () -> byShard.forEach(this::read));
       }
     }
 
@@ -243,7 +234,7 @@ final class Fetches {
     }
 
     /** Looks for copies only now, since the fetches queued before it may have brought them. */
-    private void read(int shard, List<Integer> wanted, Runnable done) {
+    private void read(int shard, List<Integer> wanted) {
       List<Integer> places = new ArrayList<>();
       for (int place : wanted) {
         List<Version> copy = remotePages.answer(queries.get(place), snapshot);
@@ -255,25 +246,27 @@ final class Fetches {
       context.count(Counter.PAGES_FROM_MEMORY, wanted.size() - places.size());
       context.count(Counter.PAGES_FROM_SHARDS, places.size());
       if (places.isEmpty()) {
-        onShardDone(done);
+        onShardDone();
         return;
       }
       reader.read(
           shard,
           new PeerMessage.PagesAt(snapshot, places.stream().map(queries::get).toList()),
+          credit.limitBytes(),
           result -> {
             if (result.status() == Status.OK) {
               shareOut(result.versions(), places);
+            } else if (result.status() == Status.TOO_LARGE) {
+              uncoveredBytes += result.nextId();
             } else {
               failure = refusal(shard, result);
             }
-            onShardDone(done);
+            onShardDone();
           });
     }
 
-    private void onShardDone(Runnable done) {
+    private void onShardDone() {
       if (--awaited == 0) {
-        done.run();
         finish();
       }
     }
@@ -303,7 +296,17 @@ final class Fetches {
     /** Tracking starts, and what changed since the snapshot is replayed, as the answer leaves. */
     private void finish() {
       if (failure != null || session.closed) {
-        sessions.answer(session, call, Objects.requireNonNullElse(failure, Reply.DONE));
+        credit.answer(Objects.requireNonNullElse(failure, Reply.DONE));
+        return;
+      }
+      long size = uncoveredBytes;
+      for (List<Version> versions : results) {
+        size += versions == null ? 0 : ReadResult.valueBytes(versions);
+      }
+      if (uncoveredBytes > 0 || !credit.covers(size)) {
+        uncoveredBytes = 0;
+        results.clear();
+        credit.startAgain(size, this::plan);
         return;
       }
       List<PageImage> images = new ArrayList<>(queries.size());
@@ -333,12 +336,10 @@ final class Fetches {
         }
         images.add(new PageImage(query.page(), versions, tracked, later));
       }
-      if (wholePages > 0) {
-        session.bytesPerPage = bytes / wholePages;
-      }
+
       // A fetch that queued is in the old generation, from where it would keep these alive.
       results.clear();
-      sessions.answer(session, call, new Reply.Pages(images));
+      credit.answer(new Reply.Pages(images));
     }
   }
 }

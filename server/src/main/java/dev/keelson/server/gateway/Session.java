@@ -29,13 +29,8 @@ final class Session {
 
   int callsInFlight;
   int commitsInFlight;
-  long commitBytesInFlight;
-  int readsQueued;
-  int wholePagesQueued;
 
-  /** The size of the whole pages that it was last sent, and so a guess at the next. */
-  long bytesPerPage = 25 << 10;
-
+  ReadCredits.@Nullable Account readCredit;
   int interestWeight;
 
   /** The passes of its updates whose bodies are running. Some may have lapsed. */

@@ -14,18 +14,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends staged writes to replicas, no faster than they answer. Small writes go once a majority has
- * room, and a replica that has none gets them by repair. Bulk writes wait for every replica that is
- * answering, since nobody is in a hurry for them and a repair would cost as much again.
+ * Sends small staged writes to replicas, no faster than they answer. They go once a majority has
+ * room, and a replica that has none gets them by repair. {@link BulkStager} sends the rest.
  */
 final class Stager {
   private final AgentContext context;
 
-  /** By node, its window for small writes and its window for bulk. */
-  private final Int2ObjectOpenHashMap<StageWindow[]> windows = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<StageWindow> windows = new Int2ObjectOpenHashMap<>();
 
   /** A commit's writes to one shard, and what each of its replicas has said. */
   final class Part {
@@ -33,7 +32,7 @@ final class Stager {
     private final Topology.Placement placement;
     private final long weight;
     private final boolean[] sent;
-    private final boolean[] passedOver;
+
     private final @Nullable Status[] statuses;
 
     private Part(PeerMessage.Stage message, Topology.Placement placement) {
@@ -41,12 +40,25 @@ final class Stager {
       this.placement = placement;
       this.weight = message.staged().weight();
       this.sent = new boolean[placement.replicas().size()];
-      this.passedOver = new boolean[sent.length];
+
       this.statuses = new Status[sent.length];
     }
 
     int shard() {
       return message.staged().shard();
+    }
+
+    Staged staged() {
+      return message.staged();
+    }
+
+    /** Its replicas, and a node that is becoming one. */
+    List<Integer> nodes() {
+      return placement.replicasAnd(placement.joining());
+    }
+
+    boolean isMajority(Stream<Integer> nodes) {
+      return nodes.filter(placement.replicas()::contains).count() >= placement.majority();
     }
 
     int placementVersion() {
@@ -85,7 +97,7 @@ final class Stager {
         withRoom += window(node).hasRoom() ? 1 : 0;
         busy += window(node).hasRoom() || window(node).isSilent(context.now()) ? 0 : 1;
       }
-      return busy > 0 && (Staged.isBulk(weight) || withRoom < placement.majority());
+      return busy > 0 && withRoom < placement.majority();
     }
 
     void start() {
@@ -99,15 +111,6 @@ final class Stager {
     void sendToThoseLacking() {
       for (int place = 0; place < sent.length; place++) {
         if (!sent[place]) {
-          offer(place);
-        }
-      }
-    }
-
-    /** Sends to each replica that was passed over and now has room. */
-    void sendWhereRoomHasCome() {
-      for (int place = 0; place < sent.length; place++) {
-        if (passedOver[place] && window(placement.replicas().get(place)).hasRoom()) {
           offer(place);
         }
       }
@@ -130,16 +133,17 @@ final class Stager {
       }
     }
 
-    void unstage() {
-      for (int node : placement.replicasAnd(placement.joining())) {
+    void unstage(boolean bulk) {
+      for (int node : nodes()) {
         context.send(
-            node, new PeerMessage.Unstage(message.identity(), message.staged().key(), shard()));
+            node,
+            new PeerMessage.Unstage(message.identity(), message.staged().key(), shard(), bulk));
       }
     }
 
     private void offer(int place) {
       sent[place] = send(placement.replicas().get(place));
-      passedOver[place] = !sent[place];
+
       if (sent[place]) {
         statuses[place] = null;
       }
@@ -155,10 +159,6 @@ final class Stager {
         context.count(Counter.STAGES_PASSED_OVER);
       }
       return hasRoom;
-    }
-
-    private StageWindow window(int node) {
-      return windowsOf(node)[Staged.isBulk(weight) ? 1 : 0];
     }
 
     private int count(Status wanted) {
@@ -197,26 +197,18 @@ final class Stager {
   }
 
   void onResult(int from, StageResult result) {
-    long now = context.now();
-    for (StageWindow window : windowsOf(from)) {
-      window.onAnswered(result.call(), result.shard(), now);
-    }
+    window(from).onAnswered(result.call(), result.shard(), context.now());
   }
 
   void onLinkDown(int node) {
-    Arrays.stream(windowsOf(node)).forEach(StageWindow::clear);
+    window(node).clear();
   }
 
   void tick() {
-    for (StageWindow[] pair : windows.values()) {
-      for (StageWindow window : pair) {
-        window.forgetLost(context.now());
-      }
-    }
+    windows.values().forEach(window -> window.forgetLost(context.now()));
   }
 
-  private StageWindow[] windowsOf(int node) {
-    return windows.computeIfAbsent(
-        node, _ -> new StageWindow[] {new StageWindow(), new StageWindow()});
+  private StageWindow window(int node) {
+    return windows.computeIfAbsent(node, _ -> new StageWindow());
   }
 }

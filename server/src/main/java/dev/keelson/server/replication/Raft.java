@@ -94,7 +94,7 @@ public final class Raft {
           replay(new WalRecord.Snapshot(snapshot));
         }
       }
-      case WalRecord.Stage _ -> {}
+      case WalRecord.Stage _, WalRecord.StagedPiece _ -> {}
     }
     log.endReplay();
   }

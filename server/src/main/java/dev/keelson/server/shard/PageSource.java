@@ -8,6 +8,7 @@ import dev.keelson.server.host.StoredObjects;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Everywhere that one page's versions may be, for reading on any thread. */
@@ -15,14 +16,31 @@ record PageSource(long page, List<Generation.Chain> newestFirst, StoredObjects s
 
   /** How much a reply may still hold in values. The value that passes the limit is let in. */
   static final class Budget {
+    private final long limitBytes;
+    private final LongPredicate hasCredit;
     private long bytes;
 
-    Budget(long bytes) {
-      this.bytes = bytes;
+    Budget(long limitBytes) {
+      this(limitBytes, _ -> true);
+    }
+
+    /** Past its credit the reply is void, so values are only counted. */
+    Budget(long limitBytes, LongPredicate hasCredit) {
+      this.limitBytes = limitBytes;
+      this.hasCredit = hasCredit;
+    }
+
+    long spentBytes() {
+      return bytes;
+    }
+
+    private boolean spend(int length) {
+      bytes += length;
+      return hasCredit.test(bytes);
     }
 
     boolean isSpent() {
-      return bytes <= 0;
+      return bytes >= limitBytes;
     }
   }
 
@@ -92,10 +110,13 @@ record PageSource(long page, List<Generation.Chain> newestFirst, StoredObjects s
         missing &= ~Ids.bit(id);
         if (number <= since) {
           return missing != 0;
-        } else if (length == DELETED || length > longest || budget.isSpent()) {
+        } else if (length == DELETED
+            || length > longest
+            || budget.isSpent()
+            || !budget.spend(length)) {
           bySlot[Ids.slot(id)] = Version.mark(id, number, length == DELETED);
         } else {
-          budget.bytes -= length;
+
           bySlot[Ids.slot(id)] =
               Version.value(id, number, Arrays.copyOfRange(bytes, offset, offset + length));
         }

@@ -4,6 +4,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Version;
+import dev.keelson.server.flow.Credits;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.support.Context;
@@ -15,9 +16,13 @@ import dev.keelson.server.wire.PeerMessage.RangeAt;
 import dev.keelson.server.wire.PeerMessage.Read;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Status;
+import dev.keelson.server.wire.Staged;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -31,10 +36,14 @@ import org.jspecify.annotations.Nullable;
 final class Reads {
   private static final long FEED_WAIT_MICROS = 200_000;
   private static final int MAX_WAITING = 4096;
-  private static final int MAX_PAGES_IN_FLIGHT = 8192;
 
-  /** Replies are encoded and encrypted on the logic's thread, so large reads wait beyond this. */
-  private static final int MAX_PAGES_BEFORE_LARGE = 128;
+  private static final Credits.Limit SMALL_READS = new Credits.Limit(32 << 20, 32 << 20);
+
+  /** Replies are encoded and encrypted on the logic's thread, so few bulk reads run at once. */
+  private static final Credits.Limit BULK_READS = new Credits.Limit(8 << 20, 4 << 20);
+
+  /** What a page counts as, when a read's credit does not tell its size. */
+  private static final int PAGE_BYTES = 4 << 10;
 
   private static final int SMALL_READ_PAGES = 8;
 
@@ -54,7 +63,8 @@ final class Reads {
   private final IntFunction<@Nullable Replica> replicas;
   private final List<Waiting> waiting = new ArrayList<>();
   private final Period ticking = new Period(Context.TICK_MICROS);
-  private int pagesInFlight;
+  private final Credits credits = new Credits(SMALL_READS, BULK_READS);
+  private final Map<Integer, Credits.Account> accounts = new HashMap<>();
   private int pagesOnTheSpot;
 
   Reads(Context context, Feed feed, History history, IntFunction<@Nullable Replica> replicas) {
@@ -66,16 +76,20 @@ final class Reads {
 
   void onRead(int from, Read read) {
     Waiting request = new Waiting(from, read, context.now() + FEED_WAIT_MICROS);
-    if (waiting.size() >= MAX_WAITING) {
+    if (waiting.size() + credits.waitingClaims() >= MAX_WAITING) {
       decline(request, Status.BUSY);
     } else if (!tryToAnswer(request)) {
       waiting.add(request);
     }
   }
 
-  /** Looks again at the reads that were ahead of this node's feed, or had to wait their turn. */
+  /**
+   * Looks again at the reads that were ahead of this node's feed, and starts those that have
+   * credit.
+   */
   void step() {
     waiting.removeIf(this::tryToAnswer);
+    credits.grant();
   }
 
   private boolean tryToAnswer(Waiting request) {
@@ -96,15 +110,6 @@ final class Reads {
         return false;
       }
       decline(request, Status.NOT_READY);
-    } else if (pagesInFlight > MAX_PAGES_IN_FLIGHT) {
-      decline(request, Status.BUSY);
-    } else if (pagesInFlight > MAX_PAGES_BEFORE_LARGE
-        && read.query() instanceof PagesAt large
-        && large.queries().size() > SMALL_READ_PAGES) {
-      if (context.now() < request.deadlineMicros) {
-        return false;
-      }
-      decline(request, Status.BUSY);
     } else if (read.query() instanceof Exactly versions) {
       readExactly(request, versions);
     } else if (replica.isWholeAt(needed)
@@ -123,8 +128,8 @@ final class Reads {
   private void readPages(Waiting request, PagesAt pages, History.Picture picture) {
     List<PageSource> sources =
         pages.queries().stream().map(query -> picture.page(query.page())).toList();
-    Supplier<ReadResult> work = () -> gatherPages(request.read.call(), pages, sources);
-    if (mayReadOnTheSpot(pages, sources)) {
+    Supplier<ReadResult> work = () -> gatherPages(request.read, pages, sources);
+    if (!isBulk(request.read) && mayReadOnTheSpot(pages, sources)) {
       pagesOnTheSpot += sources.size();
       context.send(request.from, unlessDamaged(request, work));
       picture.close();
@@ -143,8 +148,8 @@ final class Reads {
             .allMatch(i -> sources.get(i).isAtHand(pages.queries().get(i)));
   }
 
-  private static ReadResult gatherPages(long call, PagesAt pages, List<PageSource> sources) {
-    PageSource.Budget budget = new PageSource.Budget(Limits.FETCH_BYTES);
+  private static ReadResult gatherPages(Read read, PagesAt pages, List<PageSource> sources) {
+    PageSource.Budget budget = new PageSource.Budget(Limits.FETCH_BYTES, read::covers);
     List<Version> versions = new ArrayList<>();
     for (int i = 0; i < sources.size(); i++) {
       PageQuery query = pages.queries().get(i);
@@ -153,12 +158,29 @@ final class Reads {
               .get(i)
               .read(query.mask(), pages.snapshot(), query.since(), query.longestValue(), budget));
     }
-    return new ReadResult(call, Status.OK, versions, 0);
+    return read.covers(budget.spentBytes())
+        ? new ReadResult(read.call(), Status.OK, versions, 0)
+        : tooLarge(read, budget.spentBytes());
+  }
+
+  private static ReadResult tooLarge(Read read, long neededBytes) {
+    return new ReadResult(read.call(), Status.TOO_LARGE, List.of(), neededBytes);
+  }
+
+  /** A read of exact versions has credit for each value, and so says nothing of its whole size. */
+  private static boolean isBulk(Read read) {
+    return Limits.isBulk(read.creditBytes()) && !(read.query() instanceof Exactly);
   }
 
   private void readRange(Waiting request, RangeAt range, History.Picture picture) {
     RangeRead read = new RangeRead(request.read.shard(), range, picture);
-    run(request, RANGE_PAGES, List.of(picture), () -> read.gather(request.read.call()));
+    Supplier<ReadResult> work =
+        () -> {
+          ReadResult result = read.gather(request.read.call());
+          long bytes = ReadResult.valueBytes(result.versions());
+          return request.read.covers(bytes) ? result : tooLarge(request.read, bytes);
+        };
+    run(request, RANGE_PAGES, List.of(picture), work);
   }
 
   private void readExactly(Waiting request, Exactly wanted) {
@@ -177,16 +199,15 @@ final class Reads {
       thenSources.add(then.page(Ids.page(wanted.ids()[i])));
       nowSources.add(newest.page(Ids.page(wanted.ids()[i])));
     }
-    long call = request.read.call();
     run(
         request,
         1 + thenSources.size() / Ids.SLOTS,
         pictures,
-        () -> gatherExactly(call, wanted, thenSources, nowSources));
+        () -> gatherExactly(request.read, wanted, thenSources, nowSources));
   }
 
   private static ReadResult gatherExactly(
-      long call, Exactly wanted, List<PageSource> then, List<PageSource> now) {
+      Read read, Exactly wanted, List<PageSource> then, List<PageSource> now) {
     List<Version> versions = new ArrayList<>();
     long bytes = 0;
     for (int i = 0; i < then.size() && bytes < RANGE_BYTES; i++) {
@@ -201,24 +222,40 @@ final class Reads {
           version = Version.withheld(id, version.number());
         }
       }
+      if (!read.covers(version.bytes().length)) {
+        return versions.isEmpty()
+            ? tooLarge(read, version.bytes().length)
+            : new ReadResult(read.call(), Status.OK, versions, 0);
+      }
       versions.add(version);
       bytes += version.bytes().length;
     }
-    return new ReadResult(call, versions.isEmpty() ? Status.NOT_READY : Status.OK, versions, 0);
+    return new ReadResult(
+        read.call(), versions.isEmpty() ? Status.NOT_READY : Status.OK, versions, 0);
   }
 
   private void run(
       Waiting request, int pages, List<History.Picture> pictures, Supplier<ReadResult> work) {
-    pagesInFlight += pages;
-    context
-        .host()
-        .read(
-            () -> unlessDamaged(request, work),
-            result -> {
-              pagesInFlight -= pages;
-              pictures.forEach(History.Picture::close);
-              context.send(request.from, result);
-            });
+    long bytes = isBulk(request.read) ? request.read.creditBytes() : (long) pages * PAGE_BYTES;
+    Credits.Claim[] claim = new Credits.Claim[1];
+    Consumer<ReadResult> finish =
+        result -> {
+          claim[0].release();
+          pictures.forEach(History.Picture::close);
+          context.send(request.from, result);
+        };
+    Runnable start =
+        () -> {
+          // By now its gateway has asked another replica.
+          if (context.now() > request.deadlineMicros + Staged.transferMicros(bytes)) {
+            context.count(Counter.READS_DECLINED);
+            finish.accept(new ReadResult(request.read.call(), Status.BUSY, List.of(), 0));
+          } else {
+            context.host().read(() -> unlessDamaged(request, work), finish);
+          }
+        };
+    claim[0] =
+        accounts.computeIfAbsent(request.from, _ -> credits.newAccount()).await(bytes, start);
   }
 
   /** Leaves a damaged page to the other replicas, until {@link PageRepairs} has replaced it. */

@@ -1,5 +1,6 @@
 package dev.keelson.server.shard;
 
+import dev.keelson.protocol.Limits;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
@@ -32,6 +33,7 @@ public final class ShardReader {
   private static final long AFTER_SILENCE_MICROS = 1_000_000;
   private static final long SUSPICION_MICROS = 2_000_000;
   private static final long DEADLINE_MICROS = 3_000_000;
+  private static final long UNCREDITED_VALUE_BYTES = 1 << 20;
   private static final long NEVER = Long.MAX_VALUE;
 
   private final AgentContext context;
@@ -46,13 +48,22 @@ public final class ShardReader {
     suspectedUntil.defaultReturnValue(Long.MIN_VALUE);
   }
 
-  /** Reads from any replica. The result comes later, and within a few seconds. */
-  public void read(int shard, Query query, Consumer<ReadResult> then) {
-    start(shard, query, true, then);
+  /**
+   * Reads from any replica. The result comes later, and within a few seconds.
+   *
+   * @param creditBytes the most that it may hold in values
+   */
+  public void read(int shard, Query query, long creditBytes, Consumer<ReadResult> then) {
+    start(shard, query, creditBytes, true, then);
+  }
+
+  /** Reads exact versions, up to the first that is too large to come without credit. */
+  public void read(int shard, PeerMessage.Exactly query, Consumer<ReadResult> then) {
+    start(shard, query, UNCREDITED_VALUE_BYTES, true, then);
   }
 
   void readFromOthers(int shard, Query query, Consumer<ReadResult> then) {
-    start(shard, query, false, then);
+    start(shard, query, PeerMessage.Read.ANY_SIZE, false, then);
   }
 
   public void onLinkDown(int node) {
@@ -63,7 +74,8 @@ public final class ShardReader {
     List.copyOf(operations).forEach(Operation::tick);
   }
 
-  private void start(int shard, Query query, boolean includingSelf, Consumer<ReadResult> then) {
+  private void start(
+      int shard, Query query, long creditBytes, boolean includingSelf, Consumer<ReadResult> then) {
     Topology.Placement placement = feed.ledger().topology().shards().get(shard);
     List<Integer> nodes = new ArrayList<>(placement.replicas());
     Collections.rotate(nodes, rotation++);
@@ -75,12 +87,15 @@ public final class ShardReader {
     nodes.sort(
         Comparator.comparingInt(
             node -> node == context.node() ? 0 : now < suspectedUntil.get((int) node) ? 2 : 1));
-    Operation operation = new Operation(shard, query, nodes, then);
+    Operation operation = new Operation(shard, query, creditBytes, nodes, then);
     operations.add(operation);
     operation.askNext();
   }
 
-  private static long likelyBytes(Query query) {
+  private static long likelyBytes(Query query, long creditBytes) {
+    if (query instanceof PeerMessage.PagesAt && Limits.isBulk(creditBytes)) {
+      return creditBytes;
+    }
     long objects =
         switch (query) {
           case PeerMessage.PagesAt pages ->
@@ -107,10 +122,11 @@ public final class ShardReader {
     private int awaited;
     private long hedgeMicros;
 
-    Operation(int shard, Query query, List<Integer> nodes, Consumer<ReadResult> then) {
+    Operation(
+        int shard, Query query, long creditBytes, List<Integer> nodes, Consumer<ReadResult> then) {
       this.nodes = nodes;
       this.then = then;
-      this.transferMicros = Staged.transferMicros(likelyBytes(query));
+      this.transferMicros = Staged.transferMicros(likelyBytes(query, creditBytes));
       this.notBefore = new long[nodes.size()];
       Arrays.fill(notBefore, Long.MIN_VALUE);
       this.read =
@@ -118,7 +134,8 @@ public final class ShardReader {
               feed.identity(),
               context.openCall((from, result) -> onResult(from, (ReadResult) result)),
               shard,
-              query);
+              query,
+              creditBytes);
     }
 
     void askNext() {
@@ -151,7 +168,7 @@ public final class ShardReader {
     }
 
     private void onResult(int from, ReadResult result) {
-      if (result.status() == Status.OK) {
+      if (result.status() == Status.OK || result.status() == Status.TOO_LARGE) {
         finish(result);
         return;
       }

@@ -18,6 +18,7 @@ import dev.keelson.server.wire.PeerMessage.ReplicaReport;
 import dev.keelson.server.wire.PeerMessage.StageResult;
 import dev.keelson.server.wire.PeerMessage.Status;
 import dev.keelson.server.wire.PeerMessage.ToShards;
+import dev.keelson.server.wire.StagePiece;
 import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -59,6 +60,7 @@ public final class Shards implements LedgerView.Listener {
   private final ShardReader peers;
   private final History history;
   private final Staging staging;
+  private final StageCredits credits;
   private final Reads reads;
   private final PageRepairs repairs;
   private final Int2ObjectLinkedOpenHashMap<Replica> replicas = new Int2ObjectLinkedOpenHashMap<>();
@@ -87,6 +89,7 @@ public final class Shards implements LedgerView.Listener {
     this.peers = peers;
     this.history = new History(context, stored);
     this.staging = new Staging(context);
+    this.credits = new StageCredits(context, staging::dropPieces);
     this.reads = new Reads(context, feed, history, shard -> replicas.get(shard));
     this.repairs = new PageRepairs(context, feed, history, peers, shard -> replicas.get(shard));
     staged.forEach(staging::keep);
@@ -149,6 +152,8 @@ public final class Shards implements LedgerView.Listener {
   public void onMessage(int from, ToShards message) {
     switch (message) {
       case PeerMessage.Stage stage -> stage(from, stage);
+      case PeerMessage.StageCredit request -> credits.onRequest(from, request);
+      case PeerMessage.Piece piece -> stage(from, piece);
       case PeerMessage.Unstage unstage -> {
         if (unstage.identity() == feed.identity()) {
           staging.take(unstage.shard(), unstage.key());
@@ -181,11 +186,14 @@ public final class Shards implements LedgerView.Listener {
       mayCopy = !replica.isCopyingRange();
     }
     reads.step();
+    credits.step(
+        history.unsavedBytes() + staging.bytes() < context.tuning().checkpointBytes() * 3 / 2);
   }
 
   public void tick() {
     if (collecting.isDue(context.now())) {
       pins.values().removeIf(lapse -> lapse < context.now());
+      credits.tick();
       history.collect(
           pinsByPriority(),
           context.host().diskIsFull() ? FULL_DISK_HISTORY_MICROS : Long.MAX_VALUE);
@@ -336,20 +344,40 @@ public final class Shards implements LedgerView.Listener {
   }
 
   private void stage(int from, PeerMessage.Stage stage) {
-    Staged staged = stage.staged();
-    Replica replica = replicas.get(staged.shard());
-    Status status;
-    if (replica == null || stage.identity() != feed.identity()) {
-      status = Status.NOT_READY;
-    } else if (context.host().diskIsFull() && !onlyDeletes(staged)) {
-      status = Status.DISK_FULL;
-    } else if (isBusy()) {
-      status = Status.BUSY;
-    } else {
-      // A replica that does not count yet still keeps the writes, which saves fetching them.
-      staging.write(staged);
-      status = replica.isReady() ? Status.OK : Status.NOT_READY;
+    Status status = admit(stage.identity(), stage.staged());
+    if (status == Status.OK) {
+      staging.write(stage.staged());
     }
+    answer(from, stage.staged(), status);
+  }
+
+  private void stage(int from, PeerMessage.Piece message) {
+    StagePiece piece = message.piece();
+    Staged staged = piece.staged();
+    Status status = admit(message.identity(), staged);
+    if (status == Status.OK && !(credits.isLeased(staged.key()) && staging.write(piece))) {
+      status = Status.NOT_READY;
+    }
+    if (status != Status.OK || piece.isLast()) {
+      answer(from, staged, status);
+    }
+    PeerMessage result = new PeerMessage.PieceResult(message.call(), staged.weight());
+    context.whenDurable(() -> context.send(from, result));
+  }
+
+  private Status admit(long identity, Staged staged) {
+    if (!hosts(staged.shard()) || identity != feed.identity()) {
+      return Status.NOT_READY;
+    } else if (context.host().diskIsFull() && !onlyDeletes(staged)) {
+      return Status.DISK_FULL;
+    }
+    return isBusy() ? Status.BUSY : Status.OK;
+  }
+
+  /** A replica that does not count yet still keeps the writes, which saves fetching them. */
+  private void answer(int from, Staged staged, Status kept) {
+    Status status =
+        kept == Status.OK && !replicas.get(staged.shard()).isReady() ? Status.NOT_READY : kept;
     StageResult result = new StageResult(staged.key(), staged.shard(), status);
     if (status == Status.OK) {
       context.whenDurable(() -> context.send(from, result));
@@ -368,8 +396,9 @@ public final class Shards implements LedgerView.Listener {
             write -> write.kind() == Write.Kind.DELETE || Ids.page(write.id()) == Ids.ROOT_PAGE);
   }
 
-  /** Whether less than this many checkpoints' worth is waiting to be stored. */
+  /** Whether less than this many checkpoints' worth waits to be stored, bulk on credit aside. */
   private boolean hasRoom(int checkpoints) {
-    return history.unsavedBytes() < checkpoints * context.tuning().checkpointBytes();
+    return history.unsavedBytes() - credits.overdraftBytes()
+        < checkpoints * context.tuning().checkpointBytes();
   }
 }

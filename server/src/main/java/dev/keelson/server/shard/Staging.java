@@ -2,6 +2,8 @@ package dev.keelson.server.shard;
 
 import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Counter;
+import dev.keelson.server.wire.StageAssembler;
+import dev.keelson.server.wire.StagePiece;
 import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.WalRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -15,6 +17,7 @@ final class Staging {
   private final Context context;
   private final Int2ObjectLinkedOpenHashMap<Long2ObjectLinkedOpenHashMap<Staged>> byShard =
       new Int2ObjectLinkedOpenHashMap<>();
+  private final StageAssembler pieces = new StageAssembler();
   private long bytes;
 
   Staging(Context context) {
@@ -22,7 +25,7 @@ final class Staging {
   }
 
   long bytes() {
-    return bytes;
+    return bytes + pieces.bytes();
   }
 
   /** Keeps and logs the writes, unless they are here already. */
@@ -30,6 +33,19 @@ final class Staging {
     if (keep(staged)) {
       context.log(new WalRecord.Stage(staged), staged.weight());
     }
+  }
+
+  /** Keeps and logs a piece, unless the one before it is missing. Returns whether it did. */
+  boolean write(StagePiece piece) {
+    boolean follows = pieces.add(piece, this::keep);
+    if (follows) {
+      context.log(new WalRecord.StagedPiece(piece), piece.staged().weight());
+    }
+    return follows;
+  }
+
+  void dropPieces(long key) {
+    pieces.drop(key);
   }
 
   /** Keeps the writes in memory only. Returns whether they are new. */
@@ -73,6 +89,7 @@ final class Staging {
         .forEach(
             waiting ->
                 waiting.values().forEach(staged -> context.log(new WalRecord.Stage(staged), 0)));
+    pieces.forEachUnfinished(piece -> context.log(new WalRecord.StagedPiece(piece), 0));
   }
 
   private Long2ObjectLinkedOpenHashMap<Staged> on(int shard) {

@@ -189,16 +189,36 @@ public sealed interface PeerMessage {
    * sent again.
    */
   @Tag(20)
-  record Stage(long identity, Staged staged) implements ToShards {
+  record Stage(long identity, Staged staged) implements ToShards {}
+
+  /**
+   * Asks for the credit to stage a bulk commit, or keeps it. Answered {@link CreditResult} at once,
+   * and again when it is granted.
+   *
+   * @param bytes 0 ends it, unanswered, and drops the commit's pieces if some are missing
+   */
+  @Tag(40)
+  record StageCredit(long call, long key, long bytes) implements ToShards {
     @Override
     public boolean bulk() {
-      return Staged.isBulk(staged.weight());
+      return true; // It must stay in order with the pieces.
     }
   }
 
-  /** These staged writes will never commit. */
+  /** Answered {@link PieceResult}. If it is the last or is declined, also like a {@link Stage}. */
+  @Tag(41)
+  record Piece(long identity, long call, StagePiece piece) implements ToShards {
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
+  /**
+   * These staged writes will never commit. It takes the lane that they took, so it follows them.
+   */
   @Tag(21)
-  record Unstage(long identity, long key, int shard) implements ToShards {}
+  record Unstage(long identity, long key, int shard, boolean bulk) implements ToShards {}
 
   /**
    * The snapshots that a node's clients are using.
@@ -210,7 +230,16 @@ public sealed interface PeerMessage {
 
   /** Answered {@link ReadResult}. */
   @Tag(23)
-  record Read(long identity, long call, int shard, Query query) implements ToShards {}
+  record Read(long identity, long call, int shard, Query query, long creditBytes)
+      implements ToShards {
+    /** The credit of a replica, which has one read at a time and takes whatever answers it. */
+    public static final long ANY_SIZE = -1;
+
+    /** Whether an answer with this many bytes of values may be sent. */
+    public boolean covers(long bytes) {
+      return creditBytes == ANY_SIZE || bytes <= creditBytes;
+    }
+  }
 
   /** What a {@link Read} asks of a replica. */
   sealed interface Query {}
@@ -244,11 +273,21 @@ public sealed interface PeerMessage {
     /** Never sent. Some replicas said {@link #TOO_OLD}, and the rest have not answered. */
     OUT_OF_REACH,
     BUSY,
-    DISK_FULL
+    DISK_FULL,
+    /** The read has too little credit. Its result has the bytes needed in place of an id. */
+    TOO_LARGE
   }
 
   @Tag(30)
   record StageResult(long call, int shard, Status status) implements Result {}
+
+  /** A node that cannot make room says that it has granted, so as not to hold up the others. */
+  @Tag(42)
+  record CreditResult(long call, boolean granted) implements Result {}
+
+  /** A piece of this weight is on the disk, or has been dropped. */
+  @Tag(43)
+  record PieceResult(long call, long weight) implements Result {}
 
   /** For a range, {@code nextId} is where to go on, or 0 at the shard's end. */
   @Tag(31)
@@ -256,8 +295,15 @@ public sealed interface PeerMessage {
       implements Result {
     @Override
     public boolean bulk() {
-      return versions.size() > 256
-          || versions.stream().mapToLong(version -> version.bytes().length).sum() > 256 << 10;
+      return versions.size() > 256 || valueBytes(versions) > 256 << 10;
+    }
+
+    public static long valueBytes(List<Version> versions) {
+      long bytes = 0;
+      for (Version version : versions) {
+        bytes += version.bytes().length;
+      }
+      return bytes;
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.keelson.server.wire;
 
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Write;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.List;
 public record Staged(long key, int shard, long expiryMillis, List<Write> writes) {
   /** Whether writes of this weight must not hold up heartbeats and small commits. */
   public static boolean isBulk(long weight) {
-    return weight > 128 << 10;
+    return Limits.isBulk(weight);
   }
 
   /** How much longer to wait for this many bytes: as if they moved at 10 MB a second. */

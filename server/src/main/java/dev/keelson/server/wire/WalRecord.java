@@ -26,4 +26,8 @@ public sealed interface WalRecord {
   /** Part of a snapshot. With its last piece it acts as a {@link Snapshot}, and not before. */
   @Tag(5)
   record Piece(SnapshotPiece piece) implements WalRecord {}
+
+  /** Part of bulk writes. With its last piece it acts as a {@link Stage}, and not before. */
+  @Tag(10)
+  record StagedPiece(StagePiece piece) implements WalRecord {}
 }

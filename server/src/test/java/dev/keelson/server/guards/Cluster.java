@@ -216,7 +216,7 @@ final class Cluster extends ScriptedNetwork<NodeCore> {
   /** What the node's replica of shard 0 answers. */
   ReadResult read(int node, long identity, Query query) {
     int before = sent(ReadResult.class, node, STRANGER).size();
-    deliver(STRANGER, node, new Read(identity, 1, 0, query));
+    deliver(STRANGER, node, new Read(identity, 1, 0, query, Read.ANY_SIZE));
     runUntil(() -> sent(ReadResult.class, node, STRANGER).size() > before);
     return sent(ReadResult.class, node, STRANGER).getLast();
   }

@@ -48,7 +48,7 @@ class ReplicaGuardsTest {
     assertThat(cluster.read(3, IDENTITY + 1, query).status()).isEqualTo(Status.NOT_READY);
 
     Decide request = cluster.stageOnly(writer, writer.transaction(put(a, "1")));
-    cluster.deliver(STRANGER, 3, new Unstage(IDENTITY + 1, request.commit().stageKey(), 0));
+    cluster.deliver(STRANGER, 3, new Unstage(IDENTITY + 1, request.commit().stageKey(), 0, false));
     assertThat(cluster.measure(3, "staged_bytes")).isPositive();
   }
 

@@ -2,10 +2,12 @@ package dev.keelson.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Output;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.node.net.Addresses;
@@ -70,7 +72,9 @@ final class Caller implements AutoCloseable {
   }
 
   <T> T read(Codec<T> codec) throws IOException {
-    return codec.decode(in.readNBytes(in.readInt()));
+    T message = codec.decode(in.readNBytes(in.readInt()));
+    boolean progress = message instanceof Answer answer && answer.reply() instanceof Reply.Progress;
+    return progress ? read(codec) : message;
   }
 
   void expectService() throws IOException {

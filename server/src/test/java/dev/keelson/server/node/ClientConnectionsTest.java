@@ -31,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class ClientConnectionsTest {
+  private final List<Caller> stalled = new ArrayList<>();
   private Puppet node;
   private Caller bystander;
 
@@ -47,6 +48,9 @@ class ClientConnectionsTest {
     try (Puppet _ = node;
         Caller caller = bystander) {
       caller.expectService();
+    }
+    for (Caller caller : stalled) {
+      caller.close();
     }
   }
 
@@ -206,20 +210,53 @@ class ClientConnectionsTest {
 
   @Test
   void stalledLargeFramesGiveWayToOneThatMoves() throws Exception {
-    List<Caller> stalled = new ArrayList<>();
-    while (node.measure("client_frames_waiting") == 0) {
-      long received = node.measure("bytes_received");
-      stalled.add(Caller.client(node).write(Caller.length(Limits.FRAME_BYTES)));
-      Puppet.await(() -> node.measure("bytes_received") > received);
-    }
+    stallLargeFrames();
     bystander.expectService();
+
     try (Caller honest = Caller.client(node)) {
+      Request credit = new Request.Credit(1, 2L * Limits.FRAME_BYTES);
+      assertThat(honest.send(2, credit).read(Wire.ANSWER).reply()).isEqualTo(Reply.DONE);
+      assertThat(node.measure("connections_dropped")).isPositive();
       honest.send(3, new Request.Forget(new long[4 << 20]));
-      assertThat(honest.read(Wire.ANSWER).id()).isEqualTo(3);
+      assertThat(honest.read(Wire.ANSWER)).isEqualTo(new Answer(3, null, Reply.DONE));
+      stalled.getFirst().expectEnd();
     }
-    stalled.getFirst().expectEnd();
-    for (Caller caller : stalled) {
-      caller.close();
+  }
+
+  @Test
+  void aLargeFrameWithoutRoomIsSkippedAndTheCallsBehindItAreServed() throws Exception {
+    stallLargeFrames();
+    try (Caller late = Caller.client(node)) {
+      late.write(Caller.length(Limits.FRAME_BYTES)).write(new byte[] {9});
+      late.write(new byte[Limits.FRAME_BYTES - 1]);
+      Answer answer = late.read(Wire.ANSWER);
+
+      assertThat(answer.id()).isEqualTo(9);
+      assertThat(((Reply.Refused) answer.reply()).reason()).isEqualTo(Reply.Reason.OVERLOADED);
+      late.expectService();
+    }
+  }
+
+  @Test
+  void creditThatIsReturnedBeforeItIsGrantedIsAnsweredAndHoldsNothing() throws Exception {
+    try (Caller caller = Caller.client(node)) {
+      caller.send(1, new Request.Credit(7, Limits.FRAME_BYTES)).read(Wire.ANSWER);
+      caller.send(2, new Request.Credit(8, 2L * Limits.FRAME_BYTES)).expectService();
+      caller.send(3, new Request.ReturnCredit(8)).send(4, new Request.ReturnCredit(7));
+      for (int id = 2; id <= 4; id++) {
+        assertThat(caller.read(Wire.ANSWER).id()).isEqualTo(id);
+      }
+      assertThat(node.measure("client_call_bytes") + node.measure("client_calls_waiting")).isZero();
+    }
+  }
+
+  /** Leaves no room for another frame of the largest size. */
+  private void stallLargeFrames() throws Exception {
+    long total = Runtime.getRuntime().maxMemory() / 8;
+    while ((stalled.size() + 1L) * Limits.FRAME_BYTES <= total) {
+      stalled.add(Caller.client(node).write(Caller.length(Limits.FRAME_BYTES)).write(new byte[1]));
+      long claimed = (long) stalled.size() * Limits.FRAME_BYTES;
+      Puppet.await(() -> node.measure("client_call_bytes") >= claimed);
     }
   }
 }

@@ -173,6 +173,9 @@ final class SocketLink implements Platform.Link {
           throw last.reason() == Reply.Reason.DENIED
               ? new Denied(last.message())
               : new IOException(last.message());
+        } else if (answer.reply() instanceof Reply.Progress) {
+          listener.onProgress();
+          continue;
         } else if (security != null) {
           security.onAnswer(answer);
         }
@@ -262,12 +265,7 @@ final class SocketLink implements Platform.Link {
   private void write(OutputStream stream) {
     try {
       bytesSent += encoded.size();
-      for (int at = 0; at < encoded.size(); at += CHUNK_BYTES) {
-        if (at > 0) {
-          listener.onProgress();
-        }
-        stream.write(encoded.array(), at, Math.min(encoded.size() - at, CHUNK_BYTES));
-      }
+      stream.write(encoded.array(), 0, encoded.size());
     } catch (IOException e) {
       return; // Nothing more is written. The reader finds out why, or the silence ends the link.
     }

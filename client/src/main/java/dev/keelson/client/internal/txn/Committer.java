@@ -66,6 +66,18 @@ public final class Committer {
   private long commit(Tx tx, @Nullable Reservation reservation, Caller caller) {
     ObjectSet reads = tx.reads.toSet();
     List<Write> writes = tx.writes.inOrder();
+    try (UploadCredit credit = new UploadCredit(session, reads, writes)) {
+      return commit(tx, reads, writes, credit, reservation, caller);
+    }
+  }
+
+  private long commit(
+      Tx tx,
+      ObjectSet reads,
+      List<Write> writes,
+      UploadCredit credit,
+      @Nullable Reservation reservation,
+      Caller caller) {
     Consumer<Reply> onReply =
         reply -> {
           if (reply instanceof Reply.Committed(long number)) {
@@ -75,9 +87,11 @@ public final class Committer {
     while (true) {
       Incarnation incarnation = registrar.incarnation(tx.cache, caller);
       Locks.Credentials credentials = locks.credentials(incarnation, tx.reads, tx.writes.ids());
+      credit.await(caller);
       caller.checkTime();
       TxId id = incarnation.takeId();
       if (id == null) {
+        credit.close();
         caller.pauseAfter(LANES_BUSY);
         continue;
       }
@@ -85,7 +99,7 @@ public final class Committer {
       Request.Commit commit =
           new Request.Commit(
               id, tx.snapshot(), reads, writes, held, credentials.owner(), credentials.locks());
-      Reply outcome = send(incarnation, commit, onReply, caller);
+      Reply outcome = send(incarnation, commit, credit, onReply, caller);
       if (reservation != null && !(outcome instanceof Reply.Fenced)) {
         reservation.onCommitAnswered();
       }
@@ -136,8 +150,13 @@ public final class Committer {
 
   /** Returns a final outcome, or throws. Only {@link InDoubtException} leaves it open. */
   private Reply send(
-      Incarnation incarnation, Request.Commit commit, Consumer<Reply> onReply, Caller caller) {
+      Incarnation incarnation,
+      Request.Commit commit,
+      UploadCredit credit,
+      Consumer<Reply> onReply,
+      Caller caller) {
     Exchange exchange = session.submit(incarnation.cache, commit, onReply);
+    credit.close();
     Reply reply = session.await(exchange, caller.deadlineNanos());
     if (exchange.sent && (reply == null || reply instanceof Reply.Unknown)) {
       reply = settle(incarnation, commit.id(), onReply, caller);

@@ -1,7 +1,5 @@
 package dev.keelson.torture.workload;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.LongStream;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.InDoubtException;
@@ -22,6 +20,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Offers transactions at any rate, however the cluster answers. An update adds one to sixteen
@@ -61,7 +61,10 @@ public final class Surge implements AutoCloseable {
    */
   public record Audit(long sum, long expected, long forgotten, long tornReads) {
     public boolean addsUp() {
-      return tornReads == 0 && sum % WRITES == 0 && expected <= sum && sum <= expected + WRITES * forgotten;
+      return tornReads == 0
+          && sum % WRITES == 0
+          && expected <= sum
+          && sum <= expected + WRITES * forgotten;
     }
   }
 
@@ -90,11 +93,12 @@ public final class Surge implements AutoCloseable {
       for (int i = 0; i < clientCount; i++) {
         long[] counters = new long[COUNTERS_PER_CLIENT];
         loader.write(tx -> Arrays.setAll(counters, _ -> tx.create(new byte[VALUE_BYTES])));
-        Database database = Database.connect(options.withTimeout(timeout).withCacheBytes(cacheBytes));
+        Database database =
+            Database.connect(options.withTimeout(timeout).withCacheBytes(cacheBytes));
         if (load == Load.UPDATES) {
- database.read(view -> view.getMany(counters));
-}
- clients.add(new Client(database, counters, new AtomicLong()));
+          database.read(view -> view.getMany(counters));
+        }
+        clients.add(new Client(database, counters, new AtomicLong()));
       }
     }
   }

@@ -221,6 +221,7 @@ final class WriteAheadLog implements Closeable {
       case WalRecord.Snapshot snapshot -> snapshot.snapshot().state().length;
       case WalRecord.Piece piece -> piece.piece().bytes().length;
       case WalRecord.Stage stage -> stage.staged().weight();
+      case WalRecord.StagedPiece part -> part.piece().staged().weight();
     };
   }
 }

@@ -3,52 +3,76 @@ package dev.keelson.server.node.net;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Input;
-import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Output;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TooLargeException;
 import dev.keelson.protocol.Wire;
+import dev.keelson.server.flow.Credits.Claim;
 import dev.keelson.server.host.ClientLink;
 import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.wire.Principal;
 import io.netty.channel.Channel;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A client's connection. */
+/** A client's connection. It settles requests for credit itself, and passes on all other calls. */
 final class ClientConnection extends Connection implements ClientLink {
+  private static final long PROGRESS_NANOS = 100_000_000;
+  private static final Answer PROGRESS = new Answer(0, null, new Reply.Progress());
+
+  /** A client is too slow if it would not move what it has credit for in this many sweeps. */
+  private static final int PATIENT_SWEEPS = 30;
+
+  /** Credit that ends once this many bytes have left in all. */
+  private record Unsent(long endOffset, Claim credit) {}
+
   private final Clients clients;
   private final Principal principal;
+  private final Intake intake;
+  private final ArrayDeque<Unsent> unsent = new ArrayDeque<>(1);
 
   /** Null before the logic has been told of the client. */
   private @Nullable Listener listener;
 
   private boolean closedByLogic;
+  private long sentBytes;
 
-  /** By call, the memory of those that await an answer. */
-  private final Long2LongOpenHashMap unanswered = new Long2LongOpenHashMap(4);
+  /** The length of the frame that is being skipped for lack of room, or 0. */
+  private int skippedLength;
 
-  /** The memory of those, and of the calls that need no answer and await the logic. */
-  private long callBytes;
+  private boolean arriving;
+  private long progressNanos;
 
-  private boolean inFrame;
+  private long movedAtSweep;
+  private int slowSweeps;
 
   ClientConnection(Channel channel, Traffic traffic, Clients clients, Principal principal) {
     super(channel, traffic);
     this.clients = clients;
     this.principal = principal;
+    intake = new Intake(clients.calls());
   }
 
   void introduceTo(GatewayLogic logic) {
     listener = logic.onConnect(this);
   }
 
-  /** Tells the logic that the client is not silent, although no call is complete. */
-  void reportProgress() {
-    tell(Listener::onProgress);
+  /** Drops the client if it sits on credit that others need. Called at a steady pace. */
+  void sweep(boolean callsAreContended) {
+    long wanted = callsAreContended ? intake.awaitedBytes() : 0;
+    if (unsent.stream().anyMatch(answer -> answer.credit.isContended())) {
+      wanted += backlogBytes();
+    }
+    long moved = receivedBytes() + sentBytes;
+    slowSweeps = (moved - movedAtSweep) * PATIENT_SWEEPS < wanted ? slowSweeps + 1 : 0;
+    movedAtSweep = moved;
+    // The credit may have been granted just before the first sweep.
+    if (slowSweeps > 2) {
+      drop("it holds memory that others wait for, and is too slow to use it");
+    }
   }
 
   @Override
@@ -61,10 +85,20 @@ final class ClientConnection extends Connection implements ClientLink {
     if (hasEnded()) {
       return;
     }
-    changeCallBytes(-unanswered.remove(answer.id()));
+    intake.onAnswered(answer.id());
+    clients.grantSoon();
     Output frame = traffic.encode(Wire.ANSWER, answer);
     send(frame.array(), frame.size());
     clients.boundBacklog(this);
+  }
+
+  @Override
+  public void releaseWhenSent(Claim credit) {
+    if (backlogBytes() == 0) {
+      credit.release();
+    } else {
+      unsent.add(new Unsent(sentBytes + backlogBytes(), credit));
+    }
   }
 
   @Override
@@ -87,42 +121,61 @@ final class ClientConnection extends Connection implements ClientLink {
   }
 
   @Override
-  void onFrame(byte[] bytes, int length) {
+  public boolean keepsFrame(int length) {
+    skippedLength = !hasEnded() && intake.beginFrame(length) ? 0 : length;
+    return skippedLength == 0;
+  }
+
+  @Override
+  public void onFrame(byte[] bytes, int length) {
     if (hasEnded()) {
       return;
-    } else if (inFrame) {
-      inFrame = false;
-      clients.frames().release(this);
     }
+    arriving = false;
+    intake.endFrame();
     long id = new Input(bytes, 0, length).readVarLong(); // A call starts with its number.
-    if (unanswered.containsKey(id)) {
-      throw new MalformedException("two calls in flight have the number " + id);
-    }
-    long allowance = clients.calls().allowance(callBytes) - CallBudget.OVERHEAD_BYTES;
-    if (allowance < 0) {
-      refuse(id, 0);
+    intake.checkUnused(id);
+    long allowance = intake.allowance() - Intake.OVERHEAD_BYTES;
+    if (skippedLength > 0 || allowance < 0) {
+      refuse(id, skippedLength);
+      skippedLength = 0;
       return;
     }
     Input in = new Input(bytes, 0, length, allowance);
     try {
-      deliver(Wire.CALL.decode(in), in.heapBytes() + CallBudget.OVERHEAD_BYTES);
+      deliver(Wire.CALL.decode(in), in.heapBytes() + Intake.OVERHEAD_BYTES);
     } catch (TooLargeException e) {
       refuse(id, e.neededBytes());
     }
   }
 
+  /** Neither the logic nor the client can see that a call is on its way, so both are told. */
   @Override
-  void onInput(int bytes, int unfinishedLength) {
-    if (unfinishedLength > 0) {
-      inFrame = true;
-      clients.frames().onInput(this, unfinishedLength, bytes);
-      reportProgress();
+  void onPartialInput() {
+    long now = System.nanoTime();
+    if (!arriving) {
+      arriving = true;
+      progressNanos = now;
+      tell(Listener::onProgress);
+    } else if (now - progressNanos >= PROGRESS_NANOS) {
+      progressNanos = now;
+      tell(Listener::onProgress);
+      send(PROGRESS);
     }
   }
 
   @Override
   void onBacklogChange(long bytes) {
     clients.onBacklogChange(bytes);
+    sentBytes += Math.max(0, -bytes);
+    while (unsent.peek() instanceof Unsent(long endOffset, Claim credit)
+        && endOffset <= sentBytes) {
+      unsent.remove();
+      credit.release();
+      if (credit.isContended()) {
+        traffic.runner.submit(() -> {}); // The logic grants credit in its next step.
+      }
+    }
   }
 
   @Override
@@ -130,38 +183,46 @@ final class ClientConnection extends Connection implements ClientLink {
     clients.remove(this);
     traffic.runner.post(
         () -> {
-          changeCallBytes(-callBytes);
+          intake.close();
+          clients.grantSoon();
           Objects.requireNonNull(listener).onClosed();
         });
   }
 
   private void deliver(Call call, long heapBytes) {
-    boolean answered =
-        !(call.request() instanceof Request.Forget || call.request() instanceof Request.Release);
-    if (answered) {
-      unanswered.put(call.id(), heapBytes);
+    switch (call.request()) {
+      case Request.Credit(long ticket, long bytes) -> {
+        intake.advance(ticket, bytes, () -> send(new Answer(call.id(), null, Reply.DONE)));
+        clients.grantSoon();
+      }
+      case Request.ReturnCredit(long ticket) -> {
+        intake.takeBack(ticket);
+        send(new Answer(call.id(), null, Reply.DONE));
+      }
+      case Request.Forget _, Request.Release _ -> {
+        Claim credit = intake.charge(heapBytes);
+        tell(listener -> listener.onCall(call));
+        traffic.runner.post(credit::release);
+      }
+      default -> {
+        intake.holdUntilAnswered(call.id(), intake.charge(heapBytes));
+        tell(listener -> listener.onCall(call));
+      }
     }
-    changeCallBytes(heapBytes);
-    tell(
-        listener -> {
-          listener.onCall(call);
-          changeCallBytes(answered ? 0 : -heapBytes);
-        });
   }
 
   private void refuse(long call, long neededBytes) {
+    boolean hopeless = neededBytes + Intake.OVERHEAD_BYTES > Intake.MAX_CALL_BYTES;
+    if (!hopeless) {
+      clients.onNoRoom();
+    }
     Reply refusal =
-        neededBytes + CallBudget.OVERHEAD_BYTES > CallBudget.MAX_CALL_BYTES
+        hopeless
             ? new Reply.Refused(
                 Reply.Reason.LIMIT, "The request is larger than any that is allowed")
             : new Reply.Refused(
                 Reply.Reason.OVERLOADED, "This node has no memory for more requests");
     send(new Answer(call, null, refusal));
-  }
-
-  private void changeCallBytes(long bytes) {
-    callBytes += bytes;
-    clients.calls().add(bytes);
   }
 
   private void tell(Consumer<Listener> event) {

@@ -1,13 +1,14 @@
 package dev.keelson.server.node.net;
 
-import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
+import dev.keelson.server.flow.Credits;
 import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.wire.Principal;
 import io.netty.channel.Channel;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -23,18 +24,20 @@ final class Clients {
   private final GatewayLogic logic;
   private final Set<ClientConnection> connections = new HashSet<>();
   private final AtomicInteger assigned = new AtomicInteger();
-  private final FrameBudget frames;
-  private final CallBudget calls;
+  private final Credits calls;
   private final int maxClients;
   private final long maxTotalBacklogBytes;
   private long totalBacklogBytes;
+  private boolean grantIsDue;
+
+  /** Sweeps until a call that found no room is forgotten. Its client backs off meanwhile. */
+  private int crowdedSweeps;
 
   Clients(Traffic traffic, GatewayLogic logic, long heapBytes, int maxClients) {
     this.maxClients = maxClients;
     this.traffic = traffic;
     this.logic = logic;
-    frames = new FrameBudget(Math.max(Limits.FRAME_BYTES, heapBytes / 16), heapBytes / 32);
-    calls = new CallBudget(heapBytes);
+    calls = Intake.creditsFor(heapBytes);
     maxTotalBacklogBytes = Math.max(BACKLOG_BYTES, heapBytes / 4);
     sweep();
   }
@@ -72,19 +75,30 @@ final class Clients {
 
   void remove(ClientConnection client) {
     connections.remove(client);
-    frames.release(client);
   }
 
   int count() {
     return connections.size();
   }
 
-  FrameBudget frames() {
-    return frames;
+  Credits calls() {
+    return calls;
   }
 
-  CallBudget calls() {
-    return calls;
+  /** Credit for calls may have come free. */
+  void grantSoon() {
+    if (calls.waitingClaims() > 0 && !grantIsDue) {
+      grantIsDue = true;
+      traffic.runner.submit(
+          () -> {
+            grantIsDue = false;
+            calls.grant();
+          });
+    }
+  }
+
+  void onNoRoom() {
+    crowdedSweeps = 3;
   }
 
   long backlogBytes() {
@@ -107,7 +121,10 @@ final class Clients {
   }
 
   private void sweep() {
-    frames.sweep();
+    boolean contended = calls.isContended() || crowdedSweeps > 0;
+    crowdedSweeps = Math.max(0, crowdedSweeps - 1);
+    List.copyOf(connections).forEach(client -> client.sweep(contended));
+    grantSoon();
     traffic.runner.schedule(this::sweep, SWEEP_NANOS);
   }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A greeted connection, on the logic's thread. All that a step sends on it is gathered, and leaves
  * in one system call.
  */
-abstract class Connection extends ChannelInboundHandlerAdapter {
+abstract class Connection extends ChannelInboundHandlerAdapter implements Frames.Sink {
   private static final int FIRST_CHUNK_BYTES = 1 << 10;
   private static final int MAX_CHUNK_BYTES = 256 << 10;
 
@@ -23,22 +23,28 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   private int unflushedBytes;
   private long backlogBytes;
+  private long receivedBytes;
+
+  /** Whether the socket's current burst of reads has yielded any plain text. */
+  private boolean gotInput;
+
   private boolean ended;
 
   Connection(Channel channel, Traffic traffic) {
     this.channel = channel;
     this.traffic = traffic;
-    frames = new Frames(traffic.scratch, this::onFrame);
+    frames = new Frames(traffic.scratch, this);
   }
 
   /** Like the other callbacks, it may run inside the poll or a send, so it only posts events. */
-  abstract void onFrame(byte[] bytes, int length);
+  @Override
+  public abstract void onFrame(byte[] bytes, int length);
 
   /** Called once, when the connection breaks or is ended. */
   abstract void onEnd();
 
-  /** Input has been consumed. The length is that of a frame which has only partly come, or 0. */
-  void onInput(int bytes, int unfinishedLength) {}
+  /** Bytes have come that complete no frame, or not even a TLS record. */
+  void onPartialInput() {}
 
   void onBacklogChange(long bytes) {}
 
@@ -47,9 +53,8 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     drop(why);
   }
 
-  /** The memory that holds a frame which has only partly come. */
-  final int bufferedBytes() {
-    return frames.bufferedBytes();
+  final long receivedBytes() {
+    return receivedBytes;
   }
 
   /** Bytes that were sent, and that the kernel has not taken yet. */
@@ -81,12 +86,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     if (chunk == null) {
       return;
     }
-    int bytes = unflushedBytes;
-    ByteBuf last = chunk;
-    chunk = null;
     unflushedBytes = 0;
-    traffic.bytesSent += bytes;
-    channel.writeAndFlush(last).addListener(_ -> changeBacklog(-bytes));
+    writeChunk(chunk);
+    channel.flush();
   }
 
   /** Closes the connection for the other side's fault. */
@@ -112,13 +114,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   final void read(ByteBuf input) {
     try {
-      int bytes = input.readableBytes();
       if (!ended) {
-        traffic.bytesReceived += bytes;
+        gotInput = true;
+        receivedBytes += input.readableBytes();
+        traffic.bytesReceived += input.readableBytes();
         frames.read(input);
-      }
-      if (!ended) {
-        onInput(bytes, frames.unfinishedLength());
       }
     } catch (RuntimeException e) {
       fail(e);
@@ -130,6 +130,14 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public final void channelRead(ChannelHandlerContext context, Object message) {
     read((ByteBuf) message);
+  }
+
+  @Override
+  public final void channelReadComplete(ChannelHandlerContext context) {
+    if (!ended && (!gotInput || frames.isInFrame())) {
+      onPartialInput();
+    }
+    gotInput = false;
   }
 
   @Override
@@ -150,13 +158,19 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   private ByteBuf chunkWithRoom(int wanted) {
     if (chunk == null || !chunk.isWritable()) {
       if (chunk != null) {
-        var _ = channel.write(chunk, channel.voidPromise());
+        writeChunk(chunk);
       }
       int size = Math.clamp(wanted + 3L * unflushedBytes, FIRST_CHUNK_BYTES, MAX_CHUNK_BYTES);
-      chunk = null; // The allocation may fail.
       chunk = channel.alloc().directBuffer(size, size);
     }
     return chunk;
+  }
+
+  private void writeChunk(ByteBuf full) {
+    int bytes = full.readableBytes();
+    chunk = null;
+    traffic.bytesSent += bytes;
+    channel.write(full).addListener(_ -> changeBacklog(-bytes));
   }
 
   private void changeBacklog(long bytes) {

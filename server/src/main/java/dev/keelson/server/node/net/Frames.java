@@ -10,12 +10,17 @@ final class Frames {
   /** Receives a frame's bytes, which are valid during the call only. */
   interface Sink {
     void onFrame(byte[] bytes, int length);
+
+    /** Whether to keep a frame that comes in parts. If not, only its first bytes are passed on. */
+    default boolean keepsFrame(int length) {
+      return true;
+    }
   }
 
   private static final byte[] NONE = {};
 
-  /** Below this a buffer grows slowly, since its frame may have to wait for room. */
-  private static final int FAST_GROWTH_BYTES = 128 << 10;
+  /** Enough of a frame to tell which call it is. */
+  private static final int HEAD_BYTES = 10;
 
   private final byte[] scratch;
   private final Sink sink;
@@ -23,6 +28,7 @@ final class Frames {
   private int length;
   private byte[] partial = NONE;
   private int filled;
+  private int kept;
 
   /** The scratch array may be shared by all the streams of a thread. */
   Frames(byte[] scratch, Sink sink) {
@@ -30,13 +36,8 @@ final class Frames {
     this.sink = sink;
   }
 
-  /** The length of the frame that has begun and not ended, or 0. */
-  int unfinishedLength() {
-    return lengthBytes == Integer.BYTES ? length : 0;
-  }
-
-  int bufferedBytes() {
-    return partial.length;
+  boolean isInFrame() {
+    return lengthBytes > 0;
   }
 
   /** Consumes all of the input, or throws {@link MalformedException}. */
@@ -46,7 +47,7 @@ final class Frames {
         readLength(input);
       } else if (filled == 0 && length <= Math.min(input.readableBytes(), scratch.length)) {
         input.readBytes(scratch, 0, length);
-        finish(scratch);
+        finish(scratch, length);
       } else {
         readPart(input);
       }
@@ -68,24 +69,28 @@ final class Frames {
   }
 
   private void readPart(ByteBuf input) {
-    int count = Math.min(input.readableBytes(), length - filled);
-    if (filled + count > partial.length) {
-      long needed = (long) filled + count;
-      partial =
-          Arrays.copyOf(
-              partial, (int) Math.min(length, needed * (needed > FAST_GROWTH_BYTES ? 4 : 2)));
+    if (filled == 0) {
+      kept = sink.keepsFrame(length) ? length : Math.min(length, HEAD_BYTES);
     }
-    input.readBytes(partial, filled, count);
+    int count = Math.min(input.readableBytes(), length - filled);
+    int copied = Math.clamp(kept - filled, 0, count);
+    if (copied > 0) {
+      if (filled + copied > partial.length) {
+        partial = Arrays.copyOf(partial, (int) Math.min(kept, 4L * (filled + copied)));
+      }
+      input.readBytes(partial, filled, copied);
+    }
+    input.skipBytes(count - copied);
     filled += count;
     if (filled == length) {
-      finish(partial);
+      finish(partial, kept);
     }
   }
 
-  private void finish(byte[] bytes) {
+  private void finish(byte[] bytes, int size) {
     partial = NONE;
     filled = 0;
     lengthBytes = 0;
-    sink.onFrame(bytes, length);
+    sink.onFrame(bytes, size);
   }
 }

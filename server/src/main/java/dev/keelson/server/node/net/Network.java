@@ -109,7 +109,7 @@ public final class Network implements AutoCloseable {
         new Measure("client_connections", ofClients(Clients::count)),
         new Measure("client_backlog_bytes", ofClients(Clients::backlogBytes)),
         new Measure("client_call_bytes", ofClients(each -> each.calls().usedBytes())),
-        new Measure("client_frames_waiting", ofClients(each -> each.frames().waitingCount())),
+        new Measure("client_calls_waiting", ofClients(each -> each.calls().waitingClaims())),
         new Measure("peer_backlog_bytes", peers.backlogBytes()));
   }
 

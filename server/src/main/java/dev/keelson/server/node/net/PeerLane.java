@@ -110,7 +110,7 @@ final class PeerLane {
     }
 
     @Override
-    void onFrame(byte[] bytes, int length) {
+    public void onFrame(byte[] bytes, int length) {
       throw new MalformedException("node " + node + " wrote to a one-way connection");
     }
 

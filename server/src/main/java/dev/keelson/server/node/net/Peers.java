@@ -145,7 +145,7 @@ final class Peers {
     }
 
     @Override
-    void onFrame(byte[] bytes, int length) {
+    public void onFrame(byte[] bytes, int length) {
       PeerMessage message = PeerMessage.CODEC.decode(bytes, 0, length);
       traffic.runner.post(() -> logic.get().onMessage(peer.node, message));
     }

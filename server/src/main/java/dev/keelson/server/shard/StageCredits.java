@@ -1,0 +1,103 @@
+package dev.keelson.server.shard;
+
+import dev.keelson.server.flow.Credits;
+import dev.keelson.server.flow.Credits.Claim;
+import dev.keelson.server.support.AgentContext;
+import dev.keelson.server.wire.PeerMessage.CreditResult;
+import dev.keelson.server.wire.PeerMessage.StageCredit;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+
+/**
+ * Grants gateways the credit to stage bulk commits on this node, as fast as its checkpoints store
+ * them. So bulk waits at its source, and never fills the room that small commits need.
+ */
+final class StageCredits {
+  private static final Credits.Limit LIMIT = new Credits.Limit(16 << 20, 16 << 20);
+
+  /** A claim that its gateway has not repeated for this long is given up. */
+  private static final long LEASE_MICROS = 3_000_000;
+
+  /** After this long without room, gateways are told to go on without this node. */
+  private static final long STUCK_MICROS = 5_000_000;
+
+  private static final class Lease {
+    final Claim claim;
+    long renewedMicros;
+
+    Lease(Claim claim) {
+      this.claim = claim;
+    }
+  }
+
+  private final AgentContext context;
+  private final LongConsumer onEnded;
+  private final Credits credits = new Credits(LIMIT, LIMIT);
+  private final Map<Integer, Credits.Account> accounts = new HashMap<>();
+
+  /** By stage key. */
+  private final Map<Long, Lease> leases = new LinkedHashMap<>();
+
+  private long roomMicros;
+  private long overdraftBytes;
+
+  /** {@code onEnded} is given the stage key of each commit of which no more pieces will come. */
+  StageCredits(AgentContext context, LongConsumer onEnded) {
+    this.context = context;
+    this.onEnded = onEnded;
+    roomMicros = context.now();
+  }
+
+  /** How far the commits that had credit may have taken the node past the point of having room. */
+  long overdraftBytes() {
+    return overdraftBytes;
+  }
+
+  /** Whether the commit's pieces may be kept. They are dropped when its lease ends. */
+  boolean isLeased(long key) {
+    return leases.containsKey(key);
+  }
+
+  void onRequest(int from, StageCredit request) {
+    if (request.bytes() == 0) {
+      end(request.key());
+      return;
+    }
+    Lease lease = leases.get(request.key());
+    if (lease == null) {
+      Runnable onGranted = () -> context.send(from, new CreditResult(request.call(), true));
+      Credits.Account account = accounts.computeIfAbsent(from, _ -> credits.newAccount());
+      lease = new Lease(account.await(request.bytes(), onGranted));
+      leases.put(request.key(), lease);
+    }
+    lease.renewedMicros = context.now();
+    boolean stuck = context.now() > roomMicros + STUCK_MICROS;
+    context.send(from, new CreditResult(request.call(), lease.claim.isHeld() || stuck));
+  }
+
+  void step(boolean hasRoom) {
+    if (hasRoom) {
+      roomMicros = context.now();
+      credits.grant();
+      overdraftBytes = credits.usedBytes();
+    }
+  }
+
+  void tick() {
+    for (Map.Entry<Long, Lease> entry : List.copyOf(leases.entrySet())) {
+      if (context.now() > entry.getValue().renewedMicros + LEASE_MICROS) {
+        end(entry.getKey());
+      }
+    }
+  }
+
+  private void end(long key) {
+    if (leases.remove(key) instanceof Lease lease) {
+      lease.claim.release();
+      onEnded.accept(key);
+    }
+  }
+}
