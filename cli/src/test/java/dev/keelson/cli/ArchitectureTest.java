@@ -66,7 +66,8 @@ class ArchitectureTest {
     "cache, cache",
     "session, platform cache",
     "cachefile, platform cache session",
-    "view, platform cache session",
+    "ahead, platform cache session",
+    "view, platform cache session ahead",
     "txn, platform cache session view",
   })
   void clientPackagesAreLayered(String part, String below) {

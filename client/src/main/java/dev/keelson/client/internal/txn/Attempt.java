@@ -99,6 +99,11 @@ class Attempt extends OnlineView {
   }
 
   @Override
+  protected final PageMasks readSet() {
+    return reads;
+  }
+
+  @Override
   public boolean needsPin(long nowNanos) {
     return pinned || nowNanos - beganNanos >= PIN_AFTER_NANOS;
   }

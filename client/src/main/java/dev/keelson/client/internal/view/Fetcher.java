@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.view;
 
 import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.internal.ahead.ReadAhead;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Cache.Ask;
 import dev.keelson.client.internal.cache.Copy;
@@ -62,6 +63,8 @@ public final class Fetcher {
     }
   }
 
+  final ReadAhead readAhead;
+
   private final Session session;
   private final long timeoutNanos;
 
@@ -71,6 +74,8 @@ public final class Fetcher {
   public Fetcher(Session session, long timeoutNanos) {
     this.session = session;
     this.timeoutNanos = timeoutNanos;
+    this.readAhead = new ReadAhead(session, new GuessFetching());
+    session.addTenant(readAhead);
   }
 
   public Deadline newDeadline() {
@@ -98,8 +103,13 @@ public final class Fetcher {
         Reply.Refreshed.class);
   }
 
-  /** Finds an object's version at the snapshot of a view that is open. */
-  Found load(Cache cache, long snapshot, long id, boolean withValue) {
+  /**
+   * Finds an object's version at the snapshot of a view that is open.
+   *
+   * @param reads what the view has read so far, if it keeps a record
+   */
+  Found load(Cache cache, long snapshot, long id, boolean withValue, @Nullable PageMasks reads) {
+    boolean waited = readAhead.onMiss(cache, id, reads);
     Caller caller = new Caller(session, timeoutNanos);
     @Nullable Found[] latest = {null};
     while (true) {
@@ -107,7 +117,7 @@ public final class Fetcher {
       Found found =
           session.<@Nullable Found>callInOrder(
               () -> {
-                Found known = latest[0] != null ? latest[0] : look(cache, snapshot, id, false);
+                Found known = latest[0] != null ? latest[0] : look(cache, snapshot, id, waited);
                 if (known != null && !(withValue && known.copy.isWithheld())) {
                   return known;
                 }
@@ -120,12 +130,14 @@ public final class Fetcher {
       session.counters.onFetchWaits(1);
       caller.checkTime();
       boolean outOfDate = Asks.unknown(cache.page(Ids.page(id)), Ids.bit(id)) == 0;
+      long sentNanos = session.platform.nanoTime();
       Exchange exchange =
           submit(cache, snapshot, asks, () -> latest[0] = look(cache, snapshot, id, true));
       if (outOfDate) {
         refreshOthers(cache, Ids.page(id));
       }
-      Caller.expect(caller.finish(exchange), Reply.Pages.class);
+      Caller.expect(finishTimed(caller, exchange, sentNanos), Reply.Pages.class);
+      readAhead.onLoaded(cache, id, asks.getLast().query().mask());
     }
   }
 
@@ -149,6 +161,7 @@ public final class Fetcher {
             }
             if (slots != 0) {
               missed.addAt(missed.indexOf(wanted.page(i)), slots);
+              readAhead.onPrefetch(wanted.page(i));
             }
           }
           asks.addAll(Asks.forObjects(cache, snapshot, missed, false));
@@ -260,6 +273,7 @@ public final class Fetcher {
             }
           }
         });
+    long sentNanos = session.platform.nanoTime();
     Exchange exchange =
         session.submit(
             cache,
@@ -272,7 +286,13 @@ public final class Fetcher {
                 }
               }
             });
-    return new Caller(session, deadline).finish(exchange);
+    return finishTimed(new Caller(session, deadline), exchange, sentNanos);
+  }
+
+  private Reply finishTimed(Caller caller, Exchange exchange, long sentNanos) {
+    Reply reply = caller.finish(exchange);
+    readAhead.onRoundTrip(session.platform.nanoTime() - sentNanos);
+    return reply;
   }
 
   private static ObjectSet oneOrNone(long id) {
@@ -375,7 +395,7 @@ public final class Fetcher {
     return new Request.Fetch(snapshot, asks.stream().map(Ask::query).toList());
   }
 
-  private static void install(Cache cache, long snapshot, List<Ask> asks, Reply reply) {
+  static void install(Cache cache, long snapshot, List<Ask> asks, Reply reply) {
     if (reply instanceof Reply.Pages(List<PageImage> images)) {
       for (int i = 0; i < asks.size(); i++) {
         if (images.size() != asks.size() || images.get(i).page() != asks.get(i).query().page()) {

@@ -81,6 +81,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     mayBeCold = page != null && page.lastUsed != clock;
     if (page != null) {
       page.touch(clock);
+      noteIfGuessed(page, id);
     } else if (fetched != null) {
       page = fetched.get(pageId);
     }
@@ -125,9 +126,23 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     session.announcePins();
   }
 
+  /** What has been read, if this view keeps a record. */
+  protected @Nullable PageMasks readSet() {
+    return null;
+  }
+
+  private void noteIfGuessed(Page holder, long id) {
+    if ((holder.guessedSlots & Ids.bit(id)) != 0) {
+      fetcher.readAhead.onRead(cache, holder, id);
+    }
+  }
+
   private void tryToLoad(long id, Need need) {
-    Fetcher.Found found = fetcher.load(cache, snapshot, id, need == Need.VALUE);
+    Fetcher.Found found = fetcher.load(cache, snapshot, id, need == Need.VALUE, readSet());
     page = found.page();
+    if (page != null) {
+      noteIfGuessed(page, id);
+    }
     if (page != null && found.waited()) {
       fetched = fetched == null ? new FetchedPages() : fetched;
       fetched.add(page);

@@ -1,0 +1,65 @@
+package dev.keelson.client.internal.ahead;
+
+/** How far away the gateway is, and so what a wait costs and how much may be on its way. */
+final class Distance {
+  private static final int SAMPLES = 256;
+
+  /** The first calls are slow anywhere, since they connect and load classes. */
+  private static final int FIRST_SAMPLES = 4;
+
+  /** A wait is worth a wasted page for each this much of the round trip. */
+  private static final long NANOS_A_PAGE = 2_000_000;
+
+  static final int MIN_WORTH = 3;
+  private static final int MAX_WORTH = 16;
+
+  /** What an answer may take beyond its round trips before that is a sign of a queue. */
+  private static final long SLACK_NANOS = 5_000_000;
+
+  private static final int MIN_WINDOW_PAGES = 4;
+  private static final int FIRST_WINDOW_PAGES = 32;
+  private static final int MAX_WINDOW_PAGES = 512;
+
+  // The shortest round trips of this run of samples and of the last.
+  private long shortest = Long.MAX_VALUE;
+  private long shortestBefore = Long.MAX_VALUE;
+  private long samples;
+
+  /** Without any queue, so that a busy cluster does not look far and draw more guesses. */
+  private volatile long roundTripNanos;
+
+  private double windowPages = FIRST_WINDOW_PAGES;
+
+  /** Needs no lock. */
+  synchronized void onRoundTrip(long nanos) {
+    if (++samples % SAMPLES == 0) {
+      shortestBefore = shortest;
+      shortest = Long.MAX_VALUE;
+    }
+    shortest = Math.min(shortest, nanos);
+    if (samples >= FIRST_SAMPLES) {
+      roundTripNanos = Math.min(shortest, shortestBefore);
+    }
+  }
+
+  /** The longest that an answer takes while nothing queues. */
+  long promptNanos() {
+    return 2 * roundTripNanos + SLACK_NANOS;
+  }
+
+  /** How many guesses are worth fetching to save one wait. */
+  int worthOfAWait() {
+    return Math.clamp(roundTripNanos / NANOS_A_PAGE, MIN_WORTH, MAX_WORTH);
+  }
+
+  /** How many guessed pages may be in flight, which is what a real fetch can be stuck behind. */
+  double windowPages() {
+    return windowPages;
+  }
+
+  /** Doubles the window in each round of prompt answers, and halves it in a round of late ones. */
+  void onGuessesAnswered(double pages, boolean prompt) {
+    windowPages =
+        Math.clamp(windowPages + (prompt ? pages : -pages / 2), MIN_WINDOW_PAGES, MAX_WINDOW_PAGES);
+  }
+}

@@ -1,0 +1,236 @@
+package dev.keelson.client.internal.ahead;
+
+import dev.keelson.client.internal.ahead.Guess.State;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.Cache.Ask;
+import dev.keelson.client.internal.cache.Page;
+import dev.keelson.client.internal.platform.Platform;
+import dev.keelson.client.internal.session.Session;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.PageImage;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Version;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Fetches the guesses that were paid for, in calls of their own, so that a refusal or a dead shard
+ * among them fails no read. It keeps what is in flight within the {@link Distance}'s window, and
+ * what is unread within the cache's room for guesses.
+ */
+final class GuessSender {
+  private static final int PAGES_A_CALL = 16;
+
+  /** What a guess of a few objects counts for. Each may take two of a call's queries. */
+  private static final double LEAST_OF_A_PAGE = 2.0 * PAGES_A_CALL / Limits.FETCH_PAGES;
+
+  /** Once the cache is full, unread guesses hold this share of it, which is half of probation. */
+  private static final int CACHE_SHARE = 16;
+
+  private static final int OVERHEAD_BYTES = 256;
+  private static final int MAX_QUEUED = 4096;
+  private static final long LONGEST_QUEUED_NANOS = 2_000_000_000;
+
+  /** A guess that is unread for this long stops holding back newer ones, which may evict it. */
+  private static final long HOLDS_ROOM_NANOS = 1_000_000_000;
+
+  private static final long PAUSE_AFTER_REFUSAL_NANOS = 250_000_000;
+
+  /** One fetch of guesses. */
+  static final class Call {
+    final List<Guess> guesses = new ArrayList<>();
+    final List<Ask> asks = new ArrayList<>();
+    final List<Platform.Signal> waiting = new ArrayList<>(0);
+    double pages;
+    long sentNanos;
+  }
+
+  private final Session session;
+  private final Fetching fetching;
+  private final Guesses guesses;
+  private final Distance distance;
+  private final Consumer<List<Guess>> onCached;
+  private final ArrayDeque<Guess> queue = new ArrayDeque<>();
+  private final List<Call> inFlight = new ArrayList<>();
+  private final ArrayDeque<Guess> holdingRoom = new ArrayDeque<>();
+  private long calls;
+  private double pagesInFlight;
+  private long unreadBytes;
+
+  /** The mean size of what came lately. */
+  private double bytesPerPage = 25 << 10;
+
+  private boolean refused;
+  private long refusedNanos;
+
+  GuessSender(
+      Session session,
+      Fetching fetching,
+      Guesses guesses,
+      Distance distance,
+      Consumer<List<Guess>> onCached) {
+    this.session = session;
+    this.fetching = fetching;
+    this.guesses = guesses;
+    this.distance = distance;
+    this.onCached = onCached;
+  }
+
+  /** How many calls it has posted. */
+  long calls() {
+    return calls;
+  }
+
+  int queued() {
+    return queue.size();
+  }
+
+  /**
+   * Queues guesses, in order.
+   *
+   * @param urgent whether they come of what is being read now, and so go before all others
+   */
+  void add(List<Guess> batch, boolean urgent) {
+    for (Guess guess : urgent ? batch.reversed() : batch) {
+      guess.sinceNanos = session.platform.nanoTime();
+      if (urgent) {
+        queue.addFirst(guess);
+      } else {
+        queue.addLast(guess);
+      }
+    }
+    while (queue.size() > MAX_QUEUED) {
+      dropIfQueued(queue.removeLast());
+    }
+  }
+
+  /** Posts as much of the queue as may go now. */
+  void send() {
+    if (queue.isEmpty() || !session.isOpen()) {
+      return;
+    }
+    long now = session.platform.nanoTime();
+    refused &= now - refusedNanos < PAUSE_AFTER_REFUSAL_NANOS;
+    Cache cache = session.cache();
+    double allowed = refused ? 0 : Math.min(distance.windowPages(), roomInPages(cache, now));
+    while (!queue.isEmpty() && pagesInFlight + 1 <= allowed) {
+      Call call = takeCall(cache, Math.min(PAGES_A_CALL, allowed - pagesInFlight), now);
+      if (!call.asks.isEmpty()) {
+        post(cache, call);
+      }
+    }
+  }
+
+  void onRead(Guess guess) {
+    freeRoom(guess);
+  }
+
+  /** The calls in flight were lost with the last session. */
+  void onOpened() {
+    List.copyOf(inFlight).forEach(call -> end(call).forEach(guesses::drop));
+  }
+
+  private double roomInPages(Cache cache, long now) {
+    while (!holdingRoom.isEmpty() && now - holdingRoom.getFirst().sinceNanos > HOLDS_ROOM_NANOS) {
+      freeRoom(holdingRoom.removeFirst());
+    }
+    long free = cache.budgetBytes() - cache.bytes();
+    return Math.max(free, cache.budgetBytes() / CACHE_SHARE - unreadBytes) / bytesPerPage;
+  }
+
+  private void freeRoom(Guess guess) {
+    unreadBytes -= guess.unreadBytes;
+    guess.unreadBytes = 0;
+  }
+
+  private Call takeCall(Cache cache, double pages, long now) {
+    Call call = new Call();
+    call.sentNanos = now;
+    while (!queue.isEmpty() && call.pages + 1 <= pages) {
+      Guess guess = queue.removeFirst();
+      boolean wanted = guess.state == State.QUEUED && now - guess.sinceNanos < LONGEST_QUEUED_NANOS;
+      List<Ask> asks = wanted ? fetching.asksFor(cache, guess.page, guess.slots) : List.of();
+      if (asks.isEmpty()) {
+        dropIfQueued(guess);
+      } else {
+        guess.state = State.SENT;
+        guess.call = call;
+        call.guesses.add(guess);
+        call.asks.addAll(asks);
+        call.pages += Math.max(LEAST_OF_A_PAGE, (double) Long.bitCount(guess.slots) / Ids.SLOTS);
+      }
+    }
+    return call;
+  }
+
+  private void dropIfQueued(Guess guess) {
+    if (guess.state == State.QUEUED) {
+      guesses.drop(guess);
+    }
+  }
+
+  private void post(Cache cache, Call call) {
+    long snapshot = cache.through();
+    calls++;
+    inFlight.add(call);
+    pagesInFlight += call.pages;
+    session.post(
+        new Request.Fetch(snapshot, call.asks.stream().map(Ask::query).toList()),
+        reply -> onReply(cache, snapshot, call, reply));
+  }
+
+  private void onReply(Cache cache, long snapshot, Call call, Reply reply) {
+    long now = session.platform.nanoTime();
+    if (!(reply instanceof Reply.Pages answer)) {
+      refused = true;
+      refusedNanos = now;
+      distance.onGuessesAnswered(call.pages, false);
+      end(call).forEach(guesses::drop);
+      return;
+    }
+    distance.onGuessesAnswered(call.pages, now - call.sentNanos <= distance.promptNanos());
+    // What a read has fetched meanwhile is no guess.
+    List<Guess> lacking =
+        call.guesses.stream()
+            .filter(guess -> Guess.slotsToFetch(cache, guess.page, guess.slots) != 0)
+            .toList();
+    fetching.install(cache, snapshot, call.asks, reply);
+    long bytes = answer.pages().stream().mapToLong(GuessSender::sizeOf).sum();
+    List<Guess> cached = new ArrayList<>();
+    for (Guess guess : lacking) {
+      if (guess.state == State.SENT && cache.page(guess.page) instanceof Page page) {
+        page.guessedSlots |= guess.slots;
+        guess.state = State.CACHED;
+        guess.sinceNanos = now;
+        guess.unreadBytes = bytes / call.guesses.size();
+        unreadBytes += guess.unreadBytes;
+        holdingRoom.add(guess);
+        cached.add(guess);
+      }
+    }
+    bytesPerPage += (bytes / call.pages - bytesPerPage) * call.pages / (4 * PAGES_A_CALL);
+    end(call).forEach(guesses::drop);
+    onCached.accept(cached);
+  }
+
+  /** Wakes those that wait for a call, and returns its guesses that brought nothing. */
+  private List<Guess> end(Call call) {
+    inFlight.remove(call);
+    pagesInFlight -= call.pages;
+    call.waiting.forEach(Platform.Signal::raise);
+    call.guesses.forEach(guess -> guess.call = null);
+    return call.guesses.stream().filter(guess -> guess.state == State.SENT).toList();
+  }
+
+  private static long sizeOf(PageImage image) {
+    long bytes = OVERHEAD_BYTES;
+    for (Version version : image.versions()) {
+      bytes += 2 * Long.BYTES + version.bytes().length;
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,25 @@
+package dev.keelson.client.internal.view;
+
+import dev.keelson.client.internal.ahead.Fetching;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.Cache.Ask;
+import dev.keelson.client.internal.cache.Page;
+import dev.keelson.protocol.Reply;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Lends the read-ahead the queries and the installing that reads use. */
+final class GuessFetching implements Fetching {
+  @Override
+  public List<Ask> asksFor(Cache cache, long page, long slots) {
+    Page cached = cache.page(page);
+    List<Ask> asks = new ArrayList<>(2);
+    Asks.addTracking(page, cached, Asks.unknown(cached, slots), cache.through(), asks);
+    return asks;
+  }
+
+  @Override
+  public void install(Cache cache, long snapshot, List<Ask> asks, Reply reply) {
+    Fetcher.install(cache, snapshot, asks, reply);
+  }
+}
