@@ -31,7 +31,7 @@ final class NodeCommand extends Subcommand {
     NodeConfig config = NodeConfig.read(file);
     FoundingTicket.redeem(file, config, Instant.now());
     Node node = Node.start(config);
-    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+    Runtime.getRuntime().addShutdownHook(new Thread(node::stopInOrder, "shutdown"));
     Optional<Throwable> failure = node.awaitStop();
     if (failure.isPresent()) {
       throw new CommandException("The node stopped itself: " + failure.get());

@@ -10,6 +10,8 @@ import java.util.List;
  * @param waiting in plain words, what the node is waiting for; empty once it counts in every group
  * @param counters totals since the node started
  * @param contended the objects with the most recent conflicts at this gateway
+ * @param slow the nodes that the cluster is working around, as far as this node knows
+ * @param latencies since the node started
  */
 public record NodeStatus(
     int node,
@@ -22,7 +24,9 @@ public record NodeStatus(
     List<Shard> shards,
     List<Measure> counters,
     List<Measure> gauges,
-    List<Contended> contended) {
+    List<Contended> contended,
+    List<Slow> slow,
+    List<Histogram> latencies) {
 
   public record Member(int node, String address, String zone, boolean voter, boolean draining) {}
 
@@ -35,6 +39,42 @@ public record NodeStatus(
   public record Shard(int shard, List<Integer> replicas, int moving, long nextPage, long bytes) {}
 
   public record Measure(String name, long value) {}
+
+  /**
+   * A node that is slower than its peers, silent or stopping.
+   *
+   * @param reason one word, for metrics
+   * @param description in words that follow the node's name
+   */
+  public record Slow(int node, String reason, String description) {}
+
+  /**
+   * How long something has taken.
+   *
+   * @param counts for each of {@link #BOUNDS_MICROS}, how often it took no longer than that and
+   *     longer than the one before; and last, how often it took longer than all
+   */
+  public record Histogram(String name, List<Long> counts, long sumMicros) {
+    public static final List<Long> BOUNDS_MICROS =
+        List.of(
+            250L,
+            500L,
+            1_000L,
+            2_000L,
+            3_000L,
+            5_000L,
+            7_500L,
+            10_000L,
+            15_000L,
+            25_000L,
+            50_000L,
+            100_000L,
+            250_000L,
+            500_000L,
+            1_000_000L,
+            2_500_000L,
+            10_000_000L);
+  }
 
   /** The holder is the name of the client that has locked the object, or empty. */
   public record Contended(long id, long conflicts, String holder) {}

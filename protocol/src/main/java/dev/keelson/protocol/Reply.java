@@ -106,6 +106,10 @@ public sealed interface Reply {
   @Tag(70)
   record Progress() implements Reply {}
 
+  /** Sent unasked: this gateway is slow or about to stop, and the one at this address is not. */
+  @Tag(60)
+  record Leave(String address) implements Reply {}
+
   /** Why a request was refused. */
   enum Reason {
     /** A leader changed or a shard did not answer. Try again soon, through the same gateway. */

@@ -51,6 +51,9 @@ final class Nemesis implements Tap {
     SLOW_LINKS(2),
     DEAF_TO_ONE_KIND(2),
     MUTE_IN_ONE_KIND(2),
+    SLOW_CPU(1),
+    PACKET_LOSS(1),
+    ORDERLY_RESTART(2),
     SLOW_DISK(1),
     STUCK_DISK(1),
     FULL_DISK(1),
@@ -142,7 +145,9 @@ final class Nemesis implements Tap {
 
   @Override
   public boolean passes(int from, int to, PeerMessage message) {
-    boolean heartbeat = message instanceof PeerMessage.Append append && append.entries().isEmpty();
+    boolean heartbeat =
+        message instanceof PeerMessage.Pulse
+            || (message instanceof PeerMessage.Append append && append.entries().isEmpty());
     if (!heartbeat && world.chance(0.3)) {
       recentKind = message.getClass();
     }
@@ -195,6 +200,12 @@ final class Nemesis implements Tap {
       case SLOW_LINKS -> slowLinks(machine);
       case DEAF_TO_ONE_KIND -> lose(deafTo, machine, recentKind);
       case MUTE_IN_ONE_KIND -> lose(muteIn, machine, recentKind);
+      case SLOW_CPU -> ifUp(machine, program -> later(program.throttle()));
+      case PACKET_LOSS -> {
+        network.setLoss(machine.id(), world.spread(1, 20) / 100.0);
+        later(() -> network.setLoss(machine.id(), 0));
+      }
+      case ORDERLY_RESTART -> ifUp(machine, _ -> machine.stopInOrder(machine::start));
       case SLOW_DISK -> {
         machine.setDiskSlowness((int) world.spread(5, 200));
         later(() -> machine.setDiskSlowness(1));

@@ -148,9 +148,12 @@ final class Gateways implements LedgerView.Listener {
     Topology topology = feed.ledger().topology();
     if (raft.leader() != 0
         && !topology.node(context.node()).map(Topology.Node::draining).orElse(false)) {
-      int sessions = links.stream().mapToInt(link -> link.report.sessions()).sum();
-      context.send(raft.leader(), new PeerMessage.LoadReport(sessions));
+      context.send(raft.leader(), new PeerMessage.LoadReport(sessions()));
     }
+  }
+
+  int sessions() {
+    return links.stream().mapToInt(link -> link.report.sessions()).sum();
   }
 
   List<NodeStatus.Contended> contended() {

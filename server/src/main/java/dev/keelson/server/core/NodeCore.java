@@ -11,6 +11,7 @@ import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.outliers.Outliers;
 import dev.keelson.server.replication.QuorumRead;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.sequencer.Sequencer;
@@ -29,6 +30,7 @@ import dev.keelson.server.wire.WalRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +54,7 @@ public final class NodeCore implements NodeLogic {
   private final Shards shards;
   private final Gateways gateways;
   private final Checkpointer checkpointer;
+  private final Outliers outliers;
   private final Period ticking = new Period(Context.TICK_MICROS);
   private final Period reporting = new Period(REPORT_MICROS);
   private final Period offering = new Period(PeerMessage.LoadReport.PERIOD_MICROS);
@@ -95,6 +98,25 @@ public final class NodeCore implements NodeLogic {
     rescue = shards::rescue;
     gateways = new Gateways(context, raft, quorumRead, feed, shards, this::status);
     checkpointer = new Checkpointer(context, raft, shards);
+    outliers =
+        new Outliers(
+            context,
+            raft,
+            feed,
+            new Outliers.Listener() {
+              @Override
+              public void onAdvice(Set<Integer> avoided, long evacuationMicros) {
+                context.avoid(avoided);
+                gateways.publish(new ToGateway.Advice(avoided, evacuationMicros));
+              }
+
+              @Override
+              public void onSilent(int other) {
+                if (sequencer() instanceof Sequencer current) {
+                  current.onLinkDown(other);
+                }
+              }
+            });
     feed.subscribe(shards);
     feed.subscribe(gateways);
     feed.subscribe(
@@ -128,6 +150,7 @@ public final class NodeCore implements NodeLogic {
     switch (message) {
       case PeerMessage.ToLog toLog -> raft.onMessage(from, toLog);
       case PeerMessage.ToQuorumRead toRead -> quorumRead.onMessage(from, toRead);
+      case PeerMessage.ToOutliers toOutliers -> outliers.onMessage(from, toOutliers);
       case PeerMessage.ToShards toShards -> shards.onMessage(from, toShards);
       case PeerMessage.Hurry _ -> context.host().hurry();
       case PeerMessage.Shed shed -> gateways.onShed(from, shed);
@@ -181,10 +204,18 @@ public final class NodeCore implements NodeLogic {
       }
       quorumRead.step();
     } while (deliverOwnMessages());
+    reader.step();
     raft.flush();
+    outliers.step();
     gateways.publishLogState();
     context.wakeBy(raft.hasWorkDue() ? context.now() : ticking.nextMicros());
     return context.takeWakeTime();
+  }
+
+  @Override
+  public boolean prepareToStop() {
+    outliers.beginStop();
+    return outliers.hasHandedOver() && !(outliers.isEvacuating() && gateways.sessions() > 0);
   }
 
   @Override
@@ -233,7 +264,9 @@ public final class NodeCore implements NodeLogic {
         placed,
         counters,
         gauges,
-        gateways.contended());
+        gateways.contended(),
+        outliers.status(),
+        AgentContext.latencies(agents));
   }
 
   private boolean isRevoked(int node) {
@@ -264,12 +297,14 @@ public final class NodeCore implements NodeLogic {
     if (context.host().diskIsFull()) {
       waiting.add("is out of disk space, and refuses writes");
     }
+    waiting.addAll(outliers.waiting());
     waiting.addAll(shards.waiting());
     return waiting;
   }
 
   private void tick() {
     raft.tick();
+    outliers.tick();
     reader.tick();
     shards.tick();
     gateways.tick();
@@ -277,7 +312,7 @@ public final class NodeCore implements NodeLogic {
     if (sequencer() instanceof Sequencer current) {
       current.tick();
     }
-    if (offering.isDue(context.now()) && announcedReady) {
+    if (offering.isDue(context.now()) && announcedReady && !context.avoids(context.node())) {
       gateways.offerRoom();
     }
     if (reporting.isDue(context.now())) {

@@ -81,9 +81,12 @@ final class Affinity {
   }
 
   /** With fewer nodes, the others would gain more work than the leader's turns are worth. */
+  static boolean sparesLeader(Topology topology) {
+    return topology.nodes().size() >= NODES_TO_SPARE_LEADER;
+  }
+
   private boolean sendsWritersAway() {
-    return core.leader() == context.node()
-        && feed.ledger().topology().nodes().size() >= NODES_TO_SPARE_LEADER;
+    return core.leader() == context.node() && sparesLeader(feed.ledger().topology());
   }
 
   /** Only to a replica that has just answered, and not to the leader, which has enough to do. */
@@ -91,7 +94,7 @@ final class Affinity {
     Topology topology = feed.ledger().topology();
     int share = 1 + (sessions.all().size() + referred) / topology.nodes().size();
     home.holders()
-        .filter(node -> node != core.leader())
+        .filter(node -> node != core.leader() && !context.avoids(node))
         .filter(node -> sendsWritersAway() || referredTo.get(node) < share)
         .boxed()
         .flatMap(node -> topology.node(node).stream())

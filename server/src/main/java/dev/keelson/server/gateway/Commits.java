@@ -13,6 +13,7 @@ import dev.keelson.server.gateway.Stager.Part;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
+import dev.keelson.server.support.Latency;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.CommitResult;
@@ -488,7 +489,9 @@ final class Commits {
             session, parts.isEmpty() ? stager.logged(request.writes(), feed.ledger()) : parts);
         context.count(Counter.COMMITS);
         context.count(Counter.COMMITS_UNSTAGED, parts.isEmpty() ? 1 : 0);
-        context.count(Counter.COMMIT_MICROS, context.now() - arrivedMicros);
+        long micros = context.now() - arrivedMicros;
+        context.count(Counter.COMMIT_MICROS, micros);
+        context.time(Latency.COMMIT, micros);
       } else if (!(reply instanceof Reply.Unknown) && phase != Phase.QUEUED) {
         parts.forEach(part -> part.unstage(upload != null));
       }

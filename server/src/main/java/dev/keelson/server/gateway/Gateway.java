@@ -19,6 +19,7 @@ import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
+import dev.keelson.server.support.Latency;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.PeerMessage;
@@ -51,6 +52,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
   private final RemotePages remotePages;
   private final Fetches fetches;
   private final Affinity affinity;
+  private final Evacuation evacuation;
   private final Admission admission;
   private final Commits commits;
   private final ReadIndex readIndex;
@@ -80,6 +82,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     this.remotePages = new RemotePages(feed, context.node(), context.tuning().valueCacheBytes());
     this.fetches = new Fetches(context, feed, sessions, values, reader, remotePages);
     this.affinity = new Affinity(context, core, feed, sessions);
+    this.evacuation = new Evacuation(context, core, feed, sessions);
     this.admission = new Admission(context);
     this.commits =
         new Commits(
@@ -108,6 +111,10 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
       case ToGateway.LogState state -> core.onLogState(state);
       case ToGateway.Present(long ticket) -> core.onPresent(ticket);
       case ToGateway.Received(int from, PeerMessage received) -> onReceived(from, received);
+      case ToGateway.Advice advice -> {
+        context.avoid(advice.avoided());
+        evacuation.spreadOver(advice.evacuationMicros());
+      }
       case ToGateway.LinkDown(int node) -> {
         reader.onLinkDown(node);
         commits.onLinkDown(node);
@@ -203,6 +210,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     sessions.step();
     fetches.step();
     values.step();
+    reader.step();
     core.flush();
     context.wakeBy(ticking.nextMicros());
     return context.takeWakeTime();
@@ -226,6 +234,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     reader.tick();
     long now = context.now();
     sessions.tick();
+    evacuation.tick();
     hot.tick(now);
     forwarder.tick();
     commits.tick();
@@ -424,7 +433,9 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
         session,
         () -> {
           context.count(Counter.SYNCS);
-          context.count(Counter.SYNC_MICROS, context.now() - arrivedMicros);
+          long micros = context.now() - arrivedMicros;
+          context.count(Counter.SYNC_MICROS, micros);
+          context.time(Latency.SYNC, micros);
           sessions.answer(session, call, new Reply.Synced(atHand(request.wanted())));
         });
   }

@@ -95,7 +95,10 @@ final class Stager {
       int busy = 0;
       for (int node : placement.replicas()) {
         withRoom += window(node).hasRoom() ? 1 : 0;
-        busy += window(node).hasRoom() || window(node).isSilent(context.now()) ? 0 : 1;
+        busy +=
+            window(node).hasRoom() || window(node).isSilent(context.now()) || context.avoids(node)
+                ? 0
+                : 1;
       }
       return busy > 0 && withRoom < placement.majority();
     }

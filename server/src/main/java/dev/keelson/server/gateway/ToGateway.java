@@ -5,6 +5,7 @@ import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.PeerMessage;
 import java.util.List;
+import java.util.Set;
 
 /** What a node's core tells its gateways. */
 public sealed interface ToGateway {
@@ -32,6 +33,13 @@ public sealed interface ToGateway {
 
   /** A message from a node, which may be this one. */
   record Received(int from, PeerMessage message) implements ToGateway {}
+
+  /**
+   * The nodes that are slow, silent or stopping have changed.
+   *
+   * @param evacuationMicros over how long to send the workstations away, or 0 to keep them
+   */
+  record Advice(Set<Integer> avoided, long evacuationMicros) implements ToGateway {}
 
   /** A link to or from that node broke, so messages may have been lost. */
   record LinkDown(int node) implements ToGateway {}

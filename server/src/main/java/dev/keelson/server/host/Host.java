@@ -73,6 +73,18 @@ public interface Host {
   /** An estimate of the stored bytes of a shard. */
   long storedBytes(int shard);
 
+  /**
+   * Since the last call, how much the core's thread used of a core or, if more, the node of all.
+   */
+  default int cpuPercent() {
+    return 0;
+  }
+
+  /** How many in a thousand of its packets to other nodes since the last call were sent again. */
+  default int resentPerMille() {
+    return 0;
+  }
+
   /** The host's own totals, for the node's status. */
   default List<NodeStatus.Measure> counters() {
     return List.of();

@@ -18,4 +18,12 @@ public interface NodeLogic extends Agent {
   void onDurable(long ticket);
 
   NodeStatus status();
+
+  /**
+   * Hands the node's work to others, because it is about to stop. Call it until it returns true, or
+   * there is no more time.
+   */
+  default boolean prepareToStop() {
+    return true;
+  }
 }

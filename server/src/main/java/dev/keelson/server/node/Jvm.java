@@ -13,6 +13,22 @@ final class Jvm {
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
+  /** As of the start, so that a quota which is cut later does not make the process look busy. */
+  private final int cores = Runtime.getRuntime().availableProcessors();
+
+  private long sampledNanos = System.nanoTime();
+  private long sampledCpuNanos = system.getProcessCpuTime();
+
+  /** How much of the machine's cores the process has used since the last call. */
+  int cpuPercent() {
+    long nanos = System.nanoTime();
+    long cpuNanos = system.getProcessCpuTime();
+    long percent = 100 * (cpuNanos - sampledCpuNanos) / Math.max(1, cores * (nanos - sampledNanos));
+    sampledNanos = nanos;
+    sampledCpuNanos = cpuNanos;
+    return (int) percent;
+  }
+
   List<Measure> counters() {
     return List.of(
         new Measure("process_cpu_micros", system.getProcessCpuTime() / 1000),

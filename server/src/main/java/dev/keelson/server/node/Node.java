@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +38,9 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
+  /** The longest that an orderly stop waits for the other nodes and the workstations. */
+  private static final long HANDOVER_NANOS = 4_000_000_000L;
+
   private final NodeConfig config;
   private final Thread thread;
   private final Scheduler scheduler;
@@ -46,6 +50,9 @@ public final class Node implements AutoCloseable {
   private final CompletableFuture<Optional<Throwable>> stopping = new CompletableFuture<>();
 
   private final CompletableFuture<Optional<Throwable>> stopped = new CompletableFuture<>();
+
+  /** When the time for an orderly stop is up, once one has been asked for. */
+  private volatile @Nullable Long handoverEndNanos;
 
   private Node(
       NodeConfig config, Threading threading, BiFunction<Host, Recovered, NodeLogic> logic) {
@@ -116,6 +123,12 @@ public final class Node implements AutoCloseable {
     return stopped.join();
   }
 
+  /** Hands over the leadership and sends the workstations away, and then does as {@link #close}. */
+  public void stopInOrder() {
+    handoverEndNanos = System.nanoTime() + HANDOVER_NANOS;
+    stopped.join();
+  }
+
   /** Stops the node, and waits for that. Nothing that it has acknowledged is lost. */
   @Override
   public void close() {
@@ -128,7 +141,7 @@ public final class Node implements AutoCloseable {
       host.start(logic);
       LOG.info("Node {} is listening on {}", config.node(), config.listen());
       started.complete(true);
-      scheduler.run(() -> !stopping.isDone());
+      scheduler.run(() -> !stopping.isDone() && !hasHandedOver(host));
     } catch (Throwable e) {
       halt(e);
     } finally {
@@ -136,6 +149,12 @@ public final class Node implements AutoCloseable {
       stopped.complete(stopping.getNow(Optional.empty()));
       scheduler.stop();
     }
+  }
+
+  private boolean hasHandedOver(RealHost host) {
+    return handoverEndNanos instanceof Long end
+        && (host.prepareToStop() || System.nanoTime() - end > 0)
+        && stop(Optional.empty());
   }
 
   private void halt(Throwable failure) {

@@ -167,6 +167,16 @@ final class RealHost implements Host, Closeable {
   }
 
   @Override
+  public int cpuPercent() {
+    return Math.max(scheduler.mainLoadPercent(), jvm.cpuPercent());
+  }
+
+  @Override
+  public int resentPerMille() {
+    return network.resentPerMille();
+  }
+
+  @Override
   public List<Measure> counters() {
     return Stream.of(scheduler.counters(), network.counters(), disk.counters(), jvm.counters())
         .flatMap(List::stream)
@@ -189,6 +199,11 @@ final class RealHost implements Host, Closeable {
       scheduler.stop();
       readers.shutdownNow();
     }
+  }
+
+  /** See {@link NodeLogic#prepareToStop}. */
+  boolean prepareToStop() {
+    return logic().prepareToStop();
   }
 
   private void flush() {

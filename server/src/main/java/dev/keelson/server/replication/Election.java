@@ -35,6 +35,11 @@ final class Election {
     return new Election(term, ballot, voters, null);
   }
 
+  /** An election with no pre-vote. Only a majority can win it, since no runs were alive at once. */
+  static Election invited(long term, long ballot, List<Integer> voters) {
+    return new Election(term, ballot, voters, Set.of());
+  }
+
   /** The election that follows this pre-vote. */
   Election inEarnest(long newBallot) {
     return new Election(term, newBallot, voters, runs());
@@ -50,6 +55,10 @@ final class Election {
 
   boolean isPreVote() {
     return preVoteBoots == null;
+  }
+
+  boolean isInvited() {
+    return preVoteBoots != null && preVoteBoots.isEmpty();
   }
 
   void count(int from, Vote vote) {

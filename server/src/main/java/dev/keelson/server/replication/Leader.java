@@ -7,9 +7,12 @@ import dev.keelson.server.wire.LogSnapshot;
 import dev.keelson.server.wire.PeerMessage.Append;
 import dev.keelson.server.wire.PeerMessage.Appended;
 import dev.keelson.server.wire.PeerMessage.Installing;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -19,6 +22,9 @@ import java.util.function.Supplier;
 final class Leader {
   static final long HEARTBEAT_MICROS = 50_000;
   private static final long QUORUM_SILENCE_MICROS = 400_000;
+
+  /** A follower that lags the others' answers by this much is said to be silent. */
+  private static final long SILENT_MICROS = 300_000;
 
   /** Followers answer a new leader only once its term is on their disks. */
   private static final long FIRST_ANSWER_MICROS = 700_000;
@@ -174,6 +180,37 @@ final class Leader {
     return startMicros < context.now() - FIRST_ANSWER_MICROS && present <= log.voters().size() / 2;
   }
 
+  /** The voter that is best placed to lead next, or 0. It has been sent the whole log. */
+  int successor() {
+    return log.voters().stream()
+        .filter(node -> node != context.node() && isInStep(node) && !context.avoids(node))
+        .filter(node -> progressOf(node).next > log.lastIndex())
+        .max(Comparator.comparingLong(node -> progressOf(node).match))
+        .orElse(0);
+  }
+
+  /**
+   * The followers that have stopped answering while most voters go on. After a pause of the
+   * leader's own, nobody has answered, and so nobody is blamed.
+   */
+  List<Integer> silentNodes() {
+    long[] heard =
+        log.voters().stream()
+            .mapToLong(
+                node -> followers.get(node) instanceof Progress p ? p.heardMicros : context.now())
+            .sorted()
+            .toArray();
+    long since = heard[(heard.length - 1) / 2] - SILENT_MICROS;
+    List<Integer> silent = new ArrayList<>();
+    followers.forEach(
+        (node, progress) -> {
+          if (Math.max(progress.heardMicros, startMicros) < since) {
+            silent.add(node);
+          }
+        });
+    return silent;
+  }
+
   /** Whether that node has caught up and is answering, so that it would be of use as a voter. */
   boolean isInStep(int node) {
     return node == context.node()
@@ -246,6 +283,10 @@ final class Leader {
     return progress.heardMicros > context.now() - INSTALL_MICROS
         && log.weightBetween(progress.match, log.lastIndex())
             > context.tuning().retainedLogBytes() / 2;
+  }
+
+  private Progress progressOf(int node) {
+    return Objects.requireNonNull(followers.get(node));
   }
 
   private boolean counts(Progress progress) {

@@ -13,6 +13,7 @@ import dev.keelson.server.wire.PeerMessage.AskVote;
 import dev.keelson.server.wire.PeerMessage.Install;
 import dev.keelson.server.wire.PeerMessage.Installing;
 import dev.keelson.server.wire.PeerMessage.Present;
+import dev.keelson.server.wire.PeerMessage.TakeOver;
 import dev.keelson.server.wire.PeerMessage.ToLog;
 import dev.keelson.server.wire.PeerMessage.Vote;
 import dev.keelson.server.wire.SnapshotAssembler;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * none, follower --silence--> pre-vote election --won--> election --won--> leader
+ * follower --the leader hands over--> election
  * any --a leader's message--> follower       any --a higher term, or no quorum--> none
  * </pre>
  *
@@ -46,6 +48,10 @@ public final class Raft {
   private static final long CAMPAIGN_MICROS = 100_000;
   private static final long AFTER_LINK_DOWN_MICROS = 10_000;
   private static final long ABDICATION_MICROS = 2_000_000;
+
+  /** How long a slow node lets the others go first, when it hands over or the leader is lost. */
+  private static final long DEFERENCE_MICROS = 400_000;
+
   private static final long APPLY_WEIGHT = 256 << 10;
 
   private final Context context;
@@ -207,6 +213,29 @@ public final class Raft {
     campaignIn(ABDICATION_MICROS);
   }
 
+  /**
+   * Steps down, and has a sound voter stand at once. It does nothing if this node does not lead, or
+   * no voter is fit. Should the other fail, an ordinary election follows.
+   */
+  public void handOver() {
+    if (leading == null) {
+      return;
+    }
+    leading.replicate(commitIndex);
+    int successor = leading.successor();
+    if (successor != 0) {
+      context.send(successor, new TakeOver(machine.identity(), log.term()));
+      context.count(Counter.HANDOVERS);
+      dropRole();
+      campaignIn(DEFERENCE_MICROS);
+    }
+  }
+
+  /** If this node leads, those that have stopped answering it. */
+  public List<Integer> silentNodes() {
+    return leading == null ? List.of() : leading.silentNodes();
+  }
+
   /** Takes an operator's word that this disk is the one last written. Refused for an empty one. */
   public boolean vouch() {
     rejoining &= machine.identity() == 0;
@@ -249,6 +278,7 @@ public final class Raft {
       case AskVote ask -> onAskVote(from, ask);
       case Vote vote -> onVote(from, vote);
       case Append append -> onAppend(from, append);
+      case TakeOver invitation -> onTakeOver(from, invitation);
       case Install install -> onInstall(from, install);
       case Installing reply -> {
         if (leading != null && reply.term() == log.term()) {
@@ -373,7 +403,7 @@ public final class Raft {
     }
     failedCampaigns = 0;
     stickyUntilMicros = context.now() + LEADER_SILENCE_MICROS - Leader.HEARTBEAT_MICROS;
-    campaignIn(LEADER_SILENCE_MICROS);
+    campaignIn(LEADER_SILENCE_MICROS + (context.avoids(context.node()) ? DEFERENCE_MICROS : 0));
     return following;
   }
 
@@ -382,12 +412,19 @@ public final class Raft {
         to, new Appended(machine.identity(), log.term(), accepted, index, boot, rejoining));
   }
 
+  private void onTakeOver(int from, TakeOver invitation) {
+    if (invitation.term() == log.term() && from == leader() && !rejoining && mayCampaign()) {
+      dropRole();
+      campaign(Election.invited(log.term() + 1, context.randomId(), log.voters()));
+    }
+  }
+
   private void onAskVote(int from, AskVote ask) {
     int logOrder =
         ask.lastTerm() != log.lastTerm()
             ? Long.compare(ask.lastTerm(), log.lastTerm())
             : Long.compare(ask.lastIndex(), log.lastIndex());
-    boolean loyal = leading != null || context.now() < stickyUntilMicros;
+    boolean loyal = leading != null || (context.now() < stickyUntilMicros && !ask.invited());
     // Two equal candidates would split the vote, so the higher-numbered one gives way.
     boolean rival =
         ask.preVote()
@@ -439,7 +476,8 @@ public final class Raft {
             started.ballot(),
             started.isPreVote(),
             log.lastIndex(),
-            log.lastTerm());
+            log.lastTerm(),
+            started.isInvited());
     if (!started.isPreVote()) {
       context.count(Counter.CAMPAIGNS);
       log.writeTerm(started.term());

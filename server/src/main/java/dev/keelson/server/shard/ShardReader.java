@@ -4,6 +4,8 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
+import dev.keelson.server.support.Hedging;
+import dev.keelson.server.support.Latency;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Query;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
@@ -22,24 +24,34 @@ import java.util.function.Consumer;
 
 /**
  * Gets a read answered by some replica of a shard: this node's first, then another whenever one
- * declines or is slow. The first good answer wins.
+ * declines or takes a few times longer than reads usually do. The first good answer wins.
  */
 public final class ShardReader {
   /** As the {@code since} of a range, it asks for all objects that exist, and no deletions. */
   public static final long LIVE_OBJECTS = -1;
 
-  private static final long HEDGE_MICROS = 100_000;
+  private static final long LONGEST_HEDGE_MICROS = 100_000;
   private static final long AFTER_DECLINE_MICROS = 20_000;
   private static final long AFTER_SILENCE_MICROS = 1_000_000;
   private static final long SUSPICION_MICROS = 2_000_000;
+
+  /**
+   * A replica that lost to a hedge is asked last for this many times as long as it was waited for.
+   */
+  private static final int SUSPICION_FACTOR = 20;
+
   private static final long DEADLINE_MICROS = 3_000_000;
   private static final long UNCREDITED_VALUE_BYTES = 1 << 20;
+  private static final long LARGE_TRANSFER_MICROS = 30_000;
+  private static final long AT_HAND_MICROS = 1_000;
   private static final long NEVER = Long.MAX_VALUE;
 
   private final AgentContext context;
   private final LedgerView feed;
   private final Set<Operation> operations = new LinkedHashSet<>();
   private final Int2LongOpenHashMap suspectedUntil = new Int2LongOpenHashMap();
+  private final Hedging hedging = new Hedging(LONGEST_HEDGE_MICROS);
+  private long nextHedgeMicros = NEVER;
   private int rotation;
 
   public ShardReader(AgentContext context, LedgerView feed) {
@@ -71,7 +83,18 @@ public final class ShardReader {
   }
 
   public void tick() {
+    nextHedgeMicros = NEVER;
     List.copyOf(operations).forEach(Operation::tick);
+  }
+
+  /** Hedges the reads that are due before the next tick. */
+  public void step() {
+    if (operations.isEmpty()) {
+      nextHedgeMicros = NEVER;
+    } else if (context.now() >= nextHedgeMicros) {
+      tick();
+    }
+    context.wakeBy(nextHedgeMicros);
   }
 
   private void start(
@@ -84,12 +107,17 @@ public final class ShardReader {
     }
     nodes.removeIf(node -> !includingSelf && node == context.node());
     long now = context.now();
-    nodes.sort(
-        Comparator.comparingInt(
-            node -> node == context.node() ? 0 : now < suspectedUntil.get((int) node) ? 2 : 1));
+    nodes.sort(Comparator.comparingInt(node -> rank(node, now)));
     Operation operation = new Operation(shard, query, creditBytes, nodes, then);
     operations.add(operation);
     operation.askNext();
+  }
+
+  private int rank(int node, long now) {
+    if (context.avoids(node)) {
+      return 3;
+    }
+    return node == context.node() ? 0 : now < suspectedUntil.get(node) ? 2 : 1;
   }
 
   private static long likelyBytes(Query query, long creditBytes) {
@@ -120,6 +148,7 @@ public final class ShardReader {
 
     private int next;
     private int awaited;
+    private long askedMicros;
     private long hedgeMicros;
 
     Operation(
@@ -149,7 +178,15 @@ public final class ShardReader {
           context.send(awaited, read);
         }
       }
-      hedgeMicros = awaited == 0 ? now : now + HEDGE_MICROS + 2 * transferMicros;
+      askedMicros = now;
+      hedgeMicros = now + (awaited == 0 ? AgentContext.TICK_MICROS : patienceMicros());
+      nextHedgeMicros = Math.min(nextHedgeMicros, hedgeMicros);
+    }
+
+    private long patienceMicros() {
+      return transferMicros > LARGE_TRANSFER_MICROS
+          ? LONGEST_HEDGE_MICROS + 2 * transferMicros
+          : hedging.delayMicros() + transferMicros;
     }
 
     void tick() {
@@ -160,15 +197,25 @@ public final class ShardReader {
         fail(tooOld() > 0 ? Status.OUT_OF_REACH : Status.NOT_READY);
       } else if (now >= hedgeMicros) {
         if (awaited != 0) {
-          suspectedUntil.put(awaited, now + SUSPICION_MICROS);
+          long waited = now - askedMicros;
+          suspectedUntil.put(awaited, now + Math.min(SUSPICION_FACTOR * waited, SUSPICION_MICROS));
+          hedging.onHedge();
           context.count(Counter.READS_RETRIED);
         }
         askNext();
+      } else {
+        nextHedgeMicros = Math.min(nextHedgeMicros, hedgeMicros);
       }
     }
 
     private void onResult(int from, ReadResult result) {
       if (result.status() == Status.OK || result.status() == Status.TOO_LARGE) {
+        long micros = context.now() - startMicros;
+        context.time(Latency.SHARD_READ, micros);
+        // Most local reads take no time, which says nothing about the others.
+        if (from != context.node() || micros > AT_HAND_MICROS) {
+          hedging.onAnswer(Math.max(0, micros - transferMicros));
+        }
         finish(result);
         return;
       }

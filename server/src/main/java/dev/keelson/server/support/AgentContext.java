@@ -28,6 +28,7 @@ public abstract class AgentContext {
   /** Only this agent writes them. Any may read them, and find them a moment out of date. */
   private final long[] counts = new long[Counter.values().length];
 
+  private final Histograms histograms = new Histograms();
   private Set<Integer> avoided = Set.of();
   private long lastCall;
   private long wakeMicros = Long.MAX_VALUE;
@@ -108,6 +109,15 @@ public abstract class AgentContext {
 
   public final void count(Counter counter, long amount) {
     counts[counter.ordinal()] += amount;
+  }
+
+  public final void time(Latency latency, long micros) {
+    histograms.add(latency, micros);
+  }
+
+  /** Each latency's histogram over these agents. */
+  public static List<NodeStatus.Histogram> latencies(List<AgentContext> agents) {
+    return Histograms.totals(agents.stream().map(agent -> agent.histograms).toList());
   }
 
   /** Each counter's total over these agents. */

@@ -79,6 +79,11 @@ public final class Context extends AgentContext {
     }
   }
 
+  /** Whether something has been logged that is not on disk yet. */
+  public boolean awaitsDisk() {
+    return durableTicket != appendedTicket;
+  }
+
   public void onDurable(long ticket) {
     durableTicket = ticket;
     while (!afterDurable.isEmpty() && afterDurable.getFirst().ticket <= ticket) {

@@ -34,10 +34,18 @@ public sealed interface PeerMessage {
    *
    * @param ballot a random number that the vote repeats. A term would not do: a candidate that has
    *     lost its disk may ask for the same one again, with less in its log.
+   * @param invited whether the leader has handed over to the candidate, so that no voter need wait
+   *     for the leader to fall silent
    */
   @Tag(1)
   record AskVote(
-      long identity, long term, long ballot, boolean preVote, long lastIndex, long lastTerm)
+      long identity,
+      long term,
+      long ballot,
+      boolean preVote,
+      long lastIndex,
+      long lastTerm,
+      boolean invited)
       implements ToLog {}
 
   /**
@@ -90,6 +98,33 @@ public sealed interface PeerMessage {
   /** Answers {@link Install}: how many bytes of the snapshot at this index need not be sent. */
   @Tag(9)
   record Installing(long identity, long term, long index, int received) implements ToLog {}
+
+  /** The leader of this term has stepped down, and asks the receiver to stand at once. */
+  @Tag(60)
+  record TakeOver(long identity, long term) implements ToLog {}
+
+  /** For finding the nodes that are slower than their peers. */
+  sealed interface ToOutliers extends PeerMessage {
+    long identity();
+  }
+
+  /**
+   * A node's vitals, for one of the few that it compares itself with.
+   *
+   * @param sentMicros on the sender's clock
+   * @param echoMicros that of the receiver's last pulse, plus the time since it arrived; or -1
+   */
+  @Tag(61)
+  record Pulse(long identity, long sentMicros, long echoMicros, long appliedIndex, Vitals vitals)
+      implements ToOutliers {}
+
+  /** Tells the leader that the sender is an outlier or, with an empty list, no longer is. */
+  @Tag(62)
+  record SelfReport(long identity, List<Outlier> verdict) implements ToOutliers {}
+
+  /** All the outliers that the leader knows of. */
+  @Tag(63)
+  record Avoid(long identity, List<Outlier> outliers) implements ToOutliers {}
 
   /** For a node's quorum reads. */
   sealed interface ToQuorumRead extends PeerMessage {}

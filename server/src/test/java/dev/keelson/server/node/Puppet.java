@@ -176,6 +176,8 @@ final class Puppet implements NodeLogic, GatewayLogic, AutoCloseable {
         List.of(),
         List.of(),
         List.of(),
+        List.of(),
+        List.of(),
         List.of());
   }
 

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.NodeStatus.Contended;
+import dev.keelson.protocol.NodeStatus.Histogram;
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.protocol.NodeStatus.Member;
 import dev.keelson.protocol.NodeStatus.Shard;
@@ -15,7 +16,9 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
@@ -51,7 +54,12 @@ class WebTest {
         .startsWith("HTTP/1.1 200")
         .contains("# TYPE keelson_commits_total counter\nkeelson_commits_total 400\n")
         .contains("# TYPE keelson_client_connections gauge\nkeelson_client_connections 12\n")
-        .contains("\nkeelson_ready 0\n");
+        .contains("\nkeelson_ready 0\n")
+        .contains("\nkeelson_slow_node{node=\"1\",reason=\"disk\"} 1\n")
+        .contains("\nkeelson_commit_seconds_bucket{le=\"0.002\"} 0\n")
+        .contains("\nkeelson_commit_seconds_bucket{le=\"0.003\"} 400\n")
+        .contains("\nkeelson_commit_seconds_bucket{le=\"+Inf\"} 400\n")
+        .contains("\nkeelson_commit_seconds_sum 1\nkeelson_commit_seconds_count 400\n");
   }
 
   @Test
@@ -106,6 +114,7 @@ class WebTest {
             "class=\"badge bad\"", "Unavailable: ", "<li>Node 2 at " + absent + " does not answer")
         .contains("<td>voter</td><td>down, draining</td>", "<td>3.0 GiB</td>")
         .contains("<output>1,200</output>", "<output>2.50 ms</output>")
+        .contains("<output>p50 2.5 ms · p99 3.0 ms</output>", " has a slow disk.</li>")
         .contains("<td>&lt;img src=x&gt; \"O'Hara\" &amp; Åse</td>")
         .doesNotContain("<img");
   }
@@ -138,6 +147,16 @@ class WebTest {
         List.of(
             new Measure("client_connections", 12),
             new Measure("jvm_uptime_millis", 1000 * seconds)),
-        List.of(new Contended(128, 31, HOLDER)));
+        List.of(new Contended(128, 31, HOLDER)),
+        List.of(new NodeStatus.Slow(1, "disk", "has a slow disk")),
+        List.of(new Histogram("commit", commitCounts(400 * seconds), 1_000_000 * seconds)));
+  }
+
+  /** All of them took between 2 and 3 ms. */
+  private static List<Long> commitCounts(long commits) {
+    List<Long> counts =
+        new ArrayList<>(Collections.nCopies(Histogram.BOUNDS_MICROS.size() + 1, 0L));
+    counts.set(Histogram.BOUNDS_MICROS.indexOf(3_000L), commits);
+    return counts;
   }
 }

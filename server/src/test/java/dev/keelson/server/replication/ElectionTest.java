@@ -219,7 +219,7 @@ class ElectionTest {
   }
 
   private static AskVote ask(long term, long lastIndex, long lastTerm) {
-    return new AskVote(IDENTITY, term, 1, false, lastIndex, lastTerm);
+    return new AskVote(IDENTITY, term, 1, false, lastIndex, lastTerm, false);
   }
 
   /** Whether node 3 grants it. */

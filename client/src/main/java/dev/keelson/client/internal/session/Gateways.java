@@ -21,6 +21,9 @@ final class Gateways {
   private int failures;
   private boolean drawn;
 
+  /** The gateway that sent the client away, until it has reached another. */
+  private @Nullable String fled;
+
   Gateways(Platform platform, List<String> given) {
     this.platform = platform;
     this.given = given;
@@ -59,10 +62,28 @@ final class Gateways {
     return true;
   }
 
+  /**
+   * Makes that gateway the next to be tried, unless the client has just come back to this one for
+   * want of any other. It comes back after two failures, since a slow gateway is better than none.
+   */
+  boolean flee(String from, String to) {
+    if (from.equals(fled)) {
+      fled = null;
+      return false;
+    }
+    fled = from;
+    order.removeAll(List.of(from, to));
+    order.addFirst(to);
+    order.add(Math.min(2, order.size()), from);
+    next = 0;
+    return true;
+  }
+
   /** Notes a session's start. Its gateway will be the last to be tried again. */
   void onOpened(String address, List<String> learned) {
     failures = 0;
     unreached.remove(address);
+    fled = address.equals(fled) ? fled : null;
     drawn = true;
     arrange(learned, address);
   }

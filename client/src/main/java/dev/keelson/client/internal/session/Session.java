@@ -42,6 +42,10 @@ public final class Session {
   /** Leaves room for heartbeats and the client's own calls. */
   private static final int MAX_SENT = Limits.CALLS_IN_FLIGHT - 256;
 
+  /** How long calls in flight may take once their gateway has told the client to leave. */
+  private static final long LEAVING_NANOS = 100_000_000;
+
+  private static final String SENT_AWAY = "it is slow or about to stop";
   private static final long RECENT_NANOS = 1_000_000_000;
 
   /** A part of the client with business of its own. Called under the lock; it may post. */
@@ -300,6 +304,9 @@ public final class Session {
     /** Where its gateway has referred the client, which goes once no call would be lost. */
     @Nullable String nearer;
 
+    /** Whether its gateway has sent the client away. New calls then wait for the next session. */
+    boolean leaving;
+
     Connection(String address) {
       this.address = address;
       this.link = platform.connect(address, hello, this);
@@ -391,13 +398,22 @@ public final class Session {
       tenant.onAnswer();
     }
     sent.remove(answer.id());
+    if (reply instanceof Reply.Leave leave && gateways.flee(from.address, leave.address())) {
+      from.leaving = true;
+      platform.schedule(LEAVING_NANOS, () -> from.onClosed(SENT_AWAY, false));
+    }
     sendQueued();
     if (reply instanceof Reply.Redirect nearer) {
       from.nearer = nearer.address();
     } else if (reply instanceof Reply.Members members && from.open) {
       learn(from, members.gateways());
     }
-    if (from.nearer != null && sent.isEmpty() && gateways.follow(from.nearer)) {
+    if (from.leaving && sent.isEmpty()) {
+      drop(from, SENT_AWAY, false);
+    } else if (!from.leaving
+        && from.nearer != null
+        && sent.isEmpty()
+        && gateways.follow(from.nearer)) {
       drop(from, "it referred the client to " + from.nearer, false);
     }
     return exchange;
@@ -487,7 +503,8 @@ public final class Session {
   }
 
   private void sendQueued() {
-    while (!queued.isEmpty() && isOpen() && sent.size() < MAX_SENT) {
+    boolean leaving = connection instanceof Connection current && current.leaving;
+    while (!queued.isEmpty() && isOpen() && !leaving && sent.size() < MAX_SENT) {
       Exchange exchange = queued.iterator().next();
       queued.remove(exchange);
       if (exchange.cache != null && exchange.cache.isVoid()) {

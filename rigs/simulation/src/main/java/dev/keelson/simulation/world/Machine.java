@@ -68,6 +68,10 @@ public final class Machine {
 
   /** Cuts the power, if the node is up. Others may or may not notice that their links broke. */
   public void crash() {
+    crash(false);
+  }
+
+  private void crash(boolean hangsUp) {
     if (host == null) {
       return;
     }
@@ -76,11 +80,27 @@ public final class Machine {
     host.program.kill();
     host = null;
     disk = disk.afterPowerCut(world);
-    if (world.chance(0.7)) {
+    if (hangsUp || world.chance(0.7)) {
       cluster.connections(id).forEach(Connection::reset);
       for (Machine other : cluster.machines()) {
         lane(other.id, false).send(() -> other.linkDown(id));
       }
+    }
+  }
+
+  /** Has the node hand its work over, and ends it once it has, or after some seconds. */
+  public void stopInOrder(Runnable then) {
+    stopInOrder(Objects.requireNonNull(host), world.nowMicros() + 4 * World.SECONDS, then);
+  }
+
+  private void stopInOrder(SimulatedHost run, long deadlineMicros, Runnable then) {
+    if (!run.equals(host)) {
+      then.run();
+    } else if (run.logic.prepareToStop() || world.nowMicros() > deadlineMicros) {
+      crash(true);
+      then.run();
+    } else {
+      world.after(10 * World.MILLIS, () -> stopInOrder(run, deadlineMicros, then));
     }
   }
 

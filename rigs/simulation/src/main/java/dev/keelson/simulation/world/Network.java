@@ -1,5 +1,6 @@
 package dev.keelson.simulation.world;
 
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -9,6 +10,8 @@ import java.util.Set;
 /** Carries bytes between sites, each of which is a node's id or a workstation's. */
 public final class Network {
   private static final long LONGEST_MICROS = 5 * World.SECONDS;
+
+  private static final long RESEND_MICROS = 200 * World.MILLIS;
 
   /** What becomes of the messages that meet a partition. */
   public enum Cut {
@@ -35,8 +38,11 @@ public final class Network {
         return;
       }
       long now = world.nowMicros();
-      lastArrivalMicros =
-          Math.max(lastArrivalMicros, now + vary(conditions.latencyMicros()) + delays.get(route));
+      long micros = vary(conditions.latencyMicros()) + delays.get(route);
+      if (lossOf(route >> 16) > 0 && world.chance(lossOf(route >> 16))) {
+        micros += world.spread(2 * conditions.latencyMicros(), RESEND_MICROS);
+      }
+      lastArrivalMicros = Math.max(lastArrivalMicros, now + micros);
       world.after(lastArrivalMicros - now, () -> arrive(delivery));
     }
 
@@ -63,6 +69,7 @@ public final class Network {
   private final World world;
   private final Int2ObjectOpenHashMap<Cut> cuts = new Int2ObjectOpenHashMap<>();
   private final Int2LongOpenHashMap delays = new Int2LongOpenHashMap();
+  private final Int2DoubleOpenHashMap losses = new Int2DoubleOpenHashMap();
   private final Set<Pipe> stalled = new LinkedHashSet<>();
   private Conditions conditions;
 
@@ -87,6 +94,15 @@ public final class Network {
   /** Makes all that is sent in one direction take so much longer. */
   public void delay(int from, int to, long micros) {
     delays.put(route(from, to), micros);
+  }
+
+  /** This share of what a site sends is lost and sent again, which holds up what follows. */
+  public void setLoss(int site, double share) {
+    losses.put(site, share);
+  }
+
+  double lossOf(int site) {
+    return losses.get(site);
   }
 
   /** Opens one direction. What was stalled arrives a little later, pipe by pipe. */

@@ -10,6 +10,7 @@ public final class Program {
   private final List<Runnable> backlog = new ArrayList<>();
   private long clockOffsetMicros;
   private boolean frozen;
+  private int throttles;
   private boolean gone;
 
   /** Its clock starts anywhere, and gains or loses up to the given share. */
@@ -41,6 +42,24 @@ public final class Program {
     List<Runnable> due = List.copyOf(backlog);
     backlog.clear();
     due.forEach(this::run);
+  }
+
+  /** Lets it run for a tenth of the time, until the result is run. */
+  public Runnable throttle() {
+    int number = ++throttles;
+    cycle(number);
+    return () -> {
+      throttles++;
+      thaw();
+    };
+  }
+
+  private void cycle(int number) {
+    if (number == throttles && !gone) {
+      freeze();
+      world.after(90 * World.MILLIS, this::thaw);
+      world.after(100 * World.MILLIS, () -> cycle(number));
+    }
   }
 
   public boolean isGone() {

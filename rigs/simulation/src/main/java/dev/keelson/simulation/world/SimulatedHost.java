@@ -239,6 +239,11 @@ final class SimulatedHost implements Host {
   }
 
   @Override
+  public int resentPerMille() {
+    return (int) (1000 * cluster.network().lossOf(machine.id()));
+  }
+
+  @Override
   public boolean diskIsFull() {
     return machine.diskIsFull();
   }

@@ -59,6 +59,8 @@ public record Health(
    *
    * @param replicas how many shards it holds
    * @param waiting what it is waiting for
+   * @param slow why the cluster works around it, in one word, or empty
+   * @param latencies its histograms, by name
    */
   public record Member(
       int node,
@@ -69,11 +71,16 @@ public record Health(
       int replicas,
       boolean up,
       List<String> waiting,
-      Map<String, Long> measures) {
-    /** Down, waiting or up. */
+      String slow,
+      Map<String, Long> measures,
+      Map<String, List<Long>> latencies) {
+    /** Down, waiting, stopping, slow with the reason, or up. */
     @JsonProperty
     public String condition() {
-      return !up ? "down" : waiting.isEmpty() ? "up" : "waiting";
+      if (!up || !waiting.isEmpty()) {
+        return up ? "waiting" : "down";
+      }
+      return slow.isEmpty() ? "up" : slow.equals("stopping") ? slow : "slow (" + slow + ")";
     }
   }
 
@@ -88,6 +95,12 @@ public record Health(
       case DEGRADED -> "Degraded: the cluster serves, but do not stop another node.";
       case UNAVAILABLE -> "Unavailable: some or all transactions cannot commit.";
     };
+  }
+
+  /** The upper bounds of the buckets of each node's latencies. A last bucket has the rest. */
+  @JsonProperty
+  public List<Long> latencyBoundsMicros() {
+    return NodeStatus.Histogram.BOUNDS_MICROS;
   }
 
   public String toJson() {
@@ -207,8 +220,17 @@ public record Health(
       case Answer.Given(_, NodeStatus status) -> own = status;
     }
     Map<String, Long> measures = new TreeMap<>();
+    Map<String, List<Long>> latencies = new TreeMap<>();
+    Optional<NodeStatus.Slow> slow = Optional.empty();
     List<String> waiting = List.of();
     if (own != null) {
+      // Its own word is the more exact. Only the leader's shows that it cannot be heard.
+      slow =
+          Stream.concat(own.slow().stream(), view.slow().stream())
+              .filter(one -> one.node() == id)
+              .findFirst();
+      slow.ifPresent(one -> problems.add(sentence(who + " " + one.description())));
+      own.latencies().forEach(histogram -> latencies.put(histogram.name(), histogram.counts()));
       waiting = own.waiting();
       problems.addAll(says(id, waiting));
       Stream.concat(own.counters().stream(), own.gauges().stream())
@@ -224,7 +246,9 @@ public record Health(
         replicas,
         own != null,
         waiting,
-        measures);
+        slow.map(NodeStatus.Slow::reason).orElse(""),
+        measures,
+        latencies);
   }
 
   private static List<String> activity(List<Member> nodes, List<NodeStatus.Shard> shards) {

@@ -127,6 +127,11 @@ public final class Scheduler {
     seats.forEach(seat -> seat.runner.closeStrayChannels());
   }
 
+  /** How much of a core the main thread used in the last sample. Only that thread may ask. */
+  public int mainLoadPercent() {
+    return (int) (100 * main.load);
+  }
+
   public List<Measure> counters() {
     long iterations = main.loop.iterations;
     long slow = main.loop.slowIterations;

@@ -23,6 +23,8 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Frames
 
   private int unflushedBytes;
   private long backlogBytes;
+  private long writes;
+  private long bytesWritten;
   private long receivedBytes;
 
   /** Whether the socket's current burst of reads has yielded any plain text. */
@@ -62,6 +64,15 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Frames
     return backlogBytes;
   }
 
+  /** How often it has been flushed. */
+  final long writes() {
+    return writes;
+  }
+
+  final long bytesWritten() {
+    return bytesWritten;
+  }
+
   final boolean hasEnded() {
     return ended;
   }
@@ -87,6 +98,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Frames
       return;
     }
     unflushedBytes = 0;
+    writes++;
     writeChunk(chunk);
     channel.flush();
   }
@@ -170,6 +182,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Frames
     int bytes = full.readableBytes();
     chunk = null;
     traffic.bytesSent += bytes;
+    bytesWritten += bytes;
     channel.write(full).addListener(_ -> changeBacklog(-bytes));
   }
 

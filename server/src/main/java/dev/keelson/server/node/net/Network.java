@@ -94,6 +94,11 @@ public final class Network implements AutoCloseable {
     traffic.flush();
   }
 
+  /** See {@link Resends}. */
+  public int resentPerMille() {
+    return peers.resentPerMille();
+  }
+
   /** Bytes are those of frames, before TLS. */
   public List<Measure> counters() {
     return List.of(

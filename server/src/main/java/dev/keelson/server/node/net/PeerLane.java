@@ -6,6 +6,7 @@ import dev.keelson.server.wire.PeerMessage;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,10 @@ final class PeerLane {
     endAttempt();
     connection = opened;
     return opened;
+  }
+
+  Optional<Connection> connection() {
+    return Optional.ofNullable(connection);
   }
 
   int failures() {

@@ -24,6 +24,7 @@ final class Peers {
   private final Supplier<NodeLogic> logic;
   private final Acceptor acceptor;
   private final Int2ObjectOpenHashMap<Peer> peers = new Int2ObjectOpenHashMap<>();
+  private final Resends resends = new Resends();
   private long droppedMessages;
 
   Peers(Traffic traffic, Supplier<NodeLogic> logic, Acceptor acceptor) {
@@ -62,6 +63,11 @@ final class Peers {
 
   long droppedMessages() {
     return droppedMessages;
+  }
+
+  int resentPerMille() {
+    return resends.perMille(
+        peers.values().stream().flatMap(peer -> peer.control.connection().stream()).toList());
   }
 
   long backlogBytes() {

@@ -105,7 +105,8 @@ public final class Site extends SimpleChannelInboundHandler<HttpRequest> {
     switch (path) {
       case "/" -> respond(context, OK, "text/html; charset=utf-8", resource("status.html"));
       case "/status.css" -> respond(context, OK, "text/css", resource("status.css"));
-      case "/status.js" -> respond(context, OK, "text/javascript", resource("status.js"));
+      case "/status.js", "/latency.js" ->
+          respond(context, OK, "text/javascript", resource(path.substring(1)));
       case "/status.json" ->
           withStatus(context, status -> respond(context, OK, JSON, StatusFormats.json(status)));
       case "/health.json" -> withStatus(context, status -> respondWithHealth(context, status));

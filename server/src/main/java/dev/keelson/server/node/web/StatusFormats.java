@@ -3,7 +3,9 @@ package dev.keelson.server.node.web;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.NodeStatus.Histogram;
 import dev.keelson.protocol.NodeStatus.Measure;
+import java.math.BigDecimal;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -25,6 +27,7 @@ final class StatusFormats {
   static String prometheus(NodeStatus status) {
     StringBuilder text = new StringBuilder();
     append(text, "ready", "gauge", status.waiting().isEmpty() ? 1 : 0);
+    append(text, "slow_nodes", "gauge", status.slow().size());
     append(text, "leader", "gauge", status.leader());
     append(text, "term", "gauge", status.term());
     append(text, "commit_number", "gauge", status.commitNumber());
@@ -34,7 +37,31 @@ final class StatusFormats {
     status
         .counters()
         .forEach(total -> append(text, total.name() + "_total", "counter", total.value()));
+    text.append("# TYPE keelson_slow_node gauge\n");
+    for (NodeStatus.Slow slow : status.slow()) {
+      text.append(
+          "keelson_slow_node{node=\"" + slow.node() + "\",reason=\"" + slow.reason() + "\"} 1\n");
+    }
+    status.latencies().forEach(histogram -> append(text, histogram));
     return text.toString();
+  }
+
+  private static void append(StringBuilder text, Histogram histogram) {
+    String name = "keelson_" + histogram.name() + "_seconds";
+    text.append("# TYPE " + name + " histogram\n");
+    List<Long> bounds = Histogram.BOUNDS_MICROS;
+    long count = 0;
+    for (int bucket = 0; bucket <= bounds.size(); bucket++) {
+      count += histogram.counts().get(bucket);
+      String bound = bucket < bounds.size() ? seconds(bounds.get(bucket)) : "+Inf";
+      text.append(name + "_bucket{le=\"" + bound + "\"} " + count + "\n");
+    }
+    text.append(name + "_sum " + seconds(histogram.sumMicros()) + "\n");
+    text.append(name + "_count " + count + "\n");
+  }
+
+  private static String seconds(long micros) {
+    return BigDecimal.valueOf(micros, 6).stripTrailingZeros().toPlainString();
   }
 
   private static void putAll(ObjectNode object, List<Measure> measures) {

@@ -1,5 +1,7 @@
 // Polls status.json and health.json once a second. Everything reaches the page as text, never as markup.
 
+import { duration, growth, latencyChart, percentile } from "./latency.js";
+
 const POLL_MILLIS = 1000;
 const TIMEOUT_MILLIS = 3000;
 const HEALTH_TIMEOUT_MILLIS = 20000; // The node itself waits for frozen ones.
@@ -49,15 +51,15 @@ const mean = (total, events) => (grown) => grown(total) / grown(events);
 const charts = [
   chart("Commits a second, whole cluster", count, rate("commitNumber")),
   chart("Commits a second, this node", count, rate("commits")),
-  chart("Mean commit time", millis, mean("commit_micros", "commits")),
+  chart("Mean commit time, this node", millis, mean("commit_micros", "commits")),
   chart("Conflicts a second, this node", count, rate("conflicts")),
   chart("Syncs a second, this node", count, rate("syncs")),
-  chart("Mean sync time", millis, mean("sync_micros", "syncs")),
+  chart("Mean sync time, this node", millis, mean("sync_micros", "syncs")),
 ];
 
 function fillTable(id, rows, whenEmpty) {
   const filled = rows.map((cells) => cells.map((cell) => element("td", cell)));
-  const none = Object.assign(element("td", whenEmpty), { className: "none", colSpan: 6 });
+  const none = Object.assign(element("td", whenEmpty), { className: "none", colSpan: 11 });
   byId(id).replaceChildren(
     ...(filled.length > 0 ? filled : [[none]]).map((cells) => {
       const row = element("tr");
@@ -74,7 +76,18 @@ function showState(text, mood, stale) {
   document.querySelector("main").classList.toggle("stale", stale);
 }
 
+const latencyCharts = ["sync", "commit"].map((name) => [name, latencyChart(byId(name))]);
+let lastLatencies = new Map();
+
 function showHealth(health) {
+  const before = lastLatencies;
+  lastLatencies = new Map(health.nodes.map((m) => [m.node, m.latencies]));
+  const bounds = health.latency_bounds_micros;
+  const grown = (m, name) => growth(m.latencies[name], before.get(m.node)?.[name]);
+  const recent = (m, name, share) => duration(percentile(grown(m, name), bounds, share));
+  for (const [name, update] of latencyCharts) {
+    update(health.nodes.map((m) => grown(m, name)), bounds, health.state !== "healthy");
+  }
   showState(health.headline, MOODS[health.state], false);
   const lines = [...health.problems, ...health.activity];
   byId("waiting").replaceChildren(...lines.map((line) => element("li", line)));
@@ -86,10 +99,18 @@ function showHealth(health) {
       m.zone,
       m.node === health.leader ? "leader" : m.voter ? "voter" : "learner",
       m.draining ? `${m.condition}, draining` : m.condition,
+      m.measures.sessions ?? "–",
+      recent(m, "sync", 0.99),
+      recent(m, "commit", 0.99),
+      recent(m, "peer_round_trip", 0.5),
+      recent(m, "log_write", 0.5),
       m.replicas,
     ]),
     "This node has not joined a database yet",
   );
+  health.nodes.forEach((m, row) => {
+    byId("nodes").rows[row].className = m.condition === "up" ? "" : m.up ? "warn" : "bad";
+  });
 }
 
 function show(status) {

@@ -34,6 +34,18 @@ class HealthTest {
   }
 
   @Test
+  void aSlowNodeDegradesAndIsNamedInItsOwnWords() {
+    Answer leader = given(1, DATABASE, List.of(new NodeStatus.Slow(3, "silent", "is silent")));
+    Answer slow = given(3, DATABASE, List.of(new NodeStatus.Slow(3, "disk", "has a slow disk")));
+    Health health = Health.of(List.of(leader, up(2), slow, up(4)));
+    assertThat(health.state()).isEqualTo(Health.State.DEGRADED);
+    assertThat(health.problems()).containsExactly("Node 3 at host3:1 has a slow disk.");
+    assertThat(health.nodes())
+        .map(Health.Member::condition)
+        .containsExactly("up", "up", "slow (disk)", "up");
+  }
+
+  @Test
   void shardsThatWaitAlikeShareALine() {
     Answer last = given(4, DATABASE, "shard 1 waits", "shard 2 is copied", "shard 30 waits");
     assertThat(Health.of(List.of(up(1), up(2), up(3), last)).problems())
@@ -80,6 +92,11 @@ class HealthTest {
   }
 
   private static Answer given(int node, long database, String... waiting) {
+    return given(node, database, List.of(), waiting);
+  }
+
+  private static Answer given(
+      int node, long database, List<NodeStatus.Slow> slow, String... waiting) {
     return new Answer.Given(
         address(node),
         new NodeStatus(
@@ -93,6 +110,8 @@ class HealthTest {
             SHARDS,
             List.of(),
             List.of(),
+            List.of(),
+            slow,
             List.of()));
   }
 

@@ -1,0 +1,78 @@
+package dev.keelson.server.gateway;
+
+import dev.keelson.protocol.Reply;
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.support.AgentContext;
+import dev.keelson.server.support.Counter;
+import dev.keelson.server.wire.Topology;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+
+/**
+ * Sends the workstations to other nodes while this one is slow or about to stop. They go a few at a
+ * time, since each costs its new gateway a handshake and a check of its cache. One that cannot
+ * reach another node comes back, and is served.
+ */
+final class Evacuation {
+  private final AgentContext context;
+  private final CoreLink core;
+  private final LedgerView feed;
+  private final Sessions sessions;
+  private final IntSet told = new IntOpenHashSet();
+
+  /** How many workstations to tell in a tick, or 0 while they may stay. */
+  private int perTick;
+
+  private int turn;
+
+  Evacuation(AgentContext context, CoreLink core, LedgerView feed, Sessions sessions) {
+    this.context = context;
+    this.core = core;
+    this.feed = feed;
+    this.sessions = sessions;
+  }
+
+  /** Sends all workstations away over about this long, or with 0 lets them stay. */
+  void spreadOver(long micros) {
+    if (micros == 0) {
+      perTick = 0;
+      told.clear();
+    } else if (perTick == 0) {
+      perTick = (int) (1 + sessions.all().size() * AgentContext.TICK_MICROS / micros);
+    }
+  }
+
+  void tick() {
+    if (perTick == 0) {
+      return;
+    }
+    List<Session> next =
+        sessions.all().stream()
+            .filter(session -> session.open && !told.contains(session.number))
+            .limit(perTick)
+            .toList();
+    for (Session session : next) {
+      List<Topology.Node> refuges = refugesFor(session);
+      if (!refuges.isEmpty()) {
+        told.add(session.number);
+        context.count(Counter.SESSIONS_EVACUATED);
+        String address = refuges.get(Math.floorMod(turn++, refuges.size())).address();
+        sessions.tell(session, new Reply.Leave(address));
+      }
+    }
+  }
+
+  /** The sound replicas of the shard that it works in, or else all sound nodes. */
+  private List<Topology.Node> refugesFor(Session session) {
+    Topology topology = feed.ledger().topology();
+    List<Topology.Node> sound =
+        topology.nodes().stream()
+            .filter(node -> !node.draining() && !context.avoids(node.id()))
+            .filter(node -> node.id() != core.leader() || !Affinity.sparesLeader(topology))
+            .toList();
+    List<Topology.Node> near =
+        sound.stream().filter(node -> topology.places(session.homeShard, node.id())).toList();
+    return near.isEmpty() ? sound : near;
+  }
+}

@@ -1,0 +1,160 @@
+package dev.keelson.server.outliers;
+
+import dev.keelson.server.wire.Outlier;
+import dev.keelson.server.wire.Outlier.Reason;
+import dev.keelson.server.wire.Vitals;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether this node is much slower than its peers. No figure is judged on its own, so what
+ * slows every node convicts none. A symptom must last before it convicts, and must be gone for
+ * longer before the node is cleared.
+ */
+final class Judge {
+  /** A figure stands out once it passes this multiple of the peers', plus the reason's margin. */
+  private static final int FACTOR = 3;
+
+  private static final long STALL_MARGIN_MICROS = 20_000;
+  private static final long ROUND_TRIP_MARGIN_MICROS = 10_000;
+  private static final long RESENT_MARGIN_PER_MILLE = 8;
+  private static final long FSYNC_MARGIN_MICROS = 30_000;
+  private static final long FEED_MARGIN_MICROS = 20_000;
+
+  /** Long enough to hear that the peers have slowed down too. */
+  private static final long EVIDENCE_MICROS = 300_000;
+
+  /** A majority gets by without one disk, and disks often stall for a moment. */
+  private static final long DISK_EVIDENCE_MICROS = 1_000_000;
+
+  /** A node that uses this much of its CPU is late because it is busy, and may soon not be. */
+  private static final long BUSY_PERCENT = 50;
+
+  private static final long BUSY_EVIDENCE_MICROS = 5_000_000;
+  private static final long CLEARING_MICROS = 3_000_000;
+
+  /** Slowness that returns this soon may have gone only because the node was spared its work. */
+  private static final long RELAPSE_MICROS = 30_000_000;
+
+  private static final int MAX_RELAPSES = 4;
+
+  /** What leaders have lately handed over for. Slowness that follows the role is the load's. */
+  private static final long HANDOVER_MEMORY_MICROS = 180_000_000;
+
+  private static final long SETTLING_MICROS = 5_000_000;
+  private static final long LONGEST_LEADER_EVIDENCE_MICROS = 128_000_000;
+
+  private final int node;
+  private @Nullable Outlier verdict;
+  private boolean hasSymptom;
+  private long onsetMicros;
+  private long symptomMicros;
+  private @Nullable Reason clearedOf;
+  private long clearedMicros;
+  private int relapses;
+  private @Nullable Reason handedOverFor;
+  private long handoverMicros;
+  private int handovers;
+
+  Judge(int node) {
+    this.node = node;
+  }
+
+  @Nullable Outlier verdict() {
+    return verdict;
+  }
+
+  /** A leader, perhaps this node, has found itself slow. */
+  void onSlowLeader(Reason reason, long now) {
+    boolean again = reason == handedOverFor && now < handoverMicros + HANDOVER_MEMORY_MICROS;
+    handovers = again ? handovers + 1 : 1;
+    handedOverFor = reason;
+    handoverMicros = now;
+  }
+
+  void review(Vitals own, List<Vitals> peers, boolean leading, long now) {
+    Outlier symptom = peers.isEmpty() ? null : symptom(own, peers);
+    if (symptom == null) {
+      hasSymptom = false;
+      if (verdict != null && now > symptomMicros + (CLEARING_MICROS << relapses)) {
+        clearedOf = verdict.reason();
+        clearedMicros = now;
+        verdict = null;
+      }
+      return;
+    }
+    onsetMicros = hasSymptom ? onsetMicros : now;
+    hasSymptom = true;
+    symptomMicros = now;
+    if (verdict != null) {
+      verdict = symptom;
+    } else if (now - onsetMicros >= evidenceMicros(symptom.reason(), own, leading)) {
+      boolean relapsed = symptom.reason() == clearedOf && now < clearedMicros + RELAPSE_MICROS;
+      relapses = relapsed ? Math.min(relapses + 1, MAX_RELAPSES) : 0;
+      verdict = symptom;
+    }
+  }
+
+  /** A lack of CPU comes first, since it makes everything else look slow too. */
+  private @Nullable Outlier symptom(Vitals own, List<Vitals> peers) {
+    boolean sharesLoad =
+        own.cpuPercent() >= BUSY_PERCENT
+            && own.cpuPercent() < FACTOR * typical(peers, Vitals::cpuPercent);
+    long stall = own.stallMicros();
+    Outlier found =
+        sharesLoad ? null : test(Reason.CPU, Vitals::stallMicros, STALL_MARGIN_MICROS, own, peers);
+    if (found == null) {
+      found =
+          test(
+              Reason.NETWORK,
+              Vitals::roundTripMicros,
+              ROUND_TRIP_MARGIN_MICROS + stall,
+              own,
+              peers);
+    }
+    if (found == null) {
+      found = test(Reason.LOSS, Vitals::resentPerMille, RESENT_MARGIN_PER_MILLE, own, peers);
+    }
+    if (found == null) {
+      found = test(Reason.DISK, Vitals::fsyncMicros, FSYNC_MARGIN_MICROS + 2 * stall, own, peers);
+    }
+    if (found == null) {
+      long margin = FEED_MARGIN_MICROS + 2 * stall + own.roundTripMicros();
+      found = test(Reason.FEED, Vitals::feedLagMicros, margin, own, peers);
+    }
+    return found;
+  }
+
+  private @Nullable Outlier test(
+      Reason reason, ToLongFunction<Vitals> figure, long margin, Vitals own, List<Vitals> peers) {
+    long value = figure.applyAsLong(own);
+    if (value <= margin) {
+      return null;
+    }
+    long typical = typical(peers, figure);
+    return value > FACTOR * typical + margin ? new Outlier(node, reason, value, typical) : null;
+  }
+
+  /** The upper median, so that only a minority can stand out. */
+  private static long typical(List<Vitals> peers, ToLongFunction<Vitals> figure) {
+    return peers.stream().mapToLong(figure).sorted().toArray()[peers.size() / 2];
+  }
+
+  private long evidenceMicros(Reason reason, Vitals own, boolean leading) {
+    long micros = reason == Reason.DISK ? DISK_EVIDENCE_MICROS : EVIDENCE_MICROS;
+    if (reason == Reason.CPU && own.cpuPercent() >= BUSY_PERCENT) {
+      micros = BUSY_EVIDENCE_MICROS;
+    }
+    boolean followsRole =
+        leading
+            && reason == handedOverFor
+            && onsetMicros
+                < handoverMicros + (handovers > 1 ? HANDOVER_MEMORY_MICROS : SETTLING_MICROS);
+    if (followsRole) {
+      micros = Math.min(2_000_000L << Math.min(2 * handovers, 16), LONGEST_LEADER_EVIDENCE_MICROS);
+    }
+    // The peers' figures are as late as the network is slow.
+    return micros + own.roundTripMicros();
+  }
+}

@@ -1,0 +1,239 @@
+package dev.keelson.server.outliers;
+
+import dev.keelson.protocol.NodeStatus;
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.replication.Raft;
+import dev.keelson.server.support.Context;
+import dev.keelson.server.support.Counter;
+import dev.keelson.server.wire.Outlier;
+import dev.keelson.server.wire.Outlier.Reason;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.Avoid;
+import dev.keelson.server.wire.PeerMessage.Pulse;
+import dev.keelson.server.wire.PeerMessage.SelfReport;
+import dev.keelson.server.wire.Vitals;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps this node's list of outliers, and acts if it is one itself: it hands the leadership over,
+ * and has its gateways send their workstations away. While the list is empty, only pulses are sent.
+ */
+public final class Outliers {
+  private static final Logger LOG = LoggerFactory.getLogger(Outliers.class);
+
+  /** The list is soft state: the leader repeats it, and an entry that is not repeated expires. */
+  private static final long REPEAT_MICROS = 500_000;
+
+  private static final long EXPIRY_MICROS = 1_600_000;
+
+  /** Commits go on without a slow disk, but not the feed once its log is stuck. */
+  private static final long STUCK_DISK_MICROS = 1_000_000;
+
+  /** Such a wait is reported even if every node has it. */
+  private static final long HUNG_DISK_MICROS = 3_000_000;
+
+  private static final long SLOW_EVACUATION_MICROS = 400_000;
+  private static final long ORDERLY_EVACUATION_MICROS = 2_000_000;
+
+  /** Hears what the rest of the node should do. */
+  public interface Listener {
+    /**
+     * The outliers have changed.
+     *
+     * @param evacuationMicros over how long to send the workstations away, or 0 to keep them
+     */
+    void onAdvice(Set<Integer> avoided, long evacuationMicros);
+
+    /** This node leads, and has stopped hearing from that one. */
+    void onSilent(int node);
+  }
+
+  private record Entry(Outlier outlier, long expiryMicros) {}
+
+  private final Context context;
+  private final Raft raft;
+  private final LedgerView feed;
+  private final Listener listener;
+  private final Prober prober;
+  private final Judge judge;
+
+  /** What the leader has said or, at the leader, what the other nodes have said of themselves. */
+  private final Map<Integer, Entry> reported = new TreeMap<>();
+
+  private Map<Integer, Outlier> current = Map.of();
+  private @Nullable Outlier own;
+  private Set<Integer> announced = Set.of();
+  private long announcedMicros;
+  private long evacuationMicros;
+  private long slowLeaderTerm;
+  private boolean stopping;
+
+  public Outliers(Context context, Raft raft, LedgerView feed, Listener listener) {
+    this.context = context;
+    this.raft = raft;
+    this.feed = feed;
+    this.listener = listener;
+    this.prober = new Prober(context, raft, feed);
+    this.judge = new Judge(context.node());
+  }
+
+  public void onMessage(int from, PeerMessage.ToOutliers message) {
+    if (message.identity() != feed.identity()) {
+      return;
+    }
+    switch (message) {
+      case Pulse pulse -> prober.onPulse(from, pulse);
+      case SelfReport report when leads() -> {
+        reported.remove(from);
+        report.verdict().forEach(this::note);
+      }
+      case Avoid avoid when from == raft.leader() -> {
+        reported.clear();
+        avoid.outliers().forEach(this::note);
+        noteSlowLeader(reported.get(from) instanceof Entry entry ? entry.outlier : null);
+      }
+      case SelfReport _, Avoid _ -> {}
+    }
+  }
+
+  public void tick() {
+    if (prober.tick() instanceof Vitals vitals) {
+      judge.review(vitals, prober.ofPeers(), leads(), context.now());
+      setOwn(stopping ? new Outlier(context.node(), Reason.STOPPING, 0, 0) : judge.verdict());
+    }
+    List<Integer> silent = raft.silentNodes();
+    if (own != null || !silent.isEmpty() || !reported.isEmpty() || !current.isEmpty()) {
+      update(silent);
+    }
+  }
+
+  /** Ends a step of the core. */
+  public void step() {
+    prober.step();
+  }
+
+  /** Treats this node as an outlier from now on, because it is about to stop. */
+  public void beginStop() {
+    stopping = true;
+  }
+
+  /** Whether a node that is about to stop has handed over, or has nobody to hand over to. */
+  public boolean hasHandedOver() {
+    return own != null && own.reason() == Reason.STOPPING && (!hasRefuge() || follows());
+  }
+
+  /** Whether the gateways have been told to send their workstations away. */
+  public boolean isEvacuating() {
+    return evacuationMicros > 0;
+  }
+
+  public List<NodeStatus.Slow> status() {
+    return current.values().stream().map(Outlier::toStatus).toList();
+  }
+
+  /** In words that follow the node's name, what it is waiting for. */
+  public List<String> waiting() {
+    long micros = prober.diskWaitMicros();
+    return micros < HUNG_DISK_MICROS
+        ? List.of()
+        : List.of("has waited " + micros / 1_000_000 + " s for its disk to finish an fsync");
+  }
+
+  private void setOwn(@Nullable Outlier verdict) {
+    if (verdict != null && own == null) {
+      context.count(Counter.TIMES_SLOW, stopping ? 0 : 1);
+      LOG.info("Node {} {}", context.node(), verdict.describe());
+    } else if (verdict == null && own != null) {
+      LOG.info("Node {} is as quick as its peers again", context.node());
+    }
+    if ((verdict != null || own != null) && follows()) {
+      List<Outlier> said = verdict == null ? List.of() : List.of(verdict);
+      context.send(raft.leader(), new SelfReport(feed.identity(), said));
+    }
+    own = verdict;
+  }
+
+  private void update(List<Integer> silent) {
+    long now = context.now();
+    reported.values().removeIf(entry -> now > entry.expiryMicros);
+    Map<Integer, Outlier> next = new TreeMap<>();
+    reported.forEach((node, entry) -> next.put(node, entry.outlier));
+    for (int node : silent) {
+      boolean known = current.get(node) instanceof Outlier was && was.reason() == Reason.SILENT;
+      if (next.putIfAbsent(node, new Outlier(node, Reason.SILENT, 0, 0)) == null && !known) {
+        listener.onSilent(node);
+      }
+    }
+    next.remove(context.node());
+    if (own != null) {
+      next.put(context.node(), own);
+    }
+    boolean changed = !next.keySet().equals(current.keySet());
+    current = next;
+    long evacuation = wantedEvacuationMicros();
+    if (changed || evacuation != evacuationMicros) {
+      evacuationMicros = evacuation;
+      listener.onAdvice(new TreeSet<>(next.keySet()), evacuation);
+    }
+    if (leads()) {
+      lead(now);
+    }
+  }
+
+  private void lead(long now) {
+    if (!current.keySet().equals(announced) || now >= announcedMicros + REPEAT_MICROS) {
+      announced = current.keySet();
+      announcedMicros = now;
+      Avoid avoid = new Avoid(feed.identity(), List.copyOf(current.values()));
+      feed.members().stream()
+          .filter(node -> node != context.node())
+          .forEach(node -> context.send(node, avoid));
+    }
+    noteSlowLeader(own);
+    if (own != null && hasRefuge()) {
+      raft.handOver();
+    }
+  }
+
+  private void noteSlowLeader(@Nullable Outlier leader) {
+    if (leader != null && leader.reason() != Reason.STOPPING && slowLeaderTerm != raft.term()) {
+      slowLeaderTerm = raft.term();
+      judge.onSlowLeader(leader.reason(), context.now());
+    }
+  }
+
+  private long wantedEvacuationMicros() {
+    if (own == null || !hasRefuge()) {
+      return 0;
+    }
+    return switch (own.reason()) {
+      case STOPPING -> ORDERLY_EVACUATION_MICROS;
+      case DISK -> own.value() > STUCK_DISK_MICROS ? SLOW_EVACUATION_MICROS : 0;
+      default -> SLOW_EVACUATION_MICROS;
+    };
+  }
+
+  /** Whether most nodes are sound. Otherwise moving work would only move the trouble. */
+  private boolean hasRefuge() {
+    return 2 * current.size() < feed.ledger().topology().nodes().size();
+  }
+
+  private void note(Outlier outlier) {
+    reported.put(outlier.node(), new Entry(outlier, context.now() + EXPIRY_MICROS));
+  }
+
+  private boolean leads() {
+    return raft.leader() == context.node();
+  }
+
+  private boolean follows() {
+    return raft.leader() != 0 && !leads();
+  }
+}

@@ -1,0 +1,186 @@
+package dev.keelson.server.outliers;
+
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.replication.Raft;
+import dev.keelson.server.support.Context;
+import dev.keelson.server.support.Latency;
+import dev.keelson.server.support.Period;
+import dev.keelson.server.wire.PeerMessage.Pulse;
+import dev.keelson.server.wire.Topology;
+import dev.keelson.server.wire.Vitals;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures this node's {@link Vitals}, and trades them with up to four peers, however large the
+ * cluster is. Each pulse echoes the time in the peer's last one, so round trips need no replies.
+ */
+final class Prober {
+  static final long PULSE_MICROS = 100_000;
+
+  private static final long FRESH_MICROS = 1_500_000;
+  private static final int PULSES_REMEMBERED = 7;
+
+  /** Every third pulse, so that a sample has enough packets to show a loss. */
+  private static final long HOST_SAMPLE_MICROS = 250_000;
+
+  private static final int HOST_SAMPLES = 5;
+  private static final int ROUND_TRIPS_PER_PEER = 5;
+  private static final long NO_ECHO = -1;
+
+  private static final class Peer {
+    /** Whether it is in another named zone, which may be far away. */
+    boolean distant;
+
+    long quickestMicros = Long.MAX_VALUE;
+    long echoMicros = NO_ECHO;
+    long heardMicros;
+    @Nullable Vitals vitals;
+  }
+
+  private final Context context;
+  private final Raft raft;
+  private final LedgerView feed;
+  private final Map<Integer, Peer> peers = new TreeMap<>();
+  private final Period pulsing = new Period(PULSE_MICROS);
+  private final Period timingLog = new Period(PULSE_MICROS);
+  private final Samples stalls = new Samples(PULSES_REMEMBERED);
+  private final Period askingHost = new Period(HOST_SAMPLE_MICROS);
+  private final Samples resent = new Samples(HOST_SAMPLES);
+  private final Samples cpu = new Samples(HOST_SAMPLES);
+  private final Stopwatch fsync = new Stopwatch();
+  private final Stopwatch feedLag = new Stopwatch();
+  private Samples roundTrips = new Samples(1);
+  private @Nullable Topology topology;
+  private long tickMicros;
+  private long longestStallMicros;
+
+  /** While {@link #feedLag} runs, the index that a peer had applied when it started. */
+  private long awaitedIndex;
+
+  Prober(Context context, Raft raft, LedgerView feed) {
+    this.context = context;
+    this.raft = raft;
+    this.feed = feed;
+    this.tickMicros = context.now();
+  }
+
+  /** Returns this node's vitals if it has just sent them, and otherwise null. */
+  @Nullable Vitals tick() {
+    long now = context.now();
+    longestStallMicros = Math.max(longestStallMicros, now - tickMicros - Context.TICK_MICROS);
+    tickMicros = now;
+    if (!pulsing.isDue(now)) {
+      return null;
+    }
+    stalls.add(longestStallMicros);
+    longestStallMicros = 0;
+    if (askingHost.isDue(now)) {
+      resent.add(context.host().resentPerMille());
+      cpu.add(context.host().cpuPercent());
+    }
+    choosePeers(feed.ledger().topology());
+    Vitals vitals =
+        new Vitals(
+            roundTrips.lowerQuartile(),
+            resent.median(),
+            stalls.median(),
+            cpu.median(),
+            fsync.typicalMicros(now),
+            feedLag.typicalMicros(now));
+    peers.forEach(
+        (node, peer) -> {
+          long echo =
+              peer.echoMicros == NO_ECHO ? NO_ECHO : peer.echoMicros + now - peer.heardMicros;
+          context.send(node, new Pulse(feed.identity(), now, echo, raft.appliedIndex(), vitals));
+          peer.echoMicros = NO_ECHO;
+        });
+    return vitals;
+  }
+
+  /** Ends a step of the core. */
+  void step() {
+    if (!fsync.isRunning() && context.awaitsDisk() && timingLog.isDue(context.now())) {
+      fsync.start(context.now());
+      context.whenDurable(() -> context.time(Latency.LOG_WRITE, fsync.stop(context.now())));
+    }
+    if (feedLag.isRunning()) {
+      if (raft.leader() == 0) {
+        feedLag.cancel();
+      } else if (raft.appliedIndex() >= awaitedIndex) {
+        feedLag.stop(context.now());
+      }
+    }
+  }
+
+  void onPulse(int from, Pulse pulse) {
+    Peer peer = peers.get(from);
+    if (peer == null) {
+      return;
+    }
+    long now = context.now();
+    peer.vitals = pulse.vitals();
+    peer.echoMicros = pulse.sentMicros();
+    peer.heardMicros = now;
+    long roundTrip = now - pulse.echoMicros();
+    if (pulse.echoMicros() != NO_ECHO && roundTrip >= 0) {
+      context.time(Latency.PEER_ROUND_TRIP, roundTrip);
+      peer.quickestMicros = Math.min(peer.quickestMicros, roundTrip);
+      roundTrips.add(roundTrip - (peer.distant ? peer.quickestMicros : 0));
+    }
+    // The leader's pulse travels with its entries, so it cannot show that they are late.
+    if (from != raft.leader() && !feedLag.isRunning() && !raft.isRejoining()) {
+      awaitedIndex = pulse.appliedIndex();
+      feedLag.start(now);
+    }
+  }
+
+  /** The vitals of the peers that have been heard lately. */
+  List<Vitals> ofPeers() {
+    long since = context.now() - FRESH_MICROS;
+    return peers.values().stream()
+        .<Vitals>mapMulti(
+            (peer, fresh) -> {
+              if (peer.vitals != null && peer.heardMicros > since) {
+                fresh.accept(peer.vitals);
+              }
+            })
+        .toList();
+  }
+
+  /** How long the log has been waiting for one fsync, or 0. */
+  long diskWaitMicros() {
+    return fsync.elapsedMicros(context.now());
+  }
+
+  /**
+   * In the ring of all nodes, its two neighbours and the two that are a third of the way round.
+   * Those choose it in turn, and seldom all share its rack.
+   */
+  @SuppressWarnings("ReferenceEquality") // Comparing a large topology would cost more than this.
+  private void choosePeers(Topology latest) {
+    if (latest == topology) {
+      return;
+    }
+    topology = latest;
+    List<Topology.Node> ring = latest.nodes();
+    Map<Integer, Peer> chosen = new TreeMap<>();
+    if (latest.node(context.node()).orElse(null) instanceof Topology.Node self) {
+      int far = Math.max(2, ring.size() / 3);
+      for (int stride : new int[] {1, -1, far, -far}) {
+        Topology.Node node = ring.get(Math.floorMod(ring.indexOf(self) + stride, ring.size()));
+        Peer peer = peers.getOrDefault(node.id(), new Peer());
+        peer.distant = !node.zone().equals(self.zone());
+        chosen.put(node.id(), peer);
+      }
+      chosen.remove(self.id());
+    }
+    if (!chosen.keySet().equals(peers.keySet())) {
+      roundTrips = new Samples(Math.max(1, ROUND_TRIPS_PER_PEER * chosen.size()));
+      peers.clear();
+      peers.putAll(chosen);
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package dev.keelson.server.wire;
+
+/**
+ * What a node's work has taken in about the last second.
+ *
+ * @param roundTripMicros to its peers: the lower quartile, which one slow peer does not move
+ * @param resentPerMille of the packets that it sent to other nodes
+ * @param stallMicros how late its core's timer runs
+ * @param cpuPercent how much it uses of all the CPU that it could, see {@code Host.cpuPercent}
+ * @param fsyncMicros from appending to its log until that is durable
+ * @param feedLagMicros how long after its peers it applies the sequencer's log
+ */
+public record Vitals(
+    long roundTripMicros,
+    long resentPerMille,
+    long stallMicros,
+    long cpuPercent,
+    long fsyncMicros,
+    long feedLagMicros) {}
