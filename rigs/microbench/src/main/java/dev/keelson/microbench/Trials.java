@@ -1,12 +1,9 @@
 package dev.keelson.microbench;
 
-import com.sun.management.GarbageCollectionNotificationInfo;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.Transaction;
-import dev.keelson.protocol.Ids;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,13 +11,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
-import javax.management.NotificationEmitter;
-import javax.management.openmbean.CompositeData;
 
 /** Measurements of the cache that are too long for JMH. */
 public final class Trials {
@@ -33,7 +26,6 @@ public final class Trials {
 
   public static void main(String[] args) throws IOException {
     switch (args.length == 0 ? "" : args[0]) {
-      case "pauses" -> pauses();
       case "scans" -> scans();
       case "cluster" -> cluster(addressed(args));
       case "flood" -> Flood.run(addressed(args));
@@ -47,44 +39,13 @@ public final class Trials {
     return ClientOptions.of(Arrays.copyOfRange(args, 1, args.length));
   }
 
-  /** The collector's pauses while transactions copy objects out of a full cache that turns over. */
-  private static void pauses() {
-    SyntheticGateway gateway = new SyntheticGateway();
-    try (Database db = gateway.connect(2L << 30)) {
-      int pages = (int) ((2L << 30) / SyntheticGateway.PAGE_BYTES);
-      touch(db, SyntheticGateway.pages(0, pages));
-      List<Long> pauses = recordPauses();
-      long served = gateway.pagesServed();
-      SplittableRandom random = new SplittableRandom(1);
-      long transactions = 0;
-      for (long start = System.nanoTime(); secondsSince(start) < 20; transactions++) {
-        long[] ids =
-            random
-                .longs(32, 0, pages)
-                .flatMap(page -> LongStream.range(0, 32).map(i -> page * Ids.SLOTS + 2 * i))
-                .map(SyntheticGateway::id)
-                .toArray();
-        db.read(view -> view.getMany(ids));
-      }
-      List<Long> sorted = pauses.stream().sorted().toList();
-      System.out.printf(
-          "%d MB cached, %d transactions, %d pages replaced, %d pauses: median %d ms, longest %d ms%n",
-          db.stats().cachedBytes() / 1_000_000,
-          transactions,
-          gateway.pagesServed() - served,
-          sorted.size(),
-          sorted.get(sorted.size() / 2),
-          sorted.getLast());
-    }
-  }
-
   /** How much of a working set survives a scan of three times the cache. */
   private static void scans() {
     int cachePages = 4000;
     for (int percent : new int[] {25, 50, 75, 90}) {
       SyntheticGateway gateway = new SyntheticGateway();
       try (Database db =
-          gateway.connect((long) cachePages * (SyntheticGateway.PAGE_BYTES + 1200))) {
+          gateway.connect((long) cachePages * (SyntheticGateway.PAGE_BYTES + 2200))) {
         long[] working = SyntheticGateway.pages(0, cachePages * percent / 100);
         long refetched = 0;
         int rounds = 10;
@@ -99,7 +60,7 @@ public final class Trials {
         }
         System.out.printf(
             "working set %d%% of the cache: %.1f%% of it refetched after a scan%n",
-            percent, 100.0 * refetched / rounds / working.length);
+            percent, 100.0 * refetched * SyntheticGateway.IDS_A_PAGE / rounds / working.length);
       }
     }
   }
@@ -200,23 +161,5 @@ public final class Trials {
 
   private static double secondsSince(long startNanos) {
     return (System.nanoTime() - startNanos) / 1e9;
-  }
-
-  private static List<Long> recordPauses() {
-    List<Long> millis = new CopyOnWriteArrayList<>();
-    for (var collector : ManagementFactory.getGarbageCollectorMXBeans()) {
-      if (!collector.getName().contains("Cycles")) {
-        ((NotificationEmitter) collector)
-            .addNotificationListener(
-                (note, _) ->
-                    millis.add(
-                        GarbageCollectionNotificationInfo.from((CompositeData) note.getUserData())
-                            .getGcInfo()
-                            .getDuration()),
-                null,
-                null);
-      }
-    }
-    return millis;
   }
 }

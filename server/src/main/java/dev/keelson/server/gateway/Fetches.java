@@ -9,6 +9,7 @@ import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.shard.LocalReplicas;
 import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class Fetches {
   private static final int FROM_MEMORY_OBJECTS = 16;
 
+  /** One fetch reads this much on the gateway's thread. The core's readers do the rest. */
+  private static final int LOCAL_BYTES = 1 << 20;
+
   /** About what one answer to a scan holds. */
   private static final int SCAN_BYTES = 1 << 20;
 
@@ -41,6 +45,7 @@ final class Fetches {
   private final ShardReader reader;
   private final RemotePages remotePages;
   private final ReadCredits credits;
+  private LocalReplicas localReplicas = LocalReplicas.NONE;
 
   Fetches(
       AgentContext context,
@@ -86,6 +91,10 @@ final class Fetches {
       ReadCredits.Read credit = credits.new Read(session, call);
       credit.start(SCAN_BYTES, () -> scan(shard, range, credit));
     }
+  }
+
+  void onLent(LocalReplicas replicas) {
+    localReplicas = replicas;
   }
 
   void step() {
@@ -147,6 +156,7 @@ final class Fetches {
 
     private Reply.@Nullable Refused failure;
     private int awaited;
+    private long localBytes;
 
     /** The size of the shards' answers that were too large for the credit. */
     private long uncoveredBytes;
@@ -180,7 +190,10 @@ final class Fetches {
       List<PageQuery> fromShards = new ArrayList<>();
       long bytes = 0;
       for (PageQuery query : queries) {
-        List<Version> versions = bytes < Limits.FETCH_BYTES ? fromMemory(query) : null;
+        // Searching the feed for each object of a batch would cost more than reading it here.
+        boolean atHand =
+            queries.size() > 1 && query.since() == 0 && localReplicas.holds(query.page());
+        List<Version> versions = atHand || bytes >= Limits.FETCH_BYTES ? null : fromMemory(query);
         if (versions == null) {
           byShard
               .computeIfAbsent(Ids.shardOfPage(query.page()), _ -> new ArrayList<>())
@@ -236,15 +249,27 @@ final class Fetches {
     /** Looks for copies only now, since the fetches queued before it may have brought them. */
     private void read(int shard, List<Integer> wanted) {
       List<Integer> places = new ArrayList<>();
+      int local = 0;
       for (int place : wanted) {
-        List<Version> copy = remotePages.answer(queries.get(place), snapshot);
+        PageQuery query = queries.get(place);
+        List<Version> copy =
+            localBytes < LOCAL_BYTES ? localReplicas.tryRead(query, snapshot) : null;
+        if (copy == null) {
+          copy = remotePages.answer(query, snapshot);
+        } else {
+          local++;
+          countIfHot(copy);
+          for (Version version : copy) {
+            localBytes += version.bytes().length;
+          }
+        }
         results.set(place, copy);
         if (copy == null) {
           places.add(place);
         }
       }
-      context.count(Counter.PAGES_FROM_MEMORY, wanted.size() - places.size());
-      context.count(Counter.PAGES_FROM_SHARDS, places.size());
+      context.count(Counter.PAGES_FROM_MEMORY, wanted.size() - places.size() - local);
+      context.count(Counter.PAGES_FROM_SHARDS, places.size() + local);
       if (places.isEmpty()) {
         onShardDone();
         return;
@@ -271,6 +296,12 @@ final class Fetches {
       }
     }
 
+    private void countIfHot(List<Version> read) {
+      if (read.size() == 1 && read.getFirst().bytes().length > Values.PUSHED_BYTES) {
+        context.count(Counter.HOT_READS);
+      }
+    }
+
     private void shareOut(List<Version> versions, List<Integer> places) {
       int next = 0;
       for (int place : places) {
@@ -285,9 +316,7 @@ final class Fetches {
           }
           slots &= -Ids.bit(version.id()) << 1;
         }
-        if (next == first + 1 && versions.get(first).bytes().length > Values.PUSHED_BYTES) {
-          context.count(Counter.HOT_READS);
-        }
+        countIfHot(versions.subList(first, next));
         results.set(place, versions.subList(first, next));
         remotePages.offer(query, snapshot, versions.subList(first, next));
       }
@@ -327,10 +356,10 @@ final class Fetches {
         boolean tracked =
             query.track()
                 && snapshot >= feed.changes().floor()
-                && sessions.interest().track(session, query.page());
+                && sessions.interest().track(session, query.page(), query.mask());
         List<Version> later = new ArrayList<>(0);
         if (tracked) {
-          feed.changes().newest(query.page(), Ids.ALL_SLOTS, snapshot, Long.MAX_VALUE, later);
+          feed.changes().newest(query.page(), query.mask(), snapshot, Long.MAX_VALUE, later);
         } else if (query.track()) {
           context.count(Counter.PAGES_NOT_TRACKED);
         }

@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway;
 
+import dev.keelson.protocol.Ids;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,8 +11,9 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which sessions track which pages. Pages are grouped 32 to an extent, which holds one long for
- * each interested session: its number and a mask of pages. That is 8 bytes a page at worst, and a
+ * Which sessions track which objects. Those that track part of a page are in an {@link
+ * ObjectInterest}. Whole pages are grouped 32 to an extent, which holds one long for each
+ * interested session: its number and a mask of pages. That is 8 bytes a page at worst, and a
  * quarter of a byte for a well clustered cache. A closed session's entries are swept up later.
  */
 final class Interest {
@@ -48,8 +50,11 @@ final class Interest {
   private final long capacity;
   private final Long2ObjectOpenHashMap<Extent> byKey = new Long2ObjectOpenHashMap<>();
   private final List<Extent> extents = new ArrayList<>();
+  private final ObjectInterest parts = new ObjectInterest();
   private long weight;
   private int sweepCursor;
+  private long[] partsToSweep = {};
+  private int partsCursor;
   private boolean needsSweep;
 
   Interest(long capacity, IntFunction<@Nullable Session> sessions) {
@@ -58,15 +63,91 @@ final class Interest {
   }
 
   long bytes() {
-    return weight * Long.BYTES;
+    return (weight + parts.weight()) * Long.BYTES;
   }
 
-  /** Returns false if the table, or the session's share, is full. No other entry is ever lost. */
-  boolean track(Session session, long page) {
+  /**
+   * Tracks these slots too. Returns false if the table, or the session's share, is full. No other
+   * entry is ever lost.
+   */
+  boolean track(Session session, long page, long slots) {
+    if (tracksWhole(session, page)) {
+      return true;
+    }
+    long before = parts.isEmpty() ? 0 : parts.slots(session.number, page);
+    long after = before | slots;
+    if (after == Ids.ALL_SLOTS && trackWhole(session, page)) {
+      after = 0;
+    } else if (before == 0 && isFull(session)) {
+      return false;
+    }
+    setPart(session, page, before, after);
+    return true;
+  }
+
+  void forget(Session session, long page) {
+    forget(session, page, Ids.ALL_SLOTS);
+  }
+
+  /** A whole page stays tracked if there is no room to note the part that is left. */
+  void forget(Session session, long page, long slots) {
+    if (!tracksWhole(session, page)) {
+      long before = parts.slots(session.number, page);
+      setPart(session, page, before, before & ~slots);
+    } else if (slots == Ids.ALL_SLOTS || !isFull(session)) {
+      forgetWhole(session, page);
+      setPart(session, page, 0, ~slots);
+    }
+  }
+
+  /** Visits the sessions that track an object. The visitor may close them. */
+  void forEachHolder(long id, Consumer<Session> visitor) {
+    long page = Ids.page(id);
+    Extent extent = byKey.get(page >>> EXTENT_BITS);
+    if (extent != null) {
+      long bit = bit(page);
+      for (int i = 0; i < extent.size; i++) {
+        if ((extent.entries[i] & bit) != 0) {
+          visitIfOpen((int) (extent.entries[i] >>> 32), visitor);
+        }
+      }
+    }
+    if (!parts.isEmpty()) {
+      parts.forEachHolder(page, Ids.bit(id), number -> visitIfOpen(number, visitor));
+    }
+  }
+
+  private void visitIfOpen(int number, Consumer<Session> visitor) {
+    if (sessions.apply(number) instanceof Session session) {
+      visitor.accept(session);
+    }
+  }
+
+  private boolean isFull(Session session) {
+    return weight + parts.weight() >= capacity || session.interestWeight >= capacity / 16;
+  }
+
+  private void setPart(Session session, long page, long before, long after) {
+    if (after != before) {
+      parts.set(session.number, page, after);
+      session.interestWeight +=
+          ObjectInterest.HOLDER_WEIGHT * ((after == 0 ? 0 : 1) - (before == 0 ? 0 : 1));
+    }
+  }
+
+  private boolean tracksWhole(Session session, long page) {
+    if (!(byKey.get(page >>> EXTENT_BITS) instanceof Extent extent)) {
+      return false;
+    }
+    int index = extent.indexOf(session);
+    return index >= 0 && (extent.entries[index] & bit(page)) != 0;
+  }
+
+  private boolean trackWhole(Session session, long page) {
     Extent extent = byKey.get(page >>> EXTENT_BITS);
     int index = extent == null ? -1 : extent.indexOf(session);
     if (index < 0) {
-      if (weight >= capacity || session.interestWeight >= capacity / 16) {
+      if (isFull(session)) {
         return false;
       }
       if (extent == null) {
@@ -87,7 +168,7 @@ final class Interest {
     return true;
   }
 
-  void forget(Session session, long page) {
+  private void forgetWhole(Session session, long page) {
     Extent extent = byKey.get(page >>> EXTENT_BITS);
     int index = extent == null ? -1 : extent.indexOf(session);
     if (index >= 0) {
@@ -100,28 +181,23 @@ final class Interest {
     }
   }
 
-  void forEachHolder(long page, Consumer<Session> visitor) {
-    Extent extent = byKey.get(page >>> EXTENT_BITS);
-    if (extent != null) {
-      long bit = bit(page);
-      for (int i = 0; i < extent.size; i++) {
-        if ((extent.entries[i] & bit) != 0
-            && sessions.apply((int) (extent.entries[i] >>> 32)) instanceof Session session) {
-          visitor.accept(session);
-        }
-      }
-    }
-  }
-
   void onSessionClosed(Session session) {
     needsSweep |= session.interestWeight > 0;
   }
 
   /** Does a bounded part of a pass that frees closed sessions' entries. */
   void sweep() {
-    if (sweepCursor == 0 && needsSweep) {
+    if (sweepCursor == 0 && partsCursor == 0 && needsSweep) {
       needsSweep = false;
       sweepCursor = extents.size();
+      partsToSweep = parts.pages();
+      partsCursor = partsToSweep.length;
+    }
+    for (int work = 0; partsCursor > 0 && work < SWEEP_ENTRIES; ) {
+      work += parts.sweep(partsToSweep[--partsCursor], number -> sessions.apply(number) == null);
+    }
+    if (partsCursor == 0 && partsToSweep.length > 0) {
+      partsToSweep = new long[0];
     }
     for (int work = 0; sweepCursor > 0 && work < SWEEP_ENTRIES; ) {
       Extent extent = extents.get(--sweepCursor);

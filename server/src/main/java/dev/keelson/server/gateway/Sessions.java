@@ -1,7 +1,6 @@
 package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Answer;
-import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
@@ -66,7 +65,7 @@ final class Sessions {
   /** The most pending changes, and the most watched pages, of all sessions together. */
   private final long capacity;
 
-  /** The sessions that track the page whose changes are being told. */
+  /** The sessions that track the object whose changes are being told. */
   private final List<Session> holders = new ArrayList<>();
 
   private final Consumer<Session> addHolder = holders::add;
@@ -131,19 +130,15 @@ final class Sessions {
   }
 
   /**
-   * Tells the holders of a commit's pages, except that its writer needs no values.
+   * Tells the holders of a commit's objects, except that its writer needs no values.
    *
    * @param writes those of the commit's writes that are at hand, in ascending order of id
    */
   void onDecision(Decision decision, List<Write> writes, @Nullable Session writer) {
-    long page = -1;
     int next = 0;
     for (long id : decision.commit().written()) {
-      if (Ids.page(id) != page) {
-        page = Ids.page(id);
-        holders.clear();
-        interest.forEachHolder(page, addHolder);
-      }
+      holders.clear();
+      interest.forEachHolder(id, addHolder);
       while (next < writes.size() && writes.get(next).id() < id) {
         next++;
       }
@@ -155,7 +150,7 @@ final class Sessions {
     holders.clear();
     for (long id : decision.commit().deleted()) {
       Change deletion = new Change(Version.deleted(id, decision.number()), Change.NO_VALUE);
-      interest.forEachHolder(Ids.page(id), session -> note(session, deletion));
+      interest.forEachHolder(id, session -> note(session, deletion));
     }
   }
 

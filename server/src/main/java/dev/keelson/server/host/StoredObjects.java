@@ -22,10 +22,12 @@ public interface StoredObjects {
   }
 
   /**
-   * Whether reading this page's versions after a commit number would now be quick, and all but
-   * surely not wait. Never waits.
+   * Like {@link #scanNewer} for some slots of a page, but in any order and without waiting. It may
+   * be called after {@link #release} too.
+   *
+   * @return whether it got through them all. If not, what it visited is still right.
    */
-  default boolean isAtHand(long page, long since) {
+  default boolean tryRead(long page, long slots, long since, ObjectVisitor visitor) {
     return false;
   }
 

@@ -2,7 +2,6 @@ package dev.keelson.server.shard;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.host.ObjectVisitor;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -27,7 +26,7 @@ final class Generation {
   private static final int LENGTH = 24;
   private static final int VALUE = 28;
 
-  private static final long NOWHERE = -1;
+  private static final long NOWHERE = PageHeads.NOWHERE;
   private static final int ARRAY_HEADER_BYTES = 32;
   private static final int FIRST_CHUNK_BYTES = 1 << 10;
   private static final int LARGEST_CHUNK_BYTES = 8 << 20;
@@ -47,16 +46,15 @@ final class Generation {
   }
 
   private final ChunkSupply supply;
-  private final Long2LongOpenHashMap heads;
+  private final PageHeads heads;
   private final PageSet pages = new PageSet();
-  private byte[][] chunks = {new byte[FIRST_CHUNK_BYTES]};
+  private volatile byte[][] chunks = {new byte[FIRST_CHUNK_BYTES]};
   private int used;
   private long bytes;
 
   Generation(int expectedPages, ChunkSupply supply) {
     this.supply = supply;
-    heads = new Long2LongOpenHashMap(expectedPages);
-    heads.defaultReturnValue(NOWHERE);
+    heads = new PageHeads(expectedPages);
   }
 
   long bytes() {
@@ -78,19 +76,21 @@ final class Generation {
     if (size > chunk.length - used) {
       bytes += chunk.length - used;
       chunk = supply.take(size, nextChunkBytes());
-      chunks = Arrays.copyOf(chunks, chunks.length + 1);
-      chunks[chunks.length - 1] = chunk;
+      byte[][] more = Arrays.copyOf(chunks, chunks.length + 1);
+      more[more.length - 1] = chunk;
+      chunks = more;
       used = 0;
     }
     LONG.set(chunk, used, id);
     LONG.set(chunk, used + NUMBER, number);
-    long previous = heads.put(Ids.page(id), (long) (chunks.length - 1) << 32 | used);
+    long previous = heads.get(Ids.page(id));
     if (previous == NOWHERE) {
       pages.add(Ids.page(id));
     }
     LONG.set(chunk, used + PREVIOUS, previous);
     INT.set(chunk, used + LENGTH, deleted ? ObjectVisitor.DELETED : length);
     System.arraycopy(value, 0, chunk, used + VALUE, length);
+    heads.put(Ids.page(id), (long) (chunks.length - 1) << 32 | used);
     used += size;
     bytes += size;
   }
@@ -101,8 +101,10 @@ final class Generation {
         - ARRAY_HEADER_BYTES;
   }
 
+  /** Any thread may ask. */
   Chain chain(long page) {
-    return new Chain(chunks, heads.get(page));
+    long head = heads.get(page); // First, so that the chunks reach it.
+    return new Chain(chunks, head);
   }
 
   /** The first pages of a range that have versions here, in order. */

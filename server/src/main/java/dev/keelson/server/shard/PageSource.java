@@ -1,6 +1,7 @@
 package dev.keelson.server.shard;
 
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.host.ObjectVisitor;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Everywhere that one page's versions may be, for reading on any thread. */
 record PageSource(long page, List<Generation.Chain> newestFirst, StoredObjects stored) {
+  /** The most that an agent reads on its own thread at a time. */
+  static final int QUICK_BYTES = Limits.BULK_BYTES;
 
   /** How much a reply may still hold in values. The value that passes the limit is let in. */
   static final class Budget {
@@ -50,29 +53,44 @@ record PageSource(long page, List<Generation.Chain> newestFirst, StoredObjects s
    */
   List<Version> read(long mask, long snapshot, long since, int longest, Budget budget) {
     Collector collector = new Collector(mask, snapshot, since, longest, budget);
-    for (Generation.Chain chain : newestFirst) {
-      chain.walk(collector);
-    }
-    long rest = collector.missing;
-    if (rest != 0) {
+    if (!tryCollect(collector)) {
+      long rest = collector.missing;
       stored.scanNewer(
           Ids.of(page, Long.numberOfTrailingZeros(rest)),
           Ids.of(page + 1, 0) - Long.numberOfLeadingZeros(rest),
           since,
           collector);
     }
-    List<Version> versions = new ArrayList<>();
-    for (Version version : collector.bySlot) {
-      if (version != null) {
-        versions.add(version);
-      }
-    }
-    return versions;
+    return collector.versions();
   }
 
-  /** Whether the query can be answered without waiting for the disk. */
-  boolean isAtHand(PageQuery query) {
-    return stored.isAtHand(page, query.since());
+  /** The answer to a query, or null if that would have to wait for the disk. */
+  @Nullable List<Version> tryRead(PageQuery query, long snapshot, Budget budget) {
+    Collector collector =
+        new Collector(query.mask(), snapshot, query.since(), query.longestValue(), budget);
+    return tryCollect(collector) ? collector.versions() : null;
+  }
+
+  /**
+   * The same from a source that may be newer than the snapshot. It is null too if an object's
+   * newest version is not the snapshot's, or the values are many bytes.
+   */
+  @Nullable List<Version> tryReadUnchanged(PageQuery query, long snapshot) {
+    Budget budget = new Budget(QUICK_BYTES);
+    Collector collector =
+        new Collector(query.mask(), Long.MAX_VALUE, query.since(), query.longestValue(), budget);
+    return tryCollect(collector) && collector.newest <= snapshot && !budget.isSpent()
+        ? collector.versions()
+        : null;
+  }
+
+  private boolean tryCollect(Collector collector) {
+    for (Generation.Chain chain : newestFirst) {
+      chain.walk(collector);
+    }
+    return collector.missing == 0
+        || stored.tryRead(page, collector.missing, collector.since, collector)
+        || collector.missing == 0;
   }
 
   /** One object's version at the snapshot, with its value, or null if it had none. */
@@ -89,14 +107,18 @@ record PageSource(long page, List<Generation.Chain> newestFirst, StoredObjects s
   }
 
   private static final class Collector implements ObjectVisitor {
-    private final @Nullable Version[] bySlot = new Version[Ids.SLOTS];
+    private final @Nullable Version[] byRank;
+    private final long mask;
     private final long snapshot;
     private final long since;
     private final int longest;
     private final Budget budget;
     private long missing;
+    private long newest;
 
     Collector(long mask, long snapshot, long since, int longest, Budget budget) {
+      this.byRank = new Version[Long.bitCount(mask)];
+      this.mask = mask;
       this.missing = mask;
       this.snapshot = snapshot;
       this.since = since;
@@ -104,20 +126,32 @@ record PageSource(long page, List<Generation.Chain> newestFirst, StoredObjects s
       this.budget = budget;
     }
 
+    List<Version> versions() {
+      List<Version> versions = new ArrayList<>(Long.bitCount(mask & ~missing));
+      for (Version version : byRank) {
+        if (version != null) {
+          versions.add(version);
+        }
+      }
+      return versions;
+    }
+
     @Override
     public boolean visit(long id, long number, byte[] bytes, int offset, int length) {
       if (number <= snapshot && (missing & Ids.bit(id)) != 0) {
         missing &= ~Ids.bit(id);
+        newest = Math.max(newest, number);
+        int rank = Long.bitCount(mask & (Ids.bit(id) - 1));
         if (number <= since) {
           return missing != 0;
         } else if (length == DELETED
             || length > longest
             || budget.isSpent()
             || !budget.spend(length)) {
-          bySlot[Ids.slot(id)] = Version.mark(id, number, length == DELETED);
+          byRank[rank] = Version.mark(id, number, length == DELETED);
         } else {
 
-          bySlot[Ids.slot(id)] =
+          byRank[rank] =
               Version.value(id, number, Arrays.copyOfRange(bytes, offset, offset + length));
         }
       }

@@ -9,7 +9,6 @@ import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Counter;
-import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.PeerMessage.Exactly;
 import dev.keelson.server.wire.PeerMessage.PagesAt;
 import dev.keelson.server.wire.PeerMessage.RangeAt;
@@ -25,7 +24,6 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,10 +43,7 @@ final class Reads {
   /** What a page counts as, when a read's credit does not tell its size. */
   private static final int PAGE_BYTES = 4 << 10;
 
-  private static final int SMALL_READ_PAGES = 8;
-
-  /** In one tick. It keeps the logic's thread to its own work when misses are many. */
-  private static final int MAX_PAGES_ON_THE_SPOT = 64;
+  private static final int OBJECTS_ON_THE_SPOT = 8 * Ids.SLOTS;
 
   /** What a range counts as, among the pages in flight. */
   private static final int RANGE_PAGES = 256;
@@ -62,10 +57,8 @@ final class Reads {
   private final History history;
   private final IntFunction<@Nullable Replica> replicas;
   private final List<Waiting> waiting = new ArrayList<>();
-  private final Period ticking = new Period(Context.TICK_MICROS);
   private final Credits credits = new Credits(SMALL_READS, BULK_READS);
   private final Map<Integer, Credits.Account> accounts = new HashMap<>();
-  private int pagesOnTheSpot;
 
   Reads(Context context, Feed feed, History history, IntFunction<@Nullable Replica> replicas) {
     this.context = context;
@@ -128,24 +121,32 @@ final class Reads {
   private void readPages(Waiting request, PagesAt pages, History.Picture picture) {
     List<PageSource> sources =
         pages.queries().stream().map(query -> picture.page(query.page())).toList();
-    Supplier<ReadResult> work = () -> gatherPages(request.read, pages, sources);
-    if (!isBulk(request.read) && mayReadOnTheSpot(pages, sources)) {
-      pagesOnTheSpot += sources.size();
-      context.send(request.from, unlessDamaged(request, work));
+    int objects = pages.queries().stream().mapToInt(PageQuery::likelyObjects).sum();
+    if (objects <= OBJECTS_ON_THE_SPOT
+        && tryGatherPages(pages, sources) instanceof List<Version> versions) {
+      context.send(request.from, new ReadResult(request.read.call(), Status.OK, versions, 0));
       picture.close();
     } else {
-      run(request, sources.size(), List.of(picture), work);
+      run(
+          request,
+          sources.size(),
+          List.of(picture),
+          () -> gatherPages(request.read, pages, sources));
     }
   }
 
-  private boolean mayReadOnTheSpot(PagesAt pages, List<PageSource> sources) {
-    if (ticking.isDue(context.now())) {
-      pagesOnTheSpot = 0;
+  /** Null if that would wait for the disk, or the values are many bytes. */
+  private static @Nullable List<Version> tryGatherPages(PagesAt pages, List<PageSource> sources) {
+    PageSource.Budget budget = new PageSource.Budget(PageSource.QUICK_BYTES);
+    List<Version> versions = new ArrayList<>();
+    for (int i = 0; i < sources.size(); i++) {
+      List<Version> some = sources.get(i).tryRead(pages.queries().get(i), pages.snapshot(), budget);
+      if (some == null || budget.isSpent()) {
+        return null;
+      }
+      versions.addAll(some);
     }
-    return sources.size() <= SMALL_READ_PAGES
-        && pagesOnTheSpot < MAX_PAGES_ON_THE_SPOT
-        && IntStream.range(0, sources.size())
-            .allMatch(i -> sources.get(i).isAtHand(pages.queries().get(i)));
+    return versions;
   }
 
   private static ReadResult gatherPages(Read read, PagesAt pages, List<PageSource> sources) {

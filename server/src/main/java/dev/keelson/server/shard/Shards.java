@@ -22,6 +22,7 @@ import dev.keelson.server.wire.StagePiece;
 import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -32,6 +33,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The shard replicas on one node, with the staging area and the history that they share. */
 public final class Shards implements LedgerView.Listener {
@@ -73,6 +75,8 @@ public final class Shards implements LedgerView.Listener {
 
   private final Set<Integer> abandoned = new TreeSet<>();
   private final Period collecting = new Period(100_000);
+  private final Period lending = new Period(1_000_000);
+  private LocalReplicas lent = LocalReplicas.NONE;
   private boolean hasSeenPresent;
   private long cutMicros;
 
@@ -101,6 +105,27 @@ public final class Shards implements LedgerView.Listener {
   /** The node has applied everything that was committed when it started. */
   public void onPresent() {
     hasSeenPresent = true;
+  }
+
+  /** The replicas for the gateways to read, unless they stand as they were last lent. */
+  public @Nullable LocalReplicas lendIfChanged() {
+    long number = feed.ledger().commitNumber();
+    IntArrayList whole = new IntArrayList(replicas.size());
+    replicas.forEach(
+        (shard, replica) -> {
+          if (replica.isReady() && replica.applied() == number && replica.isWholeAt(number)) {
+            whole.add((int) shard);
+          }
+        });
+    whole.sort(null);
+    // Without commits too, or the gateways would keep a generation that has been dropped.
+    if (!lending.isDue(context.now()) && lent.shows(whole.toIntArray(), number)) {
+      return null;
+    }
+    History.Picture newest = history.newest();
+    lent = new LocalReplicas(newest, whole.toIntArray(), number);
+    newest.close();
+    return lent;
   }
 
   private boolean hosts(int shard) {

@@ -69,6 +69,24 @@ class ReadGuardsTest {
   }
 
   @Test
+  void answersCarryOnlyTheChangesOfTrackedObjects() {
+    reader.ask(Request.Sync.PLAIN);
+    reader.fetch(created, new PageQuery(Ids.page(a), Ids.bit(a), 0, true));
+    writer.commit(put(a, "1"), put(b, "2"));
+    reader.ask(Request.Sync.PLAIN);
+
+    assertThat(text(reader.changes)).isEqualTo("1");
+  }
+
+  @Test
+  void gatewayReadsItsOwnReplicaAtTheSnapshotAndNoLater() {
+    long snapshot = writer.commit(put(a, "1"));
+    writer.commit(put(a, "2"));
+    cluster.overflowChanges();
+    assertThat(fetched(snapshot, new PageQuery(Ids.page(a), Ids.bit(a), 0, false))).isEqualTo("1");
+  }
+
+  @Test
   void answerCarriesTheNewestOfSeveralChanges() {
     reader.readPage();
     writer.commit(put(a, "1"));

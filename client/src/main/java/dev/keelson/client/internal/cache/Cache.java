@@ -551,7 +551,7 @@ public final class Cache {
     Copy[] heads = heads(slots, image.versions());
     long replaced = page.isTracked() ? putHeads(slots, image.later(), heads) : 0;
     page.admit(slots, heads);
-    granularity.onArrival(page, slots);
+    granularity.onArrival(page);
     return slots & ~replaced;
   }
 

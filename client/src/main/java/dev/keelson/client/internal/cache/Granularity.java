@@ -32,8 +32,13 @@ public final class Granularity {
   private static final int FEW_PAGES = 8;
 
   private static final int TYPICAL_PAGE_BYTES = 32 << 10;
+  private static final int MIN_MISSED_PAGES = 128;
+  private static final int MAX_MISSED_PAGES = 512;
   private static final int SAMPLES = 32;
-  private static final int MAX_MISSES_PER_SAMPLE = 16;
+
+  /** The starting guess counts as this many samples. */
+  private static final int ASSUMED_SAMPLES = 4;
+
   private static final int SAMPLES_PER_BATCH = 4;
 
   /** The last sampled misses of one class. */
@@ -45,34 +50,36 @@ public final class Granularity {
 
     private final int[] furtherReads = new int[SAMPLES];
     private final int readsToPay;
-    private int next;
+    private int next = ASSUMED_SAMPLES;
     private int skipped;
+    private boolean isSettled;
     private boolean pays;
 
     Samples(int readsToPay, boolean paysAtFirst) {
       this.readsToPay = readsToPay;
       pays = paysAtFirst;
-      Arrays.fill(furtherReads, paysAtFirst ? readsToPay * 3 / 2 : 0);
+      Arrays.fill(furtherReads, 0, ASSUMED_SAMPLES, paysAtFirst ? 2 * readsToPay : 0);
     }
 
-    void offer(long page, long slots, int spacing) {
+    void offer(long page, long slots, int spacing, boolean batch) {
       if (skipped-- > 0) {
         return;
       }
-      skipped = spacing - 1;
+      // The first samples replace the starting guess, so they are taken quickly.
+      skipped = isSettled || batch ? spacing - 1 : 0;
       int sum = 0;
       for (int i = 0; i < SAMPLES; i++) {
-        if (table.get(pages[i]) instanceof Page sampled) {
-          int reads = Long.bitCount(sampled.readSlots() & ~excluded[i]);
-          furtherReads[i] = Math.max(furtherReads[i], reads);
-        }
+        long read = table.get(pages[i]) instanceof Page sampled ? sampled.readSlots() : 0;
+        read = (read | missedLately(pages[i])) & ~excluded[i];
+        furtherReads[i] = Math.max(furtherReads[i], Long.bitCount(read));
         sum += furtherReads[i];
       }
-      pays = sum >= readsToPay * SAMPLES;
+      pays = sum >= readsToPay * (isSettled ? SAMPLES : next);
       pages[next] = page;
       excluded[next] = slots;
       furtherReads[next] = 0;
       next = (next + 1) % SAMPLES;
+      isSettled |= next == 0;
     }
   }
 
@@ -80,15 +87,21 @@ public final class Granularity {
   private final Samples[] singles = new Samples[CLASSES];
   private final Samples[] batches = new Samples[CLASSES];
 
-  /** For how many misses a whole page would stay cached. That is what "lately" means here. */
-  private final long horizon;
+  /**
+   * Pairs of a page and its slots that were missed lately. A page stays until another takes its
+   * cell, which is about as long as it would have stayed cached whole, or been kept by its view.
+   */
+  private final long[] missed;
 
-  private long misses;
+  /** A view goes on reading a page that a tiny cache has evicted at once. Those reads count. */
+  private @Nullable Page lastArrived;
+
   private boolean roomy = true;
 
   Granularity(PageTable table, long budgetBytes) {
     this.table = table;
-    horizon = Math.max(1, budgetBytes / TYPICAL_PAGE_BYTES);
+    long pages = Math.clamp(budgetBytes / TYPICAL_PAGE_BYTES, MIN_MISSED_PAGES, MAX_MISSED_PAGES);
+    missed = new long[2 * (int) Long.highestOneBit(pages)];
     Arrays.setAll(singles, i -> new Samples(SINGLE_READS_TO_PAY, true));
     Arrays.setAll(batches, i -> new Samples(BATCHED_READS_TO_PAY, i >= CLASSES / 2));
   }
@@ -100,18 +113,22 @@ public final class Granularity {
    * @param batchPages how many pages are missed together
    */
   public long onMiss(long id, @Nullable Page page, long wanted, int batchPages) {
-    misses++;
-    if (samplesFor(page, wanted, batchPages) instanceof Samples samples) {
-      long spacing = Math.max(1, Math.min(horizon / SAMPLES, MAX_MISSES_PER_SAMPLE));
-      samples.offer(
-          id, wanted | known(page), (int) Math.max(spacing, batchPages / SAMPLES_PER_BATCH));
+    if (lastArrived != null && table.get(lastArrived.id) == null) {
+      noteMissed(lastArrived.id, lastArrived.readSlots());
     }
-    return slotsToFetch(id, page, wanted, batchPages);
+    lastArrived = null;
+    if (samplesFor(id, wanted, batchPages) instanceof Samples samples) {
+      int spacing = Math.max(missed.length / 2 / SAMPLES, batchPages / SAMPLES_PER_BATCH);
+      samples.offer(id, wanted | known(page) | missedLately(id), spacing, batchPages > 1);
+    }
+    long slots = slotsToFetch(id, page, wanted, batchPages);
+    noteMissed(id, wanted);
+    return slots;
   }
 
   /** The same for a guess, which teaches nothing. */
   public long slotsToFetch(long id, @Nullable Page page, long wanted, int batchPages) {
-    Samples samples = samplesFor(page, wanted, batchPages);
+    Samples samples = samplesFor(id, wanted, batchPages);
     boolean whole =
         samples == null
             || samples.pays
@@ -120,26 +137,34 @@ public final class Granularity {
     return whole ? ~known(page) : wanted;
   }
 
-  void onArrival(Page page, long slots) {
-    page.recentMisses = recentMisses(page) + Long.bitCount(slots);
-    page.missedAt = misses;
+  void onArrival(Page page) {
+    lastArrived = page;
   }
 
   void onShortOfRoom() {
     roomy = false;
   }
 
-  private @Nullable Samples samplesFor(@Nullable Page page, long wanted, int batchPages) {
-    int missed = Long.bitCount(wanted) + (page == null ? 0 : recentMisses(page));
-    if (missed >= DENSE_SLOTS) {
+  private @Nullable Samples samplesFor(long id, long wanted, int batchPages) {
+    int count = Long.bitCount(wanted | missedLately(id));
+    if (count >= DENSE_SLOTS) {
       return null;
     }
     boolean single = batchPages == 1 && Long.bitCount(wanted) == 1;
-    return (single ? singles : batches)[Integer.SIZE - 1 - Integer.numberOfLeadingZeros(missed)];
+    return (single ? singles : batches)[Integer.SIZE - 1 - Integer.numberOfLeadingZeros(count)];
   }
 
-  private int recentMisses(Page page) {
-    return misses - page.missedAt <= horizon ? page.recentMisses : 0;
+  private void noteMissed(long id, long slots) {
+    missed[cellOf(id) + 1] = missedLately(id) | slots;
+    missed[cellOf(id)] = id;
+  }
+
+  private long missedLately(long id) {
+    return missed[cellOf(id)] == id ? missed[cellOf(id) + 1] : 0;
+  }
+
+  private int cellOf(long id) {
+    return 2 * PageTable.home(id, missed.length / 2 - 1);
   }
 
   private static long known(@Nullable Page page) {

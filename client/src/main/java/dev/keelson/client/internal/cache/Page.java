@@ -74,10 +74,6 @@ public final class Page {
   /** The slots that arrived in this period, whose first reads earn them nothing. */
   private long arrivedSlots;
 
-  // Kept by Granularity.
-  long missedAt;
-  int recentMisses;
-
   // Kept by Eviction and CacheFile.
   long chargedBytes;
   long chargedDecodedBytes;
@@ -232,7 +228,6 @@ public final class Page {
     withheldSlots &= slots;
     freshSlots &= slots;
     saved = false;
-    recentMisses = 0;
   }
 
   /** Ends a period, and returns the known slots that are worth keeping for the next. */

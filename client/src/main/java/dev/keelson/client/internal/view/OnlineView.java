@@ -158,12 +158,16 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   @Override
   public final List<byte @Nullable []> getMany(long... ids) {
     try (var guard = viewLock.acquire()) {
-      long stretchPages = Math.max(1, cache.budgetBytes() / STRETCH_SHARE / Limits.PAGE_FILL_BYTES);
+      long stretchBytes = Math.max(Limits.PAGE_FILL_BYTES, cache.budgetBytes() / STRETCH_SHARE);
       List<byte @Nullable []> values = new ArrayList<>(ids.length);
       while (values.size() < ids.length) {
         PageMasks wanted = new PageMasks();
         int end = values.size();
-        for (; end < ids.length && wanted.pageCount() <= stretchPages; end++) {
+        for (long bytes = 0; end < ids.length && bytes <= stretchBytes; end++) {
+          long before = Long.bitCount(wanted.maskOf(Ids.page(ids[end])));
+          if (before * Limits.SMALL_OBJECT_BYTES < Limits.PAGE_FILL_BYTES) {
+            bytes += Limits.SMALL_OBJECT_BYTES;
+          }
           want(wanted, ids[end]);
         }
         prefetch(wanted);

@@ -62,13 +62,15 @@ class TrafficTest extends ScriptedTest {
         };
     Database db = cluster.connect();
     db.read(readAll);
-    assertThat(db.<Long>read(readAll)).isZero();
-    try (OpenTransaction first = db.begin()) {
-      var _ = readAll.apply(first);
-    }
-    try (OpenTransaction second = db.begin()) {
-      assertThat(readAll.apply(second)).isZero();
-    }
+    // Asking for a method to be compiled can allocate on this thread, once.
+    assertThat(LongStream.range(0, 5).map(_ -> db.read(readAll))).contains(0L);
+    LongSupplier inTransaction =
+        () -> {
+          try (OpenTransaction tx = db.begin()) {
+            return readAll.apply(tx);
+          }
+        };
+    assertThat(LongStream.generate(inTransaction).limit(5)).contains(0L);
   }
 
   @Test

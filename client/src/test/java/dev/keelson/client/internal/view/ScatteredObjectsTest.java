@@ -25,7 +25,7 @@ class ScatteredObjectsTest extends ScriptedTest {
   @Test
   void aBatchOfScatteredObjectsShipsJustThoseInOneWait() {
     long[] ids = oneOfEachPage(fill(PAGES), 5);
-    Database db = connect(1 << 30);
+    Database db = connect(64 << 20);
     db.read(view -> view.getMany(ids));
     assertThat(db.stats().bytesReceived()).isEqualTo(400L * ids.length);
     assertThat(db.stats().fetchWaits()).isEqualTo(1);
@@ -42,6 +42,16 @@ class ScatteredObjectsTest extends ScriptedTest {
     readAtRandom(db, ids, 500);
     assertThat(db.stats().bytesReceived() - bytes).isLessThan(2 * 400 * 500);
 
+    long waits = db.stats().fetchWaits();
+    db.read(view -> Arrays.stream(ids).map(id -> value(view, id)).sum());
+    assertThat(db.stats().fetchWaits() - waits).isLessThan(PAGES * 3 / 2);
+  }
+
+  @Test
+  void aCacheThatHoldsNothingStillLearnsThatPagesPay() {
+    long[] ids = fill(PAGES);
+    Database db = connect(0);
+    readAtRandom(db, ids, 300);
     long waits = db.stats().fetchWaits();
     db.read(view -> Arrays.stream(ids).map(id -> value(view, id)).sum());
     assertThat(db.stats().fetchWaits() - waits).isLessThan(PAGES * 3 / 2);

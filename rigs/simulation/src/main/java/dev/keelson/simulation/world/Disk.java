@@ -161,9 +161,22 @@ public final class Disk {
     }
 
     @Override
-    public boolean isAtHand(long page, long since) {
-      checkHeld();
-      return warm && (page + objects.size()) % 2 == 0;
+    public boolean tryRead(long page, long slots, long since, ObjectVisitor visitor) {
+      if (released || !warm || (page + objects.size()) % 4 == 0) {
+        return false;
+      }
+      // Some reads give up halfway.
+      boolean whole = (page + objects.size()) % 4 != 1;
+      scan(
+          Ids.of(page, 0),
+          Ids.of(page, 0) + (whole ? Ids.SLOTS : 2),
+          (id, number, bytes, offset, length) -> {
+            if ((slots & Ids.bit(id)) != 0) {
+              visitor.visit(id, number, bytes, offset, length);
+            }
+            return true;
+          });
+      return whole;
     }
 
     @Override

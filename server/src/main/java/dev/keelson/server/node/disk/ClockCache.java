@@ -101,6 +101,10 @@ final class ClockCache {
     return total + weight <= capacity;
   }
 
+  synchronized boolean isHalfEmptyWith(long weight) {
+    return total + weight <= capacity / 2;
+  }
+
   /** Evicts the values of all other owners. */
   void retainOwners(Predicate<Object> wanted) {
     List<Slot<?>> slots;

@@ -100,9 +100,8 @@ final class Manifest {
     }
   }
 
-  boolean isAtHand(long page, long since) {
-    long id = Ids.of(page, 0);
-    long extent = Run.extentOf(id);
+  boolean tryRead(long page, long slots, long since, ObjectVisitor visitor) {
+    long extent = Run.extentOf(Ids.of(page, 0));
     Predicate<Place> wanted = place -> place.newest() > since;
     List<Run> stack = stack(extent);
     if (wantedArchive(extent, wanted) instanceof DeletionArchive archive) {
@@ -111,7 +110,7 @@ final class Manifest {
       }
       stack = concat(stack, List.of(archived));
     }
-    return Overlay.isAtHand(downToLast(wanted, stack), id, since);
+    return MappedReader.tryRead(downToLast(wanted, stack), page, slots, since, visitor);
   }
 
   /** Puts runs on top of their stacks, the last one first. */

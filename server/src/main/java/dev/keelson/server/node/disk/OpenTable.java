@@ -16,7 +16,7 @@ final class OpenTable {
   /** Made on demand, since unmapping briefly stops every thread. */
   private @Nullable Arena mapping;
 
-  private MemorySegment mapped = MemorySegment.NULL;
+  private volatile MemorySegment mapped = MemorySegment.NULL;
 
   /** The caller is the first user. */
   OpenTable(FileChannel file) {
@@ -38,8 +38,13 @@ final class OpenTable {
     }
   }
 
+  MemorySegment mapped(long bytes) throws IOException {
+    MemorySegment segment = mapped;
+    return segment.byteSize() > 0 ? segment : map(bytes);
+  }
+
   @SuppressWarnings("MustBeClosedChecker") // It is closed with the file.
-  synchronized MemorySegment mapped(long bytes) throws IOException {
+  private synchronized MemorySegment map(long bytes) throws IOException {
     if (mapped.byteSize() == 0) {
       mapping = Arena.ofShared();
       mapped = file.map(FileChannel.MapMode.READ_ONLY, 0, bytes, mapping);

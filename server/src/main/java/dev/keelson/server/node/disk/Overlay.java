@@ -77,32 +77,6 @@ final class Overlay {
     return true;
   }
 
-  /** Whether a scan of this id's page is small, and would find all that it needs in memory. */
-  static boolean isAtHand(List<Run> newestFirst, long id, long since) {
-    int page = Run.pageInExtent(id);
-    long found = 0;
-    long bytes = 0;
-    for (Run run : newestFirst) {
-      if (!(run.cachedIndex() instanceof RunIndex index)) {
-        return false;
-      }
-      int first = index.firstBlockFrom(page);
-      int end = first;
-      boolean needed = false;
-      for (; end < index.blocks() && index.page(end) == page; end++) {
-        needed |= (index.mask(end) & ~found) != 0 && index.newest(end) > since;
-        found |= index.mask(end);
-      }
-      long length = needed ? index.offset(end) - index.offset(first) : 0;
-      bytes += length;
-      if (bytes > Table.READ_BYTES
-          || (length > 0 && !run.table().isCached(index.offset(first), length))) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   /**
    * By run, about how many of its bytes a merge would drop: what is hidden, if a block's objects
    * are of one size, and the blocks of deletions that format 3 wrote out.

@@ -25,12 +25,17 @@ final class Run {
 
   private final Table table;
   private final Place place;
+  private final ClockCache indexes;
   private final ClockCache.Slot<RunIndex> cached;
+  private final ClockCache.Slot<long[][]> digests;
+  private long digestBytes;
 
   Run(Table table, Place place, ClockCache indexes) {
     this.table = table;
     this.place = place;
+    this.indexes = indexes;
     cached = indexes.slot(this, _ -> {});
+    digests = indexes.slot(this, _ -> {});
   }
 
   static long extentOf(long id) {
@@ -72,6 +77,21 @@ final class Run {
   /** Never waits. */
   @Nullable RunIndex cachedIndex() {
     return cached.get();
+  }
+
+  /** By block, the digests that a {@link MappedReader} has made. They never displace an index. */
+  long @Nullable [][] digests(RunIndex index) {
+    long[][] byBlock = digests.get();
+    if (byBlock == null) {
+      if (digestBytes == 0) {
+        digestBytes = MappedReader.digestBytes(index);
+      }
+      if (indexes.isHalfEmptyWith(digestBytes)) {
+        byBlock = new long[index.blocks()][];
+        digests.put(byBlock, digestBytes);
+      }
+    }
+    return byBlock;
   }
 
   /** The index, which is kept for the next read. */

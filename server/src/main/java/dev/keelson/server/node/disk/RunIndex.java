@@ -22,7 +22,8 @@ final class RunIndex {
   /** What a block takes in memory, and took on disk in format 3. */
   static final int BLOCK_BYTES = 3 * Long.BYTES + Character.BYTES;
 
-  private static final int OVERHEAD_BYTES = 192;
+  private static final int OVERHEAD_BYTES = 208;
+  private static final int SHORT_RUN_BLOCKS = 64;
 
   /** A block, as the writer describes it. */
   record Block(int page, int length, long mask, long newest) {
@@ -41,7 +42,14 @@ final class RunIndex {
   private final long[] newest;
   private final char[] pages;
 
+  /**
+   * For each 64 pages, a mask of those that have blocks and then the first such block. Most runs of
+   * a stack lack any one page, and so tell that from one cache line. A short run needs none.
+   */
+  private final long[] groups;
+
   private RunIndex(int blocks) {
+    groups = new long[groupLongs(blocks)];
     offsets = new long[blocks + 1];
     masks = new long[blocks];
     newest = new long[blocks];
@@ -55,6 +63,11 @@ final class RunIndex {
       index.decodeFormat3(ByteBuffer.wrap(bytes).order(Table.ORDER), place.indexOffset());
     } else {
       index.decode(new Input(bytes, 0, bytes.length), place.offset());
+    }
+    for (int block = index.groups.length == 0 ? -1 : index.blocks() - 1; block >= 0; block--) {
+      int group = index.pages[block] / Long.SIZE * 2;
+      index.groups[group] |= 1L << index.pages[block];
+      index.groups[group + 1] = block;
     }
     return index;
   }
@@ -81,7 +94,7 @@ final class RunIndex {
   }
 
   static long heapBytes(int blocks) {
-    return OVERHEAD_BYTES + (long) blocks * BLOCK_BYTES;
+    return OVERHEAD_BYTES + (long) blocks * BLOCK_BYTES + (long) groupLongs(blocks) * Long.BYTES;
   }
 
   int blocks() {
@@ -122,6 +135,27 @@ final class RunIndex {
       block--;
     }
     return block < 0 ? ~block : block;
+  }
+
+  /** The first block of this page. If it has none, any block of another page, or past the last. */
+  int firstBlockOf(int page) {
+    if (groups.length == 0) {
+      return firstBlockFrom(page);
+    }
+    long present = groups[page / Long.SIZE * 2];
+    if ((present & 1L << page) == 0) {
+      return blocks();
+    }
+    int block =
+        (int) groups[page / Long.SIZE * 2 + 1] + Long.bitCount(present & ((1L << page) - 1));
+    while (pages[block] < page) {
+      block++;
+    }
+    return block;
+  }
+
+  private static int groupLongs(int blocks) {
+    return blocks <= SHORT_RUN_BLOCKS ? 0 : Run.EXTENT_PAGES / Long.SIZE * 2;
   }
 
   private void decode(Input in, long firstOffset) {

@@ -84,8 +84,8 @@ final class StoreSnapshot implements StoredObjects {
   }
 
   @Override
-  public boolean isAtHand(long page, long since) {
-    return manifest.isAtHand(page, since);
+  public boolean tryRead(long page, long slots, long since, ObjectVisitor visitor) {
+    return manifest.tryRead(page, slots, since, visitor);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.keelson.server.node.disk;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.ClosedChannelException;
@@ -9,13 +10,15 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file that one checkpoint or merge wrote, and that never changes. It is a series of {@link
  * Run}s, each made of sections that end in a checksum. Numbers are little-endian.
  *
  * <p>It is read with system calls, since a thread that waits for a mapped page holds up the
- * collector, and so the whole node. The mapping serves only to ask what the page cache holds.
+ * collector, and so the whole node. Only {@link MappedReader} uses the mapping, for what it has
+ * found to be in the page cache.
  *
  * <p>Only so many tables are open at once. A read opens its table again if it has to.
  */
@@ -25,6 +28,10 @@ final class Table implements Closeable {
 
   /** The JDK keeps, for each thread, a native buffer as large as its largest read. */
   static final int READ_BYTES = 256 << 10;
+
+  interface MappingUser {
+    boolean use(MemorySegment mapped) throws IOException;
+  }
 
   private final long number;
   private final Path path;
@@ -53,14 +60,14 @@ final class Table implements Closeable {
     return bytes;
   }
 
-  /** Whether these bytes are in the page cache, as of now. */
-  boolean isCached(long offset, long length) {
-    if (!(handle.get() instanceof OpenTable open && open.tryRetain())) {
+  /** Lends part of the mapping. Returns what its user does, or false if that would have to wait. */
+  boolean useMapped(long offset, long length, MappingUser user) {
+    if (!(retainIfOpen() instanceof OpenTable open)) {
       return false;
     }
     try {
-      return open.mapped(bytes).asSlice(offset, length).isLoaded();
-    } catch (IOException leftToTheRead) {
+      return user.use(open.mapped(bytes).asSlice(offset, length));
+    } catch (IOException | InternalError leftToTheRead) { // The latter is a fault in the mapping.
       return false;
     } finally {
       open.release();
@@ -111,9 +118,13 @@ final class Table implements Closeable {
     handle.clear();
   }
 
+  private @Nullable OpenTable retainIfOpen() {
+    return handle.get() instanceof OpenTable open && open.tryRetain() ? open : null;
+  }
+
   private int read(ByteBuffer into, long offset) throws IOException {
     for (int position = into.position(); ; into.position(position)) {
-      OpenTable open = handle.get() instanceof OpenTable kept && kept.tryRetain() ? kept : open();
+      OpenTable open = retainIfOpen() instanceof OpenTable kept ? kept : open();
       try {
         int read = open.file().read(into, offset);
         checkNotClosed(); // Or else the bytes may be those of the file's next use.
@@ -131,7 +142,7 @@ final class Table implements Closeable {
   /** The caller must release it. */
   private synchronized OpenTable open() throws IOException {
     checkNotClosed();
-    if (handle.get() instanceof OpenTable kept && kept.tryRetain()) {
+    if (retainIfOpen() instanceof OpenTable kept) {
       return kept;
     }
     checkExists();

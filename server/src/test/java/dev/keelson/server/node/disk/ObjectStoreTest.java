@@ -12,6 +12,7 @@ import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.node.disk.CheckpointRecord.Place;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -198,7 +199,7 @@ class ObjectStoreTest {
               () -> {
                 do {
                   asking.countDown();
-                } while (table.isCached(0, table.bytes()));
+                } while (table.useMapped(0, table.bytes(), MemorySegment::isLoaded));
               });
       asking.await();
       table.close();
@@ -317,7 +318,7 @@ class ObjectStoreTest {
     StoredObjects picture = store.picture();
     for (long id : model.keySet()) {
       scan(picture, id, id + 1);
-      assertThat(picture.isAtHand(Ids.page(id), 0)).isTrue();
+      assertThat(picture.tryRead(Ids.page(id), Ids.ALL_SLOTS, 0, into(new TreeMap<>()))).isTrue();
     }
     String prefix = folder.toRealPath().resolve("table-").toString();
     assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
@@ -372,14 +373,60 @@ class ObjectStoreTest {
   }
 
   @Test
-  void aPageIsAtHandOnlyIfItIsSmall() throws Exception {
+  void aQuickReadOfAnySlotsShowsWhatAScanDoes() throws Exception {
+    store.close();
+    store = ObjectStore.open(folder, new StoreLimits(1 << 20, 1000, 32));
+    for (int round = 1; round <= 4; round++) {
+      Map<Long, Row> rows = new TreeMap<>();
+      for (int i = 0; i < 3000 / round; i++) {
+        String value = random.nextInt(8) == 0 ? null : text(random.nextInt(round * 3000));
+        rows.put(random.nextLong(64, random.nextBoolean() ? 256 : 20_000), new Row(round, value));
+      }
+      store.store(checkpoint("", List.of(), rows), CUT);
+    }
+    StoredObjects picture = store.picture();
+    for (int trial = 0; trial < 500; trial++) {
+      long page = random.nextLong(1, trial % 2 == 0 ? 4 : 320);
+      long slots = trial % 3 == 0 ? random.nextLong() : 1L << trial | 1L << random.nextInt();
+      Map<Long, Row> expected = scan(picture, Ids.of(page, 0), Ids.of(page + 1, 0));
+      expected.keySet().removeIf(id -> (slots & Ids.bit(id)) == 0);
+      Map<Long, Row> got = new TreeMap<>();
+      assertThat(picture.tryRead(page, slots, 0, into(got))).isTrue();
+      assertThat(got).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void aQuickReadGivesUpOnDamageEvenAfterItHasCheckedTheBlock() throws Exception {
+    store.close();
+    store = ObjectStore.open(folder, new StoreLimits(1 << 20, 1000, 32));
+    Map<Long, Row> rows = new TreeMap<>();
+    LongStream.range(64, 128).forEach(id -> rows.put(id, new Row(1, text(400))));
+    store.store(checkpoint("", List.of(), rows), CUT);
+    StoredObjects picture = store.picture();
+    scan(picture, 64, 128);
+    assertThat(picture.tryRead(1, 1, 0, into(new TreeMap<>()))).isTrue();
+
+    try (var files = Files.newDirectoryStream(folder, "table-*")) {
+      flip(files.iterator().next(), 100);
+    }
+    Map<Long, Row> got = new TreeMap<>();
+    assertThat(picture.tryRead(1, 1, 0, into(got))).isFalse();
+    assertThat(picture.tryRead(1, Ids.ALL_SLOTS, 0, into(got))).isFalse();
+    assertThat(got).isEmpty();
+  }
+
+  @Test
+  void aPageIsReadQuicklyOnlyIfItIsSmall() throws Exception {
     Map<Long, Row> rows = Map.of(64L, new Row(1, "a"), 128L, new Row(1, text(1 << 20)));
     store.store(checkpoint("", List.of(), rows), CUT);
     StoredObjects picture = store.picture();
     assertThat(scan(picture, 0, END)).isEqualTo(rows);
-    assertThat(picture.isAtHand(1, 0)).isTrue();
-    assertThat(picture.isAtHand(2, 0)).isFalse();
-    assertThat(picture.isAtHand(2, 1)).as("checking it reads nothing").isTrue();
+    assertThat(picture.tryRead(1, Ids.ALL_SLOTS, 0, into(new TreeMap<>()))).isTrue();
+    assertThat(picture.tryRead(2, Ids.ALL_SLOTS, 0, into(new TreeMap<>()))).isFalse();
+    assertThat(picture.tryRead(2, Ids.ALL_SLOTS, 1, into(new TreeMap<>())))
+        .as("checking it reads nothing")
+        .isTrue();
   }
 
   @Test

@@ -1,0 +1,49 @@
+package dev.keelson.server.shard;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.PageQuery;
+import dev.keelson.protocol.Version;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's replicas as they stood at one commit number, for its gateways to read on their own
+ * threads. It holds nothing back from being merged or dropped, so any read may fail, and is then
+ * asked of the core like one from another node.
+ */
+public final class LocalReplicas {
+  public static final LocalReplicas NONE = new LocalReplicas(null, new int[0], 0);
+
+  private final History.@Nullable Picture newest;
+
+  /** In ascending order, the shards that are whole and have applied this number. */
+  private final int[] shards;
+
+  private final long number;
+
+  LocalReplicas(History.@Nullable Picture newest, int[] shards, long number) {
+    this.newest = newest;
+    this.shards = shards;
+    this.number = number;
+  }
+
+  public boolean holds(long page) {
+    return Arrays.binarySearch(shards, Ids.shardOfPage(page)) >= 0;
+  }
+
+  /**
+   * What a replica would answer, or null. It is null if that would wait for the disk, and if one of
+   * the objects has changed since the snapshot.
+   */
+  public @Nullable List<Version> tryRead(PageQuery query, long snapshot) {
+    if (newest == null || snapshot > number || !holds(query.page())) {
+      return null;
+    }
+    return newest.page(query.page()).tryReadUnchanged(query, snapshot);
+  }
+
+  boolean shows(int[] otherShards, long otherNumber) {
+    return number == otherNumber && Arrays.equals(shards, otherShards);
+  }
+}
