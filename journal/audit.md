@@ -57,6 +57,37 @@ No wrong result. The documents now state each of these, and the product was left
 
 A second reviewer found that `98a68fe` had loosened `aWarmReadUsuallyCostsOneSync`, which would then have passed with refreshes alone. It now demands one sync for each read.
 
+## The check of the fixes after 0.1.0
+
+A separate check read the fixes, and tried the gaps that they admitted and inputs of the same kinds. The sections above are older.
+
+| tried | outcome |
+|---|---|
+| The Java blocks of 0.1.0's guide (all but the JUnit one), and its import, on three nodes | They print what that guide says |
+| An open snapshot, create-only bodies and a load of 2.2 million objects, through two real `replace-node`s | 38,000 reads right, and no error |
+| 220 overwritten spots in the stores of two running nodes of three, then reads and rewrites | After the fix below, no halt and no wrong value |
+| A user's name that equals one of the ledger's marks | Impossible: the marks are longer than a name may be, and `revoke` refuses them |
+| `torture --faults all --nodes 5`, as it is and with restless threading | 345,887 and 295,170 transactions, 33 and 25 faults, no violation. `peak-a` with 40 workstations passed its checks both ways |
+
+Found and fixed:
+
+- A record that was moved to another object and edited lost its unknown fields.
+- A read or a merge that met a damaged page before the scrub halted the node.
+- `credentials revoke` took a misspelled name, and a node that left while no command waited kept its certificate.
+- The client's idle threads never ended, and `LauncherTest` had not followed the move of the rigs.
+- Three changed tests had lost a check: the voter column in `WebTest`, a rewrite that does not fit a full disk, and the bytes that `BenchTest` ships.
+
+Left as they are:
+
+- **A move across two transactions,** and an edit that equals a removal or insertion. Shifting evenly spaced points by one step and dropping the last gives them their
+  neighbours' heights. Refusing that would refuse every removal by a tool that rebuilds its list.
+- **A write that a body hands to another thread** commits once for each run: four times in 30 s when it changes what the body read. It looks like any other
+  thread's write. An inherited thread-local would miss pools, and would refuse the unrelated work of a thread that a body happened to start.
+- **A full disk** refuses a deletion that also updates the parent.
+- **A new client takes a rehearsed restore** if no real node answers.
+- **A damaged index or log** still stops the node.
+- **A program that gives only the rehearsal's address** gets the rehearsal.
+
 ## What the second audit found
 
 It checked `7f2df03` and `9888b30`. No commit was lost and no read was wrong.
