@@ -23,6 +23,8 @@ public final class Limits {
 
   public static final int ALLOCATION_PAGES = 4096;
   public static final int LOCKED_OBJECTS = 100_000;
+  public static final int CLAIMED_OBJECTS = 100_000;
+  public static final int CLAIM_DAYS = 90;
   public static final int WATCHED_OBJECTS = 100_000;
   public static final int NAME_CHARS = 256;
 

@@ -3,6 +3,7 @@ package dev.keelson.protocol;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 
 /** An immutable set of object ids, held as ascending pages with a non-empty slot mask each. */
 public final class ObjectSet {
@@ -79,6 +80,25 @@ public final class ObjectSet {
         visitor.accept(Ids.of(pages[i], Long.numberOfTrailingZeros(rest)));
       }
     }
+  }
+
+  /** The ids in ascending order. */
+  public long[] toArray() {
+    LongStream.Builder ids = LongStream.builder();
+    forEach(ids);
+    return ids.build().toArray();
+  }
+
+  public boolean intersects(ObjectSet other) {
+    if (other.pages.length < pages.length) {
+      return other.intersects(this);
+    }
+    for (int i = 0; i < pages.length; i++) {
+      if ((masks[i] & other.maskOf(pages[i])) != 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Each page is its distance from the last, then one byte for a single slot or else the mask. */

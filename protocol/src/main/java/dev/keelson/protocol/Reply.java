@@ -1,6 +1,7 @@
 package dev.keelson.protocol;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The result of a {@link Request}. */
 public sealed interface Reply {
@@ -110,6 +111,19 @@ public sealed interface Reply {
   @Tag(60)
   record Leave(String address) implements Reply {}
 
+  /** Some claims, and for {@link ClaimCall.Show} the objects of the one. */
+  @Tag(97)
+  record Claims(List<ClaimSummary> claims, ObjectSet objects) implements Reply {}
+
+  /** A claim without its objects. */
+  record ClaimSummary(
+      long number,
+      String holder,
+      String name,
+      int size,
+      long remainingMillis,
+      @Nullable String brokenBy) {}
+
   /** Why a request was refused. */
   enum Reason {
     /** A leader changed or a shard did not answer. Try again soon, through the same gateway. */
@@ -122,7 +136,7 @@ public sealed interface Reply {
     OUT_OF_REACH,
     /** The sequencer has forgotten this incarnation. Register again. */
     UNKNOWN_CLIENT,
-    /** Another client has locked an object. */
+    /** Another client has locked or claimed an object, or the caller's claim on it was broken. */
     LOCKED,
     /** A lock that the commit relied on has lapsed, or one is asked for under a spent number. */
     LOCK_LOST,

@@ -1,6 +1,5 @@
 package dev.keelson.server.ledger;
 
-import dev.keelson.protocol.Codec;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.replication.StateMachine;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * some shard has not yet checkpointed.
  */
 public final class Feed extends LedgerView implements StateMachine {
-  public static final Codec<Image> CODEC = Codec.of(Image.class);
+  public static final FeedCodec CODEC = new FeedCodec();
 
   /** The state in a snapshot of the log. */
   public record Image(Ledger.Image ledger, List<Unsettled> unsettled) {}

@@ -48,7 +48,8 @@ public final class Ledger {
       List<ShardNotes> shards,
       List<Clients.Image> clients,
       List<Locks.Image> locks,
-      List<String> revoked) {
+      List<String> revoked,
+      Claims.Image claims) {
 
     /** A database in which nothing has happened yet. */
     public static Image founded(long identity, Topology topology) {
@@ -61,7 +62,8 @@ public final class Ledger {
           Collections.nCopies(topology.shards().size(), ShardNotes.NEW),
           List.of(),
           List.of(),
-          List.of());
+          List.of(),
+          Claims.Image.NONE);
     }
   }
 
@@ -71,6 +73,7 @@ public final class Ledger {
   private final Set<String> revoked;
   private Clients clients;
   private Locks locks;
+  private Claims claims;
   private boolean restoring;
   private Topology topology;
   private long timeMillis;
@@ -85,6 +88,7 @@ public final class Ledger {
     shards = new ArrayList<>(image.shards);
     clients = new Clients(image.clients);
     locks = new Locks(image.locks, clients);
+    claims = new Claims(image.claims);
     revoked = new TreeSet<>(image.revoked);
     restoring = revoked.remove(EVERYONE);
   }
@@ -99,7 +103,8 @@ public final class Ledger {
         List.copyOf(shards),
         clients.image(),
         locks.image(),
-        Stream.concat(revoked.stream(), restoring ? Stream.of(EVERYONE) : Stream.empty()).toList());
+        Stream.concat(revoked.stream(), restoring ? Stream.of(EVERYONE) : Stream.empty()).toList(),
+        claims.image());
   }
 
   public long identity() {
@@ -137,6 +142,10 @@ public final class Ledger {
 
   public Locks locks() {
     return locks;
+  }
+
+  public Claims claims() {
+    return claims;
   }
 
   public boolean isRevoked(String name) {
@@ -179,6 +188,7 @@ public final class Ledger {
 
   public void advanceTo(long millis) {
     locks.onTimePassed(timeMillis, millis);
+    claims.expire(millis);
     timeMillis = millis;
   }
 
@@ -217,9 +227,16 @@ public final class Ledger {
           // A commit that is still on its way now comes from an unknown client, and is refused.
           clients = new Clients(List.of());
           locks = new Locks(List.of(), clients);
+          claims = new Claims(new Claims.Image(claims.nextNumber(), List.of()));
         }
       }
-      case Command.Revoke revoke -> revoked.add(revoke.name());
+      case Command.Revoke revoke -> {
+        revoked.add(revoke.name());
+        claims.removeAllOf(revoke.name());
+      }
+      case Command.TakeClaim take -> claims.put(take.claim());
+      case Command.ReleaseClaim release -> claims.remove(release.claim());
+      case Command.BreakClaim(long claim, String admin) -> claims.breakOne(claim, admin);
     }
   }
 }

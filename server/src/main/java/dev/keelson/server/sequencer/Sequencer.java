@@ -18,7 +18,6 @@ import dev.keelson.server.wire.PeerMessage.Decide;
 import dev.keelson.server.wire.PeerMessage.Forward;
 import dev.keelson.server.wire.PeerMessage.ToSequencer;
 import dev.keelson.server.wire.Principal;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -237,10 +236,10 @@ public final class Sequencer {
     } else if (LockQuota.check(ledger.locks(), name, request) instanceof Refused refusal) {
       return refusal;
     }
-    LongArrayList ids = new LongArrayList();
-    request.objects().forEach(ids::add);
-    if (Validator.checkUnlocked(ledger, request.client(), ids.toLongArray())
-        instanceof Refused refusal) {
+    long[] ids = request.objects().toArray();
+    if (Validator.checkUnlocked(ledger, request.client(), ids) instanceof Refused refusal) {
+      return refusal;
+    } else if (ClaimRules.checkUnclaimed(ledger, name, ids) instanceof Refused refusal) {
       return refusal;
     }
     tip.log(new Command.Lock(request.client(), request.lock(), request.objects()));

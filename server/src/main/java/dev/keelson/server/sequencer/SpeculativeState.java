@@ -94,6 +94,8 @@ final class SpeculativeState {
       batchBytes += Staged.weightOf(writes.writes());
     } else if (command instanceof Command.Lock lock) {
       batchIds += lock.objects().pageCount();
+    } else if (command instanceof Command.TakeClaim take) {
+      batchIds += take.claim().objects().pageCount();
     }
   }
 

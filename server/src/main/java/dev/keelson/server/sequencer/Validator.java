@@ -40,6 +40,9 @@ public final class Validator {
       objection = checkOwnLocks(request, ledger);
     }
     if (objection == null) {
+      objection = ClaimRules.checkCommit(ledger, request.name(), commit, request.reads());
+    }
+    if (objection == null) {
       objection = checkUnlocked(ledger, request.lockingClient(), commit.written());
     }
     if (objection == null) {
@@ -52,10 +55,14 @@ public final class Validator {
   static @Nullable Refused checkUnlocked(Ledger ledger, long client, long[] ids) {
     for (long id : ids) {
       if (ledger.locks().holderAgainst(client, id) instanceof String holder) {
-        return new Refused(Reason.LOCKED, "Object " + id + " is locked by " + holder);
+        return locked(id, holder);
       }
     }
     return null;
+  }
+
+  static Refused locked(long id, String holder) {
+    return new Refused(Reason.LOCKED, "Object " + id + " is locked by " + holder);
   }
 
   private static @Nullable Refused checkStaging(Decide request, Ledger ledger) {

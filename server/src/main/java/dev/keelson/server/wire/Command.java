@@ -64,4 +64,14 @@ public sealed interface Command {
   /** Whether the database serves only operators, because a restore is awaited or under way. */
   @Tag(15)
   record Restoring(boolean restoring) implements Command {}
+
+  /** Takes a claim, in place of its holder's with the same name. */
+  @Tag(60)
+  record TakeClaim(Claim claim) implements Command {}
+
+  @Tag(61)
+  record ReleaseClaim(long claim) implements Command {}
+
+  @Tag(62)
+  record BreakClaim(long claim, String admin) implements Command {}
 }

@@ -9,6 +9,7 @@ import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.core.NodeImage;
 import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.ledger.FeedCodec;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.WalRecord;
@@ -42,6 +43,7 @@ class LayoutsTest {
         CheckpointRecord.class,
         CheckpointRecord.Directory.class,
         CheckpointRecord.Format3.class,
+        FeedCodec.Format3.class,
         NodeImage.class,
         Batch.class,
         Feed.Image.class);

@@ -1,0 +1,150 @@
+package dev.keelson.server.ledger;
+
+import dev.keelson.server.wire.Claim;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The claims that stand or were broken. An object is in at most one that stands. */
+public final class Claims {
+  /** All claims, and the highest number that one has ever had. */
+  public record Image(long lastNumber, List<Claim> claims) {
+    public static final Image NONE = new Image(0, List.of());
+  }
+
+  private static final class Holder {
+    final Map<String, Claim> byName = new HashMap<>();
+    final NavigableMap<Long, Claim> byNumber = new TreeMap<>();
+    final NavigableMap<Long, Claim> broken = new TreeMap<>();
+    int pages;
+  }
+
+  private final NavigableMap<Long, Claim> byNumber = new TreeMap<>();
+  private final NavigableSet<Claim> byExpiry =
+      new TreeSet<>(Comparator.comparingLong(Claim::expiryMillis).thenComparingLong(Claim::number));
+  private final Map<String, Holder> holders = new HashMap<>();
+
+  /** The standing claims' objects, by claim number. */
+  private final LockedSlots slots = new LockedSlots();
+
+  private long lastNumber;
+  private int pages;
+
+  Claims(Image image) {
+    lastNumber = image.lastNumber;
+    image.claims.forEach(this::put);
+  }
+
+  public long nextNumber() {
+    return lastNumber + 1;
+  }
+
+  public @Nullable Claim numbered(long number) {
+    return byNumber.get(number);
+  }
+
+  public @Nullable Claim named(String holder, String name) {
+    return holders.get(holder) instanceof Holder known ? known.byName.get(name) : null;
+  }
+
+  /** The claim that stands on an object. */
+  public @Nullable Claim on(long id) {
+    long number = slots.holderOf(id);
+    return number == 0 ? null : byNumber.get(number);
+  }
+
+  /** In order, the claims with higher numbers: one holder's, or everyone's if that is null. */
+  public Collection<Claim> after(long number, @Nullable String holder) {
+    if (holder == null) {
+      return byNumber.tailMap(number, false).values();
+    }
+    return holders.get(holder) instanceof Holder known
+        ? known.byNumber.tailMap(number, false).values()
+        : List.of();
+  }
+
+  public Collection<Claim> brokenOf(String holder) {
+    return holders.get(holder) instanceof Holder known ? known.broken.values() : List.of();
+  }
+
+  public int count() {
+    return byNumber.size();
+  }
+
+  public int countOf(String holder) {
+    return holders.get(holder) instanceof Holder known ? known.byName.size() : 0;
+  }
+
+  /** The pages that all claims cover. A page counts once for each claim on it. */
+  public int pages() {
+    return pages;
+  }
+
+  public int pagesOf(String holder) {
+    return holders.get(holder) instanceof Holder known ? known.pages : 0;
+  }
+
+  /** Adds a claim, in place of its holder's with the same name. */
+  void put(Claim claim) {
+    if (named(claim.holder(), claim.name()) instanceof Claim replaced) {
+      remove(replaced.number());
+    }
+    Holder holder = holders.computeIfAbsent(claim.holder(), _ -> new Holder());
+    holder.byName.put(claim.name(), claim);
+    holder.byNumber.put(claim.number(), claim);
+    holder.pages += claim.objects().pageCount();
+    pages += claim.objects().pageCount();
+    byNumber.put(claim.number(), claim);
+    byExpiry.add(claim);
+    lastNumber = Math.max(lastNumber, claim.number());
+    if (claim.stands()) {
+      slots.add(claim.number(), claim.objects());
+    } else {
+      holder.broken.put(claim.number(), claim);
+    }
+  }
+
+  void remove(long number) {
+    Claim claim = Objects.requireNonNull(byNumber.remove(number));
+    byExpiry.remove(claim);
+    if (claim.stands()) {
+      slots.remove(number, claim.objects());
+    }
+    Holder holder = Objects.requireNonNull(holders.get(claim.holder()));
+    holder.byName.remove(claim.name());
+    holder.byNumber.remove(number);
+    holder.broken.remove(number);
+    holder.pages -= claim.objects().pageCount();
+    pages -= claim.objects().pageCount();
+    if (holder.byName.isEmpty()) {
+      holders.remove(claim.holder());
+    }
+  }
+
+  void breakOne(long number, String admin) {
+    Claim old = Objects.requireNonNull(byNumber.get(number));
+    put(new Claim(number, old.holder(), old.name(), old.expiryMillis(), old.objects(), admin));
+  }
+
+  void removeAllOf(String holder) {
+    List.copyOf(after(0, holder)).forEach(claim -> remove(claim.number()));
+  }
+
+  void expire(long timeMillis) {
+    while (!byExpiry.isEmpty() && byExpiry.getFirst().expiryMillis() <= timeMillis) {
+      remove(byExpiry.getFirst().number());
+    }
+  }
+
+  Image image() {
+    return new Image(lastNumber, List.copyOf(byNumber.values()));
+  }
+}

@@ -1,0 +1,186 @@
+package dev.keelson.server.sequencer;
+
+import dev.keelson.protocol.ClaimCall;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.Reply.Refused;
+import dev.keelson.server.ledger.Claims;
+import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.wire.Claim;
+import dev.keelson.server.wire.Command;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides calls about claims, and says which commits and locks a claim keeps out. */
+final class ClaimRules {
+  // Every agent's ledger holds all claims, so these bound a node's memory. No name can use it up.
+  private static final int MAX_CLAIMS = 100_000;
+  private static final int MAX_CLAIMS_PER_NAME = 10_000;
+  private static final int MAX_PAGES = 1_000_000;
+  private static final int MAX_PAGES_PER_NAME = 100_000;
+
+  private static final int LISTED_AT_ONCE = 1_000;
+
+  private ClaimRules() {}
+
+  /** Carries out a call at the end of the log, in an entry that is open. */
+  static Reply carryOut(SpeculativeState tip, String caller, ClaimCall call) {
+    Ledger ledger = tip.ledger();
+    Claims claims = ledger.claims();
+    return switch (call) {
+      case ClaimCall.Change change -> change(tip, caller, change);
+      case ClaimCall.Break(long number) -> {
+        if (claims.numbered(number) instanceof Claim claim && claim.stands()) {
+          tip.log(new Command.BreakClaim(number, caller));
+        }
+        yield listing(ledger, Stream.ofNullable(claims.numbered(number)), ObjectSet.EMPTY);
+      }
+      case ClaimCall.After(long number, boolean ownOnly) -> {
+        List<Claim> some = new ArrayList<>();
+        for (Claim claim : claims.after(number, ownOnly ? caller : null)) {
+          some.add(claim);
+          if (some.size() == LISTED_AT_ONCE) {
+            break;
+          }
+        }
+        yield listing(ledger, some.stream(), ObjectSet.EMPTY);
+      }
+      case ClaimCall.On(long id) ->
+          listing(ledger, Stream.ofNullable(claims.on(id)), ObjectSet.EMPTY);
+      case ClaimCall.Show(long number) ->
+          claims.numbered(number) instanceof Claim claim
+              ? listing(ledger, Stream.of(claim), claim.objects())
+              : listing(ledger, Stream.empty(), ObjectSet.EMPTY);
+    };
+  }
+
+  /** Why claims forbid this commit, or null. */
+  static @Nullable Refused checkCommit(
+      Ledger ledger, String name, Command.Commit commit, ObjectSet reads) {
+    if (ledger.claims().count() == 0) {
+      return null;
+    }
+    for (Claim broken : ledger.claims().brokenOf(name)) {
+      if (broken.objects().intersects(reads)
+          || Arrays.stream(commit.written()).anyMatch(broken.objects()::contains)) {
+        return new Refused(
+            Reason.LOCKED,
+            "This transaction relies on your claim \"%s\", which %s has broken. Release that claim, or take it again."
+                .formatted(broken.name(), broken.brokenBy()));
+      }
+    }
+    Refused refusal = checkUnclaimed(ledger, name, commit.written());
+    return refusal != null ? refusal : checkUnclaimed(ledger, name, commit.deleted());
+  }
+
+  /** The refusal that names another holder's claim on one of these objects, or null. */
+  static @Nullable Refused checkUnclaimed(Ledger ledger, String name, long[] ids) {
+    for (long id : ids) {
+      if (ledger.claims().on(id) instanceof Claim claim && !claim.holder().equals(name)) {
+        return claimed(id, claim);
+      }
+    }
+    return null;
+  }
+
+  private static Reply change(SpeculativeState tip, String caller, ClaimCall.Change change) {
+    Ledger ledger = tip.ledger();
+    if (Validator.checkOwner(ledger, change.id().client(), caller) instanceof Refused refusal) {
+      return refusal;
+    } else if (ledger.clients().outcome(change.id()) != null) {
+      return new Reply.Fenced();
+    }
+    // The id is spent even by a refusal, or a delayed copy could succeed after all.
+    tip.log(new Command.Fence(change.id()));
+    Claim old = ledger.claims().named(caller, change.name());
+    if (change instanceof ClaimCall.Take take) {
+      return take(tip, caller, take, old);
+    } else if (old != null) {
+      tip.log(new Command.ReleaseClaim(old.number()));
+    }
+    return Reply.DONE;
+  }
+
+  private static Reply take(
+      SpeculativeState tip, String caller, ClaimCall.Take take, @Nullable Claim old) {
+    Ledger ledger = tip.ledger();
+    // A broken claim's number is not used again, so a delayed break cannot hit the new one.
+    long number = old != null && old.stands() ? old.number() : ledger.claims().nextNumber();
+    Claim claim =
+        new Claim(
+            number,
+            caller,
+            take.name(),
+            ledger.timeMillis() + take.lifeMillis(),
+            take.objects(),
+            null);
+    Refused refusal = checkQuota(ledger.claims(), claim, old);
+    if (refusal == null) {
+      refusal = checkFree(ledger, claim);
+    }
+    if (refusal != null) {
+      return refusal;
+    }
+    tip.log(new Command.TakeClaim(claim));
+    return listing(ledger, Stream.of(claim), ObjectSet.EMPTY);
+  }
+
+  private static @Nullable Refused checkQuota(Claims claims, Claim claim, @Nullable Claim old) {
+    int added = old == null ? 1 : 0;
+    int pages = claim.objects().pageCount() - (old == null ? 0 : old.objects().pageCount());
+    if (claims.countOf(claim.holder()) + added > MAX_CLAIMS_PER_NAME
+        || claims.pagesOf(claim.holder()) + pages > MAX_PAGES_PER_NAME) {
+      return limit(claim.holder(), MAX_CLAIMS_PER_NAME, MAX_PAGES_PER_NAME);
+    } else if (claims.count() + added > MAX_CLAIMS || claims.pages() + pages > MAX_PAGES) {
+      return limit("The cluster", MAX_CLAIMS, MAX_PAGES);
+    }
+    return null;
+  }
+
+  private static @Nullable Refused checkFree(Ledger ledger, Claim claim) {
+    for (long id : claim.objects().toArray()) {
+      if (Ids.page(id) == Ids.ROOT_PAGE || !ledger.isInUse(Ids.page(id))) {
+        return new Refused(Reason.INVALID, "Object " + id + " is not in this database");
+      } else if (ledger.claims().on(id) instanceof Claim other
+          && other.number() != claim.number()) {
+        return claimed(id, other);
+      } else if (ledger.locks().holderAgainst(0, id) instanceof String holder
+          && !holder.equals(claim.holder())) {
+        return Validator.locked(id, holder);
+      }
+    }
+    return null;
+  }
+
+  private static Reply listing(Ledger ledger, Stream<Claim> claims, ObjectSet objects) {
+    return new Reply.Claims(
+        claims.map(claim -> summary(claim, ledger.timeMillis())).toList(), objects);
+  }
+
+  private static Reply.ClaimSummary summary(Claim claim, long timeMillis) {
+    return new Reply.ClaimSummary(
+        claim.number(),
+        claim.holder(),
+        claim.name(),
+        claim.objects().size(),
+        claim.expiryMillis() - timeMillis,
+        claim.brokenBy());
+  }
+
+  private static Refused claimed(long id, Claim claim) {
+    return new Refused(
+        Reason.LOCKED,
+        "Object %s is claimed by %s, as \"%s\" (claim %s)"
+            .formatted(id, claim.holder(), claim.name(), claim.number()));
+  }
+
+  private static Refused limit(String who, int claims, int pages) {
+    return new Refused(
+        Reason.LIMIT, "%s may have %s claims, on %s pages, at most".formatted(who, claims, pages));
+  }
+}
