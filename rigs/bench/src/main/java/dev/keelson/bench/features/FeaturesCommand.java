@@ -17,13 +17,14 @@ import picocli.CommandLine.Parameters;
 /** Runs each feature at a small and a large size, each on a new cluster of three processes. */
 @Command(
     name = "features",
-    description = "Time typed objects, indexes, watches, distant walks, import and export.")
+    description = "Time typed objects, indexes, watches, distant walks, caches, import and export.")
 public final class FeaturesCommand implements Callable<Integer> {
   enum Feature {
     TYPED(1_000, 1_000_000),
     INDEX(1_000, 10_000_000),
     WATCH(1, 250),
     WALK(1_000, 50_000),
+    CACHE(1_000, 50_000),
     TRANSFER(1_000, 2_000_000);
 
     private final int small;
@@ -69,6 +70,7 @@ public final class FeaturesCommand implements Callable<Integer> {
         case INDEX -> IndexTimings.run(trial);
         case WATCH -> WatchTimings.run(trial);
         case WALK -> WalkTimings.run(trial);
+        case CACHE -> CacheTimings.run(trial);
         case TRANSFER -> TransferTimings.run(trial);
       }
     } finally {
