@@ -60,7 +60,7 @@ public record Tuning(
         300_000_000,
         64,
         64 << 10,
-        Math.clamp(Math.min(cores / 2, heapBytes / HEAP_BYTES_PER_GATEWAY), 1, MAX_GATEWAYS));
+        Math.clamp(Math.min(cores / 3, heapBytes / HEAP_BYTES_PER_GATEWAY), 1, MAX_GATEWAYS));
   }
 
   /** One gateway's share. What bounds only a burst is cut less than what is always in use. */

@@ -2,6 +2,7 @@ package dev.keelson.server.node;
 
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Agent;
+import dev.keelson.server.host.Batching;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.host.HistoryStore;
@@ -51,6 +52,7 @@ final class RealHost implements Host, Closeable {
   private final Network network;
   private final ExecutorService readers;
   private @Nullable NodeLogic logic;
+  private boolean hasUnsubmitted;
   private boolean joined;
   private long nextIdentityCheckMicros;
 
@@ -119,13 +121,8 @@ final class RealHost implements Host, Closeable {
 
   @Override
   public long append(WalRecord record) {
+    hasUnsubmitted = true;
     return disk.append(record);
-  }
-
-  @Override
-  public void hurry() {
-    scheduler.hurry();
-    disk.hurry();
   }
 
   @Override
@@ -135,6 +132,7 @@ final class RealHost implements Host, Closeable {
 
   @Override
   public void checkpoint(Checkpoint checkpoint, Consumer<StoredObjects> done) {
+    hasUnsubmitted = true;
     disk.checkpoint(checkpoint, picture -> core.submit(() -> done.accept(picture)));
   }
 
@@ -207,7 +205,14 @@ final class RealHost implements Host, Closeable {
   }
 
   private void flush() {
-    disk.endStep();
+    Batching.Pace syncs = scheduler.syncs();
+    if (hasUnsubmitted && nowMicros() >= syncs.dueMicros()) {
+      hasUnsubmitted = false;
+      syncs.begin(nowMicros());
+      disk.endStep();
+    } else if (hasUnsubmitted) {
+      core.wakeBy(syncs.dueMicros());
+    }
     network.flush();
     noteIdentity();
   }

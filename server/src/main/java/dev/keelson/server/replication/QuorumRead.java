@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * every voter, and those that answer first are asked from then on.
  */
 public final class QuorumRead {
-  /** The least time between rounds, which bounds their cost however many syncs arrive. */
-  private static final long PACE_MICROS = 200;
 
   /**
    * The next round starts without waiting for the last, after half the time that rounds take. So a
@@ -104,7 +102,7 @@ public final class QuorumRead {
   public void step() {
     long now = context.now();
     if (!waitingForNext.isEmpty() && open.size() < MAX_ROUNDS) {
-      long dueMicros = startMicros + (open.isEmpty() ? PACE_MICROS : overlapMicros);
+      long dueMicros = startMicros + (open.isEmpty() ? 0 : overlapMicros);
       if (now >= dueMicros) {
         start(now);
       } else {

@@ -1,6 +1,7 @@
 package dev.keelson.simulation.world;
 
 import dev.keelson.server.host.Agent;
+import dev.keelson.server.host.Batching;
 import dev.keelson.server.host.Mailbox;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One of a node's agents. Each waits for its thread on its own, so their steps interleave. */
 final class SimulatedAgent {
+  /** What an event costs its thread, from which the batching rule sets its interval. */
+  private static final long EVENT_MICROS = 30;
+
+  final Batching batching = new Batching();
   private final World world;
   private final Program program;
   private final LongSupplier waitMicros;
@@ -37,7 +42,8 @@ final class SimulatedAgent {
     inbox.add(event);
     if (!stepIsDue) {
       stepIsDue = true;
-      program.after(waitMicros.getAsLong(), this::step);
+      long restMicros = batching.batches().dueMicros() - program.nowMicros();
+      program.after(Math.max(waitMicros.getAsLong(), restMicros), this::step);
     }
   }
 
@@ -71,6 +77,8 @@ final class SimulatedAgent {
     stepIsDue = false;
     List<Runnable> events = List.copyOf(inbox);
     inbox.clear();
+    batching.batches().begin(program.nowMicros());
+    batching.onWorked(events.size() * EVENT_MICROS);
     events.forEach(Runnable::run);
     long dueMicros = agent == null ? Long.MAX_VALUE : agent.step();
     outbox.forEach(Runnable::run);

@@ -4,6 +4,7 @@ import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.core.NodeCore;
+import dev.keelson.server.host.Batching;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.ClientLink;
 import dev.keelson.server.host.HistoryStore;
@@ -118,6 +119,12 @@ final class SimulatedHost implements Host {
     if (syncing || durableTicket == appendedTicket) {
       return;
     }
+    Batching.Pace syncs = core.batching.syncs();
+    if (nowMicros() < syncs.dueMicros()) {
+      program.after(program.trueMicros(syncs.dueMicros() - nowMicros()), this::startSync);
+      return;
+    }
+    syncs.begin(nowMicros());
     syncing = true;
     long ticket = appendedTicket;
     onDisk(

@@ -155,10 +155,6 @@ public final class Disk implements Closeable {
     return log.append(record);
   }
 
-  public void hurry() {
-    log.hurry();
-  }
-
   public long logBacklogBytes() {
     return log.backlogBytes();
   }

@@ -1,7 +1,6 @@
 package dev.keelson.server.node.disk;
 
 import dev.keelson.protocol.Output;
-import dev.keelson.server.node.loop.Pace;
 import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.WalRecord;
 import java.io.Closeable;
@@ -17,8 +16,8 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The write-ahead log, with group commit. The logic's thread appends records and submits them once
- * a step. The log's thread encodes all that has been submitted into one batch, and syncs it.
+ * The write-ahead log, with group commit. The logic's thread appends records and submits them in
+ * batches. The log's thread encodes all that has been submitted into one batch, and syncs it.
  */
 final class WriteAheadLog implements Closeable {
   /** The size of the log's files, and how many discarded ones are kept for reuse. */
@@ -37,14 +36,6 @@ final class WriteAheadLog implements Closeable {
   /** How far a segment may outgrow its size while the next is not ready. */
   private static final int OVERRUN_BYTES = 256 << 20;
 
-  /** Under load, syncs start at least this far apart. Each costs as much CPU as a few commits. */
-  private static final long PACE_MICROS = 2000;
-
-  private static final long HURRIED_PACE_MICROS = 500;
-
-  /** A lone commit's stage and decision are not held up. */
-  private static final int UNPACED_SYNCS = 4;
-
   private static final long SLOW_NANOS = 10_000_000;
 
   private final int segmentBytes;
@@ -53,7 +44,6 @@ final class WriteAheadLog implements Closeable {
   private final LongConsumer onDurable;
   private final Worker writing;
   private final Worker supplying;
-  private final Pace pace = new Pace(PACE_MICROS, HURRIED_PACE_MICROS, UNPACED_SYNCS);
 
   /** The logic bounds this, by {@link #backlogBytes}. */
   private final BlockingQueue<Group> submitted = new LinkedBlockingQueue<>();
@@ -124,10 +114,6 @@ final class WriteAheadLog implements Closeable {
     unsubmitted.clear();
   }
 
-  void hurry() {
-    pace.hurry();
-  }
-
   /** About how many bytes have been appended and are not durable yet. */
   long backlogBytes() {
     return appendedWeight - durableWeight;
@@ -167,7 +153,6 @@ final class WriteAheadLog implements Closeable {
 
     while (true) {
       Group last = encodeSubmitted(batch);
-      boolean full = batch.size() >= BATCH_BYTES;
       if (batch.size() > 0) {
         write(batch);
         batch.clear();
@@ -176,9 +161,6 @@ final class WriteAheadLog implements Closeable {
       }
       if (last.cut() != null) {
         last.cut().complete(writer.end());
-      }
-      if (!full) {
-        pace.await();
       }
     }
   }

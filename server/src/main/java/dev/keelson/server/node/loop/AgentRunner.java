@@ -61,6 +61,11 @@ public final class AgentRunner {
     var _ = loop.io().schedule(() -> submit(event), nanos, TimeUnit.NANOSECONDS);
   }
 
+  /** Has the agent step and flush again by this time. Call it while it flushes. */
+  public void wakeBy(long micros) {
+    dueNanos += Math.min(0, clock.toNanos(micros) - dueNanos);
+  }
+
   /** A mailbox for one sender, whose messages are handed to the receiver on the agent's thread. */
   public <T> Mailbox<T> mailbox(Consumer<T> receiver) {
     return new Mailbox<>() {

@@ -1,5 +1,6 @@
 package dev.keelson.server.node.loop;
 
+import dev.keelson.server.host.Batching;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ManualIoEventLoop;
@@ -14,39 +15,31 @@ import java.util.concurrent.locks.LockSupport;
  * answered each other, and then flushes all that they sent.
  */
 final class Loop {
-  /**
-   * Under load, iterations start at least this far apart. A wake-up or a send costs as much as
-   * several transactions, so it pays to let work gather.
-   */
-  private static final long PACE_MICROS = 500;
-
-  private static final long HURRIED_PACE_MICROS = 200;
-
-  /** After a quiet spell this many iterations run without a pause, which covers a lone commit. */
-  private static final int UNPACED_ITERATIONS = 16;
-
   /** Enough for a call to go from a gateway to the core and back, twice. */
   private static final int MAX_PASSES = 3;
 
   private static final long MAX_SLEEP_NANOS = 1_000_000_000;
-  private static final long SLOW_NANOS = 10_000_000;
+  private static final long SLOW_MICROS = 10_000;
+  private static final long BACKED_UP_NANOS = 500_000;
 
   final Thread thread;
+  final Batching batching = new Batching();
 
   // Other threads may read these, for metrics.
   long iterations;
   long slowIterations;
 
   private final ManualIoEventLoop io;
-  private final Pace pace = new Pace(PACE_MICROS, HURRIED_PACE_MICROS, UNPACED_ITERATIONS);
+  private final Clock clock;
 
   /** Gateways come before the core, which then has all of their requests in one step. */
   private final List<AgentRunner> runners = new ArrayList<>();
 
   private volatile boolean blocking;
 
-  Loop(Thread thread, IoHandlerFactory handlers) {
+  Loop(Thread thread, Clock clock, IoHandlerFactory handlers) {
     this.thread = thread;
+    this.clock = clock;
     io = new ManualIoEventLoop(thread, handlers);
   }
 
@@ -71,10 +64,6 @@ final class Loop {
     }
   }
 
-  void hurry() {
-    pace.hurry();
-  }
-
   // The rest is for the loop's own thread.
 
   boolean has(AgentRunner runner) {
@@ -95,13 +84,14 @@ final class Loop {
   }
 
   void iterate() {
-    poll();
-    long start = System.nanoTime();
+    rest();
+    long startMicros = poll();
+    long nowNanos = System.nanoTime();
     boolean ran = true;
     for (int pass = 0; ran && pass < MAX_PASSES; pass++) {
       ran = false;
       for (AgentRunner runner : runners) {
-        if (runner.hasEvents() || (pass == 0 && runner.nanosUntilDue(start) <= 0)) {
+        if (runner.hasEvents() || (pass == 0 && runner.nanosUntilDue(nowNanos) <= 0)) {
           runner.run();
           ran = true;
         }
@@ -110,7 +100,9 @@ final class Loop {
     // The core goes first, since many clients wait for what it sends to other nodes.
     runners.reversed().forEach(AgentRunner::flush);
     iterations++;
-    slowIterations += System.nanoTime() - start > SLOW_NANOS ? 1 : 0;
+    long workMicros = clock.nowMicros() - startMicros;
+    slowIterations += workMicros > SLOW_MICROS ? 1 : 0;
+    batching.onWorked(workMicros);
   }
 
   /** Closes the loop's connections and frees it. No more events run. */
@@ -121,25 +113,39 @@ final class Loop {
     }
   }
 
-  private void poll() {
-    pace.await();
+  private void rest() {
+    long waitMicros = batching.batches().dueMicros() - clock.nowMicros();
+    if (waitMicros > 0) {
+      LockSupport.parkNanos(1000 * waitMicros);
+    }
+    batching.batches().begin(clock.nowMicros());
+  }
+
+  /** Reads the sockets, or waits if there is nothing to do. Returns when the work began. */
+  private long poll() {
+    long startMicros = clock.nowMicros();
     if (runners.size() == 1 && runners.getFirst().isBackedUp()) {
-      LockSupport.parkNanos(1000 * PACE_MICROS);
-      return;
+      LockSupport.parkNanos(BACKED_UP_NANOS);
+      return startMicros;
+    } else if (io.runNow() > 0 || nanosUntilWork() <= 0) {
+      return startMicros;
     }
     // Set first, so that mail is either seen below or wakes the poll.
     blocking = true;
-    long now = System.nanoTime();
-    long sleepNanos = MAX_SLEEP_NANOS;
-    for (AgentRunner runner : runners) {
-      sleepNanos = Math.min(sleepNanos, runner.hasEvents() ? 0 : runner.nanosUntilDue(now));
-    }
+    long sleepNanos = nanosUntilWork();
     if (sleepNanos > 0) {
       io.run(sleepNanos);
-    } else {
-      blocking = false;
-      io.runNow();
     }
     blocking = false;
+    return clock.nowMicros();
+  }
+
+  private long nanosUntilWork() {
+    long now = System.nanoTime();
+    long nanos = MAX_SLEEP_NANOS;
+    for (AgentRunner runner : runners) {
+      nanos = Math.min(nanos, runner.hasEvents() ? 0 : runner.nanosUntilDue(now));
+    }
+    return nanos;
   }
 }

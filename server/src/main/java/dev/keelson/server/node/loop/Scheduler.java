@@ -2,6 +2,7 @@ package dev.keelson.server.node.loop;
 
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Agent;
+import dev.keelson.server.host.Batching;
 import io.netty.channel.IoHandlerFactory;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -18,18 +19,19 @@ import java.util.function.Consumer;
  * <p>Every thread costs wake-ups, and every message between threads a wait. So all agents start on
  * the main thread, which the core never leaves. While that thread is nearly full, one gateway after
  * another moves to a thread of its own, sockets and all. It moves back once it would have fitted
- * with room to spare for some seconds. Load is measured in CPU time, so a node that is short of
- * cores does not add threads.
+ * for a second. Load is measured in CPU time, so a node that is short of cores does not add
+ * threads.
  */
 public final class Scheduler {
   private static final long SAMPLE_MICROS = 100_000;
 
-  // Shares of a core. The gap between them keeps a gateway from going back and forth.
-  private static final double SPREAD_ABOVE = 0.8;
-  private static final double GATHER_BELOW = 0.65;
+  // Shares of a core. Threads that are put together need a quarter less than they did apart, which
+  // keeps a gateway from going back and forth.
+  private static final double SPREAD_ABOVE = 0.9;
+  private static final double GATHER_BELOW = 1.0;
 
-  private static final int SAMPLES_TO_SPREAD = 2;
-  private static final int SAMPLES_TO_GATHER = 20;
+  private static final int SAMPLES_TO_SPREAD = 3;
+  private static final int SAMPLES_TO_GATHER = 10;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /** A loop, and how much of a core it used in the last sample. */
@@ -76,7 +78,7 @@ public final class Scheduler {
     this.handlers = handlers;
     this.threading = threading;
     this.halt = halt;
-    main = new Metered(new Loop(mainThread, handlers));
+    main = new Metered(new Loop(mainThread, clock, handlers));
     core = new AgentRunner(clock, main.loop);
     main.loop.add(core);
   }
@@ -105,8 +107,9 @@ public final class Scheduler {
     }
   }
 
-  public void hurry() {
-    main.loop.hurry();
+  /** The pace at which the core's thread should have the log written. */
+  public Batching.Pace syncs() {
+    return main.loop.batching.syncs();
   }
 
   /** Ends every thread but the main one, and closes all connections. */
@@ -158,7 +161,7 @@ public final class Scheduler {
             .unstarted(() -> serve(seats.get(index)));
     AgentRunner runner = new AgentRunner(clock, main.loop);
     main.loop.add(runner);
-    seats.add(new Seat(runner, new Metered(new Loop(thread, handlers))));
+    seats.add(new Seat(runner, new Metered(new Loop(thread, clock, handlers))));
   }
 
   private void serve(Seat seat) {

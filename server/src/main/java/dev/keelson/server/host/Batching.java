@@ -1,0 +1,71 @@
+package dev.keelson.server.host;
+
+/**
+ * The one rule by which a thread lets work gather. A wake-up, a send or an fsync costs about the
+ * same however much it carries, and as much as several transactions.
+ *
+ * <p>A thread that has been idle never waits. A busy one starts its batches an interval apart, and
+ * takes all that has gathered. The interval is what keeps the thread two fifths busy, within
+ * bounds, so it grows just when CPU is worth more than latency. An fsync costs about three
+ * wake-ups, so the log is written every three intervals.
+ */
+public final class Batching {
+  private static final long MIN_INTERVAL_MICROS = 400;
+  private static final long MAX_INTERVAL_MICROS = 1000;
+  private static final double BUSY_SHARE = 0.4;
+  private static final int INTERVALS_PER_SYNC = 3;
+
+  // What being idle saves up: enough for a lone commit.
+  private static final int SAVED_BATCHES = 16;
+  private static final int SAVED_SYNCS = 4;
+
+  /** Spaces out one kind of batch. */
+  public final class Pace {
+    private final int intervals;
+    private final int saved;
+
+    /** When the last batch began, less the time that idleness has saved up. */
+    private long lastMicros = Long.MIN_VALUE / 2;
+
+    private Pace(int intervals, int saved) {
+      this.intervals = intervals;
+      this.saved = saved;
+    }
+
+    /** The earliest time for the next batch, which may have passed. */
+    public long dueMicros() {
+      return lastMicros + intervalMicros();
+    }
+
+    /** A batch begins. */
+    public void begin(long nowMicros) {
+      lastMicros = Math.max(dueMicros(), nowMicros - saved * intervalMicros());
+    }
+
+    private long intervalMicros() {
+      return intervals
+          * Math.clamp((long) (workMicros / BUSY_SHARE), MIN_INTERVAL_MICROS, MAX_INTERVAL_MICROS);
+    }
+  }
+
+  private final Pace batches = new Pace(1, SAVED_BATCHES);
+  private final Pace syncs = new Pace(INTERVALS_PER_SYNC, SAVED_SYNCS);
+
+  /** A moving average of what a batch takes. */
+  private double workMicros;
+
+  /** The pace of polling for events and running agents. */
+  public Pace batches() {
+    return batches;
+  }
+
+  /** The pace of handing what was appended to the log's writer. */
+  public Pace syncs() {
+    return syncs;
+  }
+
+  /** Learns how long a batch kept the thread busy. A stall counts as a long batch, no more. */
+  public void onWorked(long micros) {
+    workMicros += (Math.min(micros, MAX_INTERVAL_MICROS) - workMicros) / 32;
+  }
+}
