@@ -30,10 +30,6 @@ public final class Committer {
   private static final Refused LANES_BUSY =
       new Refused(Reason.OVERLOADED, "this client has " + Limits.LANES + " commits in flight");
 
-  private static final Refused HELD_BACK =
-      new Refused(Reason.OVERLOADED, "the cluster takes no more commits from this client for now");
-
-  private final CommitWindow window = new CommitWindow();
   private final Session session;
   private final Registrar registrar;
   private final Locks locks;
@@ -49,21 +45,6 @@ public final class Committer {
   /** Returns the commit number, or {@link Tx#CONFLICT} with the conflicts noted in the attempt. */
   long commit(Tx tx, @Nullable Reservation reservation) {
     Caller caller = new Caller(session, tx.deadline());
-    if (reservation != null) {
-      // Others wait for a holder, so it does not wait here.
-      return commit(tx, reservation, caller);
-    }
-    while (!window.tryEnter()) {
-      caller.pauseAfter(HELD_BACK);
-    }
-    try {
-      return commit(tx, null, caller);
-    } finally {
-      window.leave();
-    }
-  }
-
-  private long commit(Tx tx, @Nullable Reservation reservation, Caller caller) {
     ObjectSet reads = tx.reads.toSet();
     List<Write> writes = tx.writes.inOrder();
     try (UploadCredit credit = new UploadCredit(session, reads, writes)) {
@@ -105,7 +86,6 @@ public final class Committer {
       }
       switch (outcome) {
         case Reply.Committed(long number) -> {
-          window.onCommitted();
           return number;
         }
         case Reply.Conflict(List<Version> newer) when !newer.isEmpty() -> {
@@ -113,9 +93,6 @@ public final class Committer {
           return Tx.CONFLICT;
         }
         case Refused refused when Caller.passes(refused) -> {
-          if (refused.reason() == Reason.OVERLOADED) {
-            window.onOverloaded();
-          }
           caller.pauseAfter(refused);
         }
         case Refused refused when refused.reason() == Reason.UNKNOWN_CLIENT -> {
