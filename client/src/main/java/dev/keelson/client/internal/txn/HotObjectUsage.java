@@ -17,13 +17,16 @@ final class HotObjectUsage {
   private static final int MAX_OBJECTS = 64;
   private static final long GUESSED_COMMIT_NANOS = 10_000_000;
 
-  /** An object that costs two attempts within this time counts as hot for a while. */
+  /** An object whose changes cost two attempts within this time counts as hot for a while. */
   private static final long QUICK_LOSS_NANOS = 500_000_000;
 
   private static final long HOT_NANOS = 5_000_000_000L;
 
   /** The hot objects that a body is expected to read, and the time from there to its commit. */
   record Prediction(ObjectSet reads, long holdNanos) {}
+
+  /** Several threads may lose to one change, which is no sign of heat. */
+  private record Loss(long number, long nanos) {}
 
   /** The attempts that read one particular hot object before any other. */
   private static final class Usage {
@@ -33,7 +36,7 @@ final class HotObjectUsage {
   }
 
   private final LinkedHashMap<Long, Usage> usages = new LinkedHashMap<>();
-  private final LinkedHashMap<Long, Long> lostAtNanos = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, Loss> losses = new LinkedHashMap<>();
   private final LinkedHashMap<Long, Long> hotSinceNanos = new LinkedHashMap<>();
   private final Durations commits = new Durations();
   private final Durations hotCommits = new Durations();
@@ -88,9 +91,9 @@ final class HotObjectUsage {
 
   synchronized void onLost(List<Version> conflicts, long nowNanos) {
     for (Version newer : conflicts.subList(0, Math.min(conflicts.size(), MAX_OBJECTS))) {
-      Long before = lostAtNanos.get(newer.id());
-      keep(lostAtNanos, newer.id(), nowNanos);
-      if (before != null && before != nowNanos && nowNanos - before < QUICK_LOSS_NANOS) {
+      Loss before = losses.get(newer.id());
+      keep(losses, newer.id(), new Loss(newer.number(), nowNanos));
+      if (before != null && before.number != newer.number() && nowNanos - before.nanos < QUICK_LOSS_NANOS) {
         keep(hotSinceNanos, newer.id(), nowNanos);
         publish();
       }

@@ -6,8 +6,6 @@ import dev.keelson.bench.ship.Ship;
 import dev.keelson.bench.store.Client;
 import dev.keelson.bench.store.StoreException;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +46,7 @@ final class CheckedTransaction implements Job {
   private int[] witnessed = new int[0];
   private int[] seen = new int[0];
 
-  private final Set<Integer> planVersions = new HashSet<>();
+  private final PlanLosses planLosses = new PlanLosses();
   private int attempts;
   private long computedNanos;
   private boolean judgeEveryRun;
@@ -97,8 +95,8 @@ final class CheckedTransaction implements Job {
   }
 
   @Override
-  public int planVersions() {
-    return planVersions.size();
+  public PlanLosses planLosses() {
+    return planLosses;
   }
 
   @Override
@@ -109,7 +107,7 @@ final class CheckedTransaction implements Job {
   @Override
   public void execute(Client client) {
     attempts = 0;
-    planVersions.clear();
+    planLosses.clear();
     flaw = null;
     judgeEveryRun = client.everyRunIsConsistent();
     noteAcknowledged();
@@ -156,7 +154,7 @@ final class CheckedTransaction implements Job {
       position = readAssembly(reader, reads.assembly(visit), reads.mask(visit), position);
     }
     if (script.reads.assembly(0) < ship.plans()) {
-      planVersions.add(seen[0]);
+      planLosses.onRun(seen, Math.min(2, ship.plans()), reads.objects());
     }
     int torn = firstOlderThan(witnessed);
     if (torn >= 0 && flaw == null) {

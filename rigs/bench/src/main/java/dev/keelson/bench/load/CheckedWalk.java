@@ -9,9 +9,7 @@ import dev.keelson.bench.store.Navigator;
 import dev.keelson.bench.store.StoreException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +56,7 @@ final class CheckedWalk implements Job {
   private long[] links = new long[0];
 
   private int positions;
-  private final Set<Integer> planVersions = new HashSet<>();
+  private final PlanLosses planLosses = new PlanLosses();
   private int attempts;
   private long computedNanos;
   private long bytesRead;
@@ -97,8 +95,8 @@ final class CheckedWalk implements Job {
   }
 
   @Override
-  public int planVersions() {
-    return planVersions.size();
+  public PlanLosses planLosses() {
+    return planLosses;
   }
 
   @Override
@@ -119,7 +117,7 @@ final class CheckedWalk implements Job {
   @Override
   public void execute(Client client) {
     attempts = 0;
-    planVersions.clear();
+    planLosses.clear();
     judgeEveryRun = client.everyWalkIsConsistent();
     noteAcknowledged();
     try {
@@ -173,7 +171,7 @@ final class CheckedWalk implements Job {
       read(navigator, visit);
     }
     if (walk.visits.getFirst().assembly() < ship.plans()) {
-      planVersions.add(seen[0]);
+      planLosses.onRun(seen, Math.min(2, ship.plans()) * Graph.SLOTS, positions);
     }
     expectAtLeast(
         witnessed,

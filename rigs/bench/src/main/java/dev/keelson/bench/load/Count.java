@@ -10,7 +10,7 @@ public enum Count {
   REVIEWS,
   /** The engineers' updates that read the deck plan. */
   PLAN_READERS,
-  /** Their reruns that found it changed. Some of those were lost to something else. */
+  /** Their reruns in which nothing else had changed. */
   PLAN_LOSSES,
   STARVED,
   REFUSED,

@@ -16,8 +16,7 @@ interface Job {
   /** How often the body ran. */
   int attempts();
 
-  /** How many different versions of a deck plan its runs have read. */
-  int planVersions();
+  PlanLosses planLosses();
 
   /** How long the last run of the body computed. */
   long computedNanos();

@@ -120,7 +120,7 @@ final class StepRunner {
         transaction.execute(workstation.client);
         tally.committed(kind, scheduled, transaction.computedNanos(), transaction.attempts());
         tally.read(kind, transaction.bytesRead(), transaction.bytesUncached());
-        tally.readPlan(kind, transaction.planVersions());
+        tally.readPlan(kind, transaction.planLosses());
       }
     } catch (StoreException e) {
       tally.failed(kind, scheduled, e);

@@ -63,10 +63,10 @@ final class Tally {
     }
   }
 
-  void readPlan(Kind kind, int versions) {
-    if (kind == Kind.UPDATE && versions > 0 && isMeasuring(System.nanoTime())) {
+  void readPlan(Kind kind, PlanLosses losses) {
+    if (kind == Kind.UPDATE && losses.readPlan() && isMeasuring(System.nanoTime())) {
       add(Count.PLAN_READERS, 1);
-      add(Count.PLAN_LOSSES, versions - 1);
+      add(Count.PLAN_LOSSES, losses.count());
     }
   }
 
