@@ -1,5 +1,7 @@
 # Reservations and their rounds
 
+[hot-objects.md](hot-objects.md) continues this: first attempts now reserve too, and the boundaries have gone.
+
 Figures are single runs of `./keelson bench` with three nodes on 4 cores and the workstations on 8. The machine was shared:
 other builds and clusters ran on it, at times on the same cores (load average 12 to 110). Counts can be trusted. Times are
 upper bounds, and the "before" runs had the busier machine.

@@ -8,7 +8,7 @@ package dev.keelson.client;
  * @param hits object reads served from the cache
  * @param misses objects that a read, {@code getMany} or {@code prefetch} had to ask a server for
  * @param requests requests sent, heartbeats aside
- * @param reservationWaitNanos time that retries waited for their turn
+ * @param reservationWaitNanos time that updates waited for reservations
  * @param reconnects sessions opened after the first
  * @param fetchWaits round trips for objects that callers waited for, one after another. Batches
  *     that are in flight together count once

@@ -93,7 +93,9 @@ final class HotObjectUsage {
     for (Version newer : conflicts.subList(0, Math.min(conflicts.size(), MAX_OBJECTS))) {
       Loss before = losses.get(newer.id());
       keep(losses, newer.id(), new Loss(newer.number(), nowNanos));
-      if (before != null && before.number != newer.number() && nowNanos - before.nanos < QUICK_LOSS_NANOS) {
+      if (before != null
+          && before.number != newer.number()
+          && nowNanos - before.nanos < QUICK_LOSS_NANOS) {
         keep(hotSinceNanos, newer.id(), nowNanos);
         publish();
       }
