@@ -2,6 +2,7 @@ package dev.keelson.client.internal.cache;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * Reuses the arrays that pages have given up. A new array for each fetched page would outlive the
  * young generation, and copying those is nearly all of the collector's pauses in a full cache.
  *
- * <p>Views read without a lock, so an array is reused only once every view that was open when it
- * was retired has closed. Arrays that do not fit in the pool are left to the collector.
+ * <p>Views read without a lock, so reuse waits for a grace period. A view may hold on to an evicted
+ * page until it closes. It points into an array that a page has replaced only during one read, so
+ * starting a fetch ends that. Arrays that do not fit in the pool are left to the collector.
  */
 final class ArrayPool {
   /** Lengths are rounded up to one of this many steps between two powers of two. */
@@ -19,13 +21,28 @@ final class ArrayPool {
   private static final int MIN_BYTES = 256;
   private static final int MAX_BYTES = 128 << 10;
 
+  /** With more open views than this, only the time that the oldest opened is looked at. */
+  private static final int FEW_VIEWS = 8;
+
+  /** When an open view began, and when it last pointed into no array. */
+  static final class Epochs {
+    private final long opened;
+    private long quiet;
+
+    private Epochs(long now) {
+      opened = now;
+      quiet = now;
+    }
+  }
+
   /** The evicted page, if any, still points at the array. */
-  private record Retired(byte[] array, long clock, @Nullable Page evicted) {}
+  private record Retired(byte[] array, long epoch, @Nullable Page evicted) {}
 
   private final long capacityBytes;
-  private final ArrayDeque<Retired> retired = new ArrayDeque<>();
+  private final ArrayDeque<Retired> replaced = new ArrayDeque<>();
+  private final ArrayDeque<Retired> evicted = new ArrayDeque<>();
   private final List<ArrayDeque<byte[]>> freeByStep = new ArrayList<>();
-  private long clock;
+  private long epoch;
   private long bytes;
   private int nextToDrop;
 
@@ -50,25 +67,41 @@ final class ArrayPool {
     return new byte[rounded];
   }
 
-  void retire(byte[] array, @Nullable Page evicted) {
+  /** Takes an array that has been replaced, or whose page has been evicted. */
+  void retire(byte[] array, @Nullable Page evictedPage) {
     if (isPooled(array.length) && makeRoom(array.length)) {
       bytes += array.length;
-      retired.add(new Retired(array, clock, evicted));
+      (evictedPage == null ? replaced : evicted).add(new Retired(array, epoch, evictedPage));
     }
   }
 
-  /** A view has opened at this tick of the cache's clock. */
-  void onOpened(long tick) {
-    clock = tick;
+  Epochs onOpened() {
+    return new Epochs(++epoch);
   }
 
-  boolean hasRetired() {
-    return !retired.isEmpty();
+  void onQuiet(Epochs view) {
+    view.quiet = ++epoch;
   }
 
-  /** Frees what no view that began at this tick or later can have seen. */
-  void freeBefore(long tick) {
-    while (!retired.isEmpty() && retired.getFirst().clock < tick) {
+  /** Frees what none of the open views can be looking at. They come oldest first. */
+  void free(Collection<Epochs> views) {
+    if (replaced.isEmpty() && evicted.isEmpty()) {
+      return;
+    }
+    long opened = views.isEmpty() ? Long.MAX_VALUE : views.iterator().next().opened;
+    long quiet = opened;
+    if (views.size() <= FEW_VIEWS) {
+      quiet = Long.MAX_VALUE;
+      for (Epochs view : views) {
+        quiet = Math.min(quiet, view.quiet);
+      }
+    }
+    freeBefore(opened, evicted);
+    freeBefore(quiet, replaced);
+  }
+
+  private void freeBefore(long before, ArrayDeque<Retired> retired) {
+    while (!retired.isEmpty() && retired.getFirst().epoch < before) {
       Retired next = retired.removeFirst();
       if (next.evicted != null) {
         next.evicted.empty();

@@ -75,8 +75,8 @@ public final class Cache {
   private final OldCopies oldCopies = new OldCopies();
   private final ArrayPool pool;
 
-  /** The open views with their ticks of the clock, the oldest first. */
-  private final LinkedHashMap<Reader, Long> readers = new LinkedHashMap<>();
+  /** The open views, the oldest first. */
+  private final Map<Reader, ArrayPool.Epochs> readers = new LinkedHashMap<>();
 
   /** Objects that the gateway may still track though the cache no longer follows them. */
   private PageMasks toForget = new PageMasks();
@@ -176,14 +176,21 @@ public final class Cache {
 
   /** Registers a view and returns its tick of the clock. */
   public long open(Reader reader) {
-    readers.put(reader, ++clock);
-    pool.onOpened(clock);
-    return clock;
+    readers.put(reader, pool.onOpened());
+    return ++clock;
+  }
+
+  /** The view is between two reads, so no cursor of its own points into a page. */
+  public void onQuiet(Reader reader) {
+    if (readers.get(reader) instanceof ArrayPool.Epochs epochs) {
+      pool.onQuiet(epochs);
+      pool.free(readers.values());
+    }
   }
 
   public void close(Reader reader) {
     readers.remove(reader);
-    freeArrays();
+    pool.free(readers.values());
     if (!keepsOldCopies()) {
       oldCopies.trim(0, 0);
     }
@@ -494,7 +501,7 @@ public final class Cache {
       granularity.onShortOfRoom();
     }
     while (bytes() > budgetBytes && (eviction.dropDecoded() || evict())) {}
-    freeArrays();
+    pool.free(readers.values());
   }
 
   /** Tells whether there was anything to evict. */
@@ -511,12 +518,6 @@ public final class Cache {
       page.retire();
     }
     return true;
-  }
-
-  private void freeArrays() {
-    if (pool.hasRetired()) {
-      pool.freeBefore(readers.isEmpty() ? Long.MAX_VALUE : readers.firstEntry().getValue());
-    }
   }
 
   private void thin(Page page, long keep) {

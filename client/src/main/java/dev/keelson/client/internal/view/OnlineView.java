@@ -113,6 +113,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
 
   /** Fetches at the snapshot, also while the replicas that have its versions are silent. */
   final void persist(Runnable fetch) {
+    session.runInOrder(() -> cache.onQuiet(this));
     fetcher.persist(fetch, fetcher::newDeadline, this::escape);
   }
 

@@ -61,16 +61,33 @@ class CacheModelTest {
   }
 
   @Test
-  void anArrayIsReusedOnlyOnceTheViewsThatCouldSeeItHaveClosed() {
+  void aReplacedArrayIsReusedOnlyOnceEveryViewHasBeenQuiet() {
     ArrayPool pool = new ArrayPool(1 << 20);
     byte[] array = pool.take(5000);
-    pool.onOpened(3);
+    List<ArrayPool.Epochs> views = List.of(pool.onOpened(), pool.onOpened());
     pool.retire(array, null);
-    pool.freeBefore(3);
-    assertThat(pool.take(5000)).isNotSameAs(array);
-    pool.freeBefore(4);
+    for (ArrayPool.Epochs view : views) {
+      pool.free(views);
+      assertThat(pool.take(5000)).isNotSameAs(array);
+      pool.onQuiet(view);
+    }
+    pool.free(views);
     assertThat(pool.take(array.length + 1)).isNotSameAs(array);
     assertThat(pool.take(4990)).isSameAs(array);
+  }
+
+  @Test
+  void anEvictedPageKeepsItsArrayUntilItsViewsHaveClosedAndThenKnowsNothing() {
+    ArrayPool pool = new ArrayPool(1 << 20);
+    Page page = new Page(2, 5, pool);
+    page.admit(1, new Copy[] {Copy.of(3, true, new byte[400])});
+    ArrayPool.Epochs view = pool.onOpened();
+    page.retire();
+    pool.onQuiet(view);
+    pool.free(List.of(view));
+    assertThat(page.number(0)).isEqualTo(3);
+    pool.free(List.of(pool.onOpened()));
+    assertThat(page.known()).isZero();
   }
 
   private static final class OpenView implements Cache.Reader {
@@ -184,6 +201,11 @@ class CacheModelTest {
       long snapshot =
           views.isEmpty() ? cache.through() : views.get(random.nextInt(views.size())).snapshot;
       long id = someId();
+      if (!views.isEmpty() && random.nextBoolean()) {
+        OpenView quiet = views.get(random.nextInt(views.size()));
+        quiet.cursors.clear();
+        cache.onQuiet(quiet);
+      }
       Page page = cache.page(Ids.page(id));
       Copy base = page == null ? null : page.head(Ids.slot(id)).deltaBase();
       Ask ask;
