@@ -50,13 +50,18 @@ public final class Codec<T> {
     return decode(new Input(bytes, offset, length));
   }
 
+  /** Decodes the next value of the input, which may hold more. */
+  public T read(Input in) {
+    return type.cast(Objects.requireNonNull(form.reader().read(in)));
+  }
+
   /** Decodes all that is left of the input. */
   public T decode(Input in) {
-    Object value = form.reader().read(in);
+    T value = read(in);
     if (in.remaining() != 0) {
       throw new MalformedException(in.remaining() + " bytes follow the message");
     }
-    return type.cast(Objects.requireNonNull(value));
+    return value;
   }
 
   /** The layout as text. Tests pin it, so that no format changes without its version. */

@@ -64,6 +64,9 @@ public final class Simulation {
 
   private void run() {
     world.trace().note("setup", "runs", setup.toString());
+    if (world.chance(0.5)) {
+      cluster.limitHistory(world.spread(1000, 60_000), world.spread(1 << 10, 4 << 20));
+    }
     cluster.found(setup.nodes(), setup.shards(), setup.replication());
     cluster.network().setConditions(setup.conditions().calmed());
     audit.awaitHealth();

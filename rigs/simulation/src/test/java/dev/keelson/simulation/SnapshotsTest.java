@@ -17,7 +17,10 @@ import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Network;
 import dev.keelson.simulation.world.Tap;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -32,14 +35,21 @@ class SnapshotsTest {
   private final User writer = scene.connect(gateway);
   private final long x = writer.create(1)[0];
   private final User reader = scene.connect(gateway);
+  private final Set<Machine> amnesiacs = new HashSet<>();
   private Class<?> lostToKeeper = Void.class;
 
   SnapshotsTest() {
+    scene.cluster.limitHistory(2000, 1 << 24);
     scene.cluster.network().cut(reader.workstation.site(), keeper.id(), Network.Cut.STALLS);
     scene.cluster.addTap(
         new Tap() {
           @Override
           public boolean passes(int from, int to, PeerMessage message) {
+            if (message instanceof PeerMessage.Read read
+                && read.query() instanceof PeerMessage.Past
+                && amnesiacs.contains(scene.cluster.machine(from))) {
+              return false; // It would fetch its history again.
+            }
             return !(to == keeper.id() && lostToKeeper.isInstance(message))
                 || (message instanceof PeerMessage.Pins && from != gateway.id());
           }
@@ -135,8 +145,10 @@ class SnapshotsTest {
 
   private void loseOldVersionsOn(Machine... machines) {
     age(3);
+    Arrays.stream(machines).forEach(amnesiacs::add);
     for (Machine machine : machines) {
       machine.crash();
+      machine.disk().loseHistory();
       machine.start();
       awaitReadiness();
     }

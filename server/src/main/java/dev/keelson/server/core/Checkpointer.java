@@ -65,7 +65,7 @@ final class Checkpointer {
         .host()
         .checkpoint(
             new Checkpoint(
-                () -> NodeImage.CODEC.encode(new NodeImage(log.get(), cut.image())),
+                () -> new NodeImage(log.get(), cut.image()).encodeWith(cut.history().get()),
                 cut.dropped(),
                 cut.contents()),
             stored -> {

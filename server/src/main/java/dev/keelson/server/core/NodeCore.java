@@ -15,6 +15,7 @@ import dev.keelson.server.outliers.Outliers;
 import dev.keelson.server.replication.QuorumRead;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.sequencer.Sequencer;
+import dev.keelson.server.shard.HistoryImage;
 import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.shard.Shards;
 import dev.keelson.server.shard.ShardsImage;
@@ -83,8 +84,11 @@ public final class NodeCore implements NodeLogic {
           }
         });
     ShardsImage shardsImage = ShardsImage.EMPTY;
+    HistoryImage history = HistoryImage.EMPTY;
     if (recovered.state() != null) {
-      NodeImage image = NodeImage.CODEC.decode(recovered.state());
+      NodeImage.WithHistory state = NodeImage.decode(recovered.state());
+      NodeImage image = state.node();
+      history = state.history();
       raft.replay(new WalRecord.Snapshot(image.log()));
       shardsImage = image.shards();
     }
@@ -94,7 +98,7 @@ public final class NodeCore implements NodeLogic {
       stages.replay(record, staged::add);
     }
 
-    shards = new Shards(context, feed, reader, recovered.objects(), shardsImage, staged);
+    shards = new Shards(context, feed, reader, recovered.objects(), shardsImage, history, staged);
     rescue = shards::rescue;
     gateways = new Gateways(context, raft, quorumRead, feed, shards, this::status);
     checkpointer = new Checkpointer(context, raft, shards);

@@ -44,7 +44,7 @@ final class Survivor {
 
   /** Returns null for a node that never received the database. */
   static @Nullable Survivor read(Recovered disk) {
-    NodeImage image = disk.state() == null ? null : NodeImage.CODEC.decode(disk.state());
+    NodeImage image = disk.state() == null ? null : NodeImage.decode(disk.state()).node();
     LogSnapshot base = image == null ? null : image.log();
     List<LogEntry> tail = new ArrayList<>();
     List<Staged> staged = new ArrayList<>();

@@ -7,8 +7,8 @@ import dev.keelson.protocol.Limits;
  *
  * @param checkpointBytes applied or logged bytes that start a checkpoint
  * @param checkpointMicros the longest time between checkpoints while anything changes
- * @param historyBytes the memory for old versions; with pinned ones, up to twice that
- * @param historyMicros how long old versions are kept unless pinned
+ * @param historyBytes the memory for recent versions, which the history also has on disk
+ * @param historyMicros how long they stay in memory after their checkpoint
  * @param rememberedChanges how many changed ids the gateway remembers, a power of two
  * @param retainedLogBytes how much of the sequencer's log is kept for nodes that lag
  * @param stagedBytes the most that waits for a decision on this node
@@ -50,8 +50,8 @@ public record Tuning(
     return new Tuning(
         Math.min(256L << 20, heapBytes / 24),
         30_000_000,
-        heapBytes / 6,
-        300_000_000,
+        heapBytes / 12,
+        5_000_000,
         (int) Long.highestOneBit(Math.min(1 << 23, heapBytes / 512)),
         Math.min(32L << 20, heapBytes / 64),
         Math.max(leastStagedBytes(heapBytes), heapBytes / 12),

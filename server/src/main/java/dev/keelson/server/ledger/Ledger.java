@@ -195,7 +195,7 @@ public final class Ledger {
   public void apply(Command command) {
     switch (command) {
       case Command.Commit commit -> clients.settle(commit.id(), ++commitNumber);
-      case Command.Writes _ -> {}
+      case Command.Writes _, Command.Timestamp _, Command.Message _ -> {}
       case Command.Fence fence -> clients.settle(fence.id(), 0);
       case Command.Register register -> clients.register(register.client(), register.name());
       case Command.Epoch opened -> {

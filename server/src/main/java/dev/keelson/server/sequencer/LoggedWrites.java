@@ -86,6 +86,9 @@ final class LoggedWrites {
       tip.log(new Command.Writes(request.unstaged(), kept));
     }
     tip.log(request.commit());
+    if (!request.message().isEmpty()) {
+      tip.log(new Command.Message(request.commit().stageKey(), request.message()));
+    }
     Reply.Committed committed = new Reply.Committed(tip.ledger().commitNumber());
     if (kept) {
       long bytesPerSecond = context.tuning().retainedLogBytes() / SECONDS_OF_KEPT_WRITES + 1;

@@ -169,7 +169,9 @@ final class Placer {
   private void advanceMove(int shard) {
     Placement now = placement(shard);
     if (now.joining() == 0) {
-      if (now.leaving() != 0 && checkpointedByMajority(shard) >= now.changedAt()) {
+      if (now.leaving() != 0
+          && checkpointedByMajority(shard) >= now.changedAt()
+          && !awaitsHistory(shard)) {
         place(shard, new Placement(now.version(), now.replicas(), 0, 0, now.changedAt()));
       }
     } else if (isDraining(now.joining()) || silenceOf(now.joining()) > ABANDON_MOVE_MICROS) {
@@ -181,6 +183,13 @@ final class Placer {
           shard,
           new Placement(now.version() + 1, replicas, 0, now.leaving(), ledger.commitNumber()));
     }
+  }
+
+  /** Otherwise a few moves in a row could lose the history. Mending a lost replica comes first. */
+  private boolean awaitsHistory(int shard) {
+    return reports(shard).anyMatch(ReplicaReport::fetchingHistory)
+        && placement(shard).replicas().stream()
+            .noneMatch(node -> silenceOf(node) > FRESH_REPORT_MICROS);
   }
 
   /** Starts one move, to a node that is not copying already. Returns whether any is called for. */

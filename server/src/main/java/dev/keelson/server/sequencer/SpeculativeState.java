@@ -157,6 +157,9 @@ final class SpeculativeState {
   }
 
   private void propose() {
+    if (commands.stream().anyMatch(Command.Commit.class::isInstance)) {
+      commands.add(new Command.Timestamp(context.host().wallMillis()));
+    }
     if (open) {
       raft.propose(term, Batch.CODEC.encode(new Batch(ledger.timeMillis(), commands)));
     }

@@ -1,6 +1,7 @@
 package dev.keelson.server.shard;
 
 import java.util.ArrayDeque;
+import java.util.stream.LongStream;
 
 /**
  * The ranges of commit numbers at which a replica cannot be read, because it missed versions that
@@ -13,9 +14,12 @@ final class Gaps {
 
   private final ArrayDeque<Gap> ascending = new ArrayDeque<>();
 
-  /** Adds the numbers from one up to, but without, another. */
+  /**
+   * Adds the numbers from one up to, but without, another. If the two are equal, that number can be
+   * read, but what its commit did is not known.
+   */
   void add(long from, long until) {
-    if (from >= until) {
+    if (from > until || until == 0) {
       return;
     }
     while (!ascending.isEmpty() && ascending.getLast().until >= from) {
@@ -28,6 +32,11 @@ final class Gaps {
       long first = ascending.removeFirst().from;
       ascending.addFirst(new Gap(first, ascending.removeFirst().until));
     }
+  }
+
+  /** The start and the end of each gap. */
+  long[] toArray() {
+    return ascending.stream().flatMapToLong(gap -> LongStream.of(gap.from, gap.until)).toArray();
   }
 
   boolean contains(long number) {

@@ -1,64 +1,46 @@
 package dev.keelson.server.shard;
 
+import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.StoredObjects;
-import dev.keelson.server.host.Tuning;
+import dev.keelson.server.shard.HistoryImage.PatchImage;
+import dev.keelson.server.shard.HistoryImage.ShardImage;
+import dev.keelson.server.shard.HistoryImage.SpanImage;
+import dev.keelson.server.shard.ShardHistory.Patch;
+import dev.keelson.server.shard.past.HistoryFile;
+import dev.keelson.server.shard.past.HistoryFileWriter;
+import dev.keelson.server.shard.past.PastObjects;
+import dev.keelson.server.shard.past.RefCount;
 import dev.keelson.server.support.Context;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's versions. The store holds one version of each object, as of the last checkpoint. The
- * rest are in a series of generations, each of which keeps the picture of the store that it began
- * from. A snapshot is thus read from one generation and its picture, and old versions are collected
- * by dropping whole generations: nothing is ever deleted from the store, and keeping an old
- * snapshot costs one generation however much is written after it.
+ * rest are in a series of {@link Span}s, each a picture of the store and what was applied after it.
+ * A snapshot is read from one span, so old versions are collected by dropping whole spans, which
+ * {@link Retention} does. What the node missed, {@link Backfill} fetches as patches.
  */
 final class History {
-  /** A generation, and by shard the commit numbers that can be read from it. */
-  static final class Span {
-    private final Generation generation;
-    private final Int2LongOpenHashMap from = new Int2LongOpenHashMap();
-    private final Int2LongOpenHashMap through = new Int2LongOpenHashMap();
-
-    /** Null while the checkpoint that makes it is being written. */
-    private @Nullable StoredObjects stored;
-
-    private long closedMicros = Long.MAX_VALUE;
-    private int readers;
-    private boolean dropped;
-
-    private Span(Generation generation) {
-      this.generation = generation;
-      from.defaultReturnValue(Long.MAX_VALUE);
-      through.defaultReturnValue(Long.MAX_VALUE);
-    }
-
-    private boolean covers(int shard, long number) {
-      return from.get(shard) <= number && number <= through.get(shard);
-    }
-
-    private void releaseIfUnused() {
-      if (dropped && readers == 0) {
-        Objects.requireNonNull(stored).release();
-      }
-    }
-  }
-
   /** What a snapshot is read from. It stays readable until it is closed. */
   static final class Picture {
-    private final Span oldest;
     private final List<Generation> newestFirst;
+    private final StoredObjects stored;
+    private final List<RefCount> held;
 
-    private Picture(Span oldest, List<Generation> newestFirst) {
-      this.oldest = oldest;
+    private Picture(List<Generation> newestFirst, StoredObjects stored, List<RefCount> held) {
       this.newestFirst = newestFirst;
-      oldest.readers++;
+      this.stored = stored;
+      this.held = held;
+      held.forEach(RefCount::retain);
     }
 
     PageSource page(long page) {
@@ -66,11 +48,11 @@ final class History {
       for (Generation generation : newestFirst) {
         chains.add(generation.chain(page));
       }
-      return new PageSource(page, chains, stored());
+      return new PageSource(page, chains, stored);
     }
 
     StoredObjects stored() {
-      return Objects.requireNonNull(oldest.stored);
+      return stored;
     }
 
     /** The first pages of a range that have versions in memory, in order. */
@@ -85,41 +67,151 @@ final class History {
     }
 
     void close() {
-      oldest.readers--;
-      oldest.releaseIfUnused();
+      held.forEach(RefCount::release);
     }
   }
 
+  /** A generation that has ended, on its way through a checkpoint. */
+  final class Cut {
+    final Generation generation;
+    private final Span span;
+    private final long name = context.randomId();
+    private final HistoryImage before;
+    private final SpanImage spanImage;
+    private final List<Integer> kept;
+    private final List<HistoryFile> needless = List.copyOf(replaced);
+    private volatile @Nullable List<HistoryFile.Image> written;
+
+    private Cut(Span span, Collection<Integer> kept) {
+      this.span = span;
+      this.kept = List.copyOf(kept);
+      generation = Objects.requireNonNull(span.generation);
+      spanImage = span.image();
+      before =
+          new HistoryImage(
+              current.first,
+              span.closedMillis,
+              span.through.get(CommitLog.SHARD),
+              spans.stream().filter(each -> each.saved).map(Span::image).toList(),
+              shards.values().stream().map(ShardHistory::image).toList());
+    }
+
+    /** Writes the generation's file, if there is room, and returns what to record. Any thread. */
+    HistoryImage save() {
+      List<HistoryFile.Image> files = List.of();
+      if (generation.pages() > 0) {
+        HistoryFile.Image file =
+            HistoryFileWriter.write(
+                store, name, visitor -> generation.forEachVersion(kept::contains, visitor));
+        if (file == null) {
+          return before;
+        }
+        files = List.of(file);
+      }
+      written = files;
+      return before.with(spanImage.with(files));
+    }
+
+    /** The checkpoint is stored, and this is the picture that it left. */
+    void onStored(StoredObjects picture) {
+      if (written instanceof List<HistoryFile.Image> files) {
+        span.files.addAll(open(files));
+        span.saved = true;
+      }
+      setPicture(picture);
+      needless.forEach(file -> file.references().release());
+      replaced.removeAll(needless);
+    }
+  }
+
+  /** Oldest first. The last is {@link #current}. */
+  final List<Span> spans = new ArrayList<>();
+
+  /** Files that were merged into another. The last checkpoint may still list them. */
+  final List<HistoryFile> replaced = new ArrayList<>();
+
   private final Context context;
-  private final List<Span> spans = new ArrayList<>();
+  private final HistoryStore store;
+  private final Map<Integer, ShardHistory> shards = new TreeMap<>();
   private final ChunkSupply chunks;
   private Span current;
+  private Generation generation;
 
-  History(Context context, StoredObjects stored) {
+  History(Context context, StoredObjects stored, HistoryImage image) {
     this.context = context;
+    store = context.host().history();
     chunks = new ChunkSupply(context.host());
-    current = new Span(new Generation(0, chunks));
-    current.stored = stored;
-    spans.add(current);
+    recover(image);
+    generation = new Generation(0, chunks);
+    current = begin(image.generation(), image.cutMillis(), generation);
+    setPicture(stored);
   }
 
   /** The size of what the next checkpoint would store. */
   long unsavedBytes() {
-    return current.generation.bytes();
+    return generation.bytes();
   }
 
-  long bytes() {
-    return spans.stream().mapToLong(span -> span.generation.bytes()).sum();
+  long memoryBytes() {
+    return spans.stream().mapToLong(Span::memoryBytes).sum();
+  }
+
+  long fileBytes() {
+    return spans.stream().mapToLong(Span::fileBytes).sum()
+        + patches().mapToLong(Patch::bytes).sum();
+  }
+
+  /** About when the oldest part begins. */
+  long sinceMillis() {
+    return patches()
+        .mapToLong(patch -> patch.stretch().openedMillis())
+        .reduce(spans.getFirst().openedMillis, Math::min);
   }
 
   void add(long id, long number, boolean deleted, byte[] value) {
-    current.generation.add(id, number, deleted, value);
+    generation.add(id, number, deleted, value);
   }
 
-  /** Declares the shard whole from this number on, and unreadable before it. */
-  void startShard(int shard, long number) {
-    spans.forEach(span -> span.from.remove(shard));
-    current.from.put(shard, number);
+  Generation generation() {
+    return generation;
+  }
+
+  Collection<ShardHistory> shards() {
+    return shards.values();
+  }
+
+  ShardHistory shard(int shard) {
+    return Objects.requireNonNull(shards.get(shard));
+  }
+
+  Stream<Patch> patches() {
+    return shards.values().stream().flatMap(shard -> shard.patches.stream());
+  }
+
+  /**
+   * Goes on with a shard that has applied this far. If the last checkpoint did not have it, it has
+   * no past.
+   *
+   * @param readableFrom where its gaps end, if no more is known of them
+   */
+  void startShard(int shard, long applied, long readableFrom) {
+    if (shards.putIfAbsent(shard, new ShardHistory(shard)) == null) {
+      addGap(shard, 0, readableFrom);
+    }
+    current.from.put(shard, applied);
+  }
+
+  void dropShard(int shard) {
+    Objects.requireNonNull(shards.remove(shard)).patches.forEach(Patch::release);
+    for (Span span : spans) {
+      span.from.remove(shard);
+      span.through.remove(shard);
+    }
+  }
+
+  /** The shard lacks versions from one number up to, but without, another. */
+  void addGap(int shard, long from, long until) {
+    shard(shard).gaps.add(from, until);
   }
 
   /** A copy has ended. Earlier generations lack part of it, so they end where it was last whole. */
@@ -129,90 +221,162 @@ final class History {
     }
   }
 
+  /** Every picture so far may hold a damaged block, which the store cannot drop while they last. */
+  void onRepaired() {
+    spans.forEach(span -> span.pictureIsDamaged = true);
+  }
+
+  /** Whether no write is missing that a snapshot at this number could read. */
+  boolean isWholeAt(int shard, long number) {
+    ShardHistory history = shard(shard);
+    return !history.gaps.contains(number) || !history.patchesFrom(number).isEmpty();
+  }
+
   /** The picture for a number that the shard has applied, or null if that is no longer kept. */
   @Nullable Picture at(int shard, long number) {
-    for (int i = spans.size() - 1; i >= 0; i--) {
-      if (spans.get(i).covers(shard, number)) {
-        return picture(i);
-      }
+    int index = indexOf(shard, number);
+    return index >= 0
+            && spans.get(index).generation != null
+            && shard(shard).patchesFrom(number).isEmpty()
+        ? inMemory(index)
+        : onDisk(shard, number);
+  }
+
+  /** The same, made of {@link PastObjects} alone, or null if the files do not have it. */
+  @Nullable Picture onDisk(int shard, long number) {
+    List<Patch> patches = shard(shard).patchesFrom(number);
+    long end = patches.isEmpty() ? number : patches.getLast().stretch().through();
+    int index = indexOnDisk(shard, end);
+    if (index < 0 || (end != number && shard(shard).gaps.contains(end))) {
+      return null;
     }
-    return null;
+    Span span = spans.get(index);
+    Span later = span.saved ? spans.get(index + 1) : span;
+    List<HistoryFile> files = new ArrayList<>();
+    patches.forEach(patch -> files.addAll(patch.files()));
+    files.addAll(span.files.reversed());
+    List<RefCount> held = new ArrayList<>(List.of(span.pictureReferences, later.pictureReferences));
+    files.forEach(file -> held.add(file.references()));
+    return new Picture(
+        List.of(), new PastObjects(number, later.picture(), files, span.picture()), held);
   }
 
   /** The picture with every object's newest version. */
   Picture newest() {
-    return picture(spans.size() - 1);
+    return inMemory(spans.size() - 1);
   }
 
-  /** Ends the current generation at these numbers, by shard, and returns it to be stored. */
-  Generation cut(Map<Integer, Long> applied) {
+  /** The newest span that covers a number, or -1. */
+  int indexOf(int shard, long number) {
+    int index = spans.size() - 1;
+    while (index >= 0 && !spans.get(index).covers(shard, number)) {
+      index--;
+    }
+    return index;
+  }
+
+  /** The same, among those that are saved or whose picture alone shows that number. */
+  int indexOnDisk(int shard, long number) {
+    for (int index = spans.size() - 1; index >= 0; index--) {
+      Span span = spans.get(index);
+      if (span.covers(shard, number)
+          && (span.saved || (span.hasPicture() && span.from.get(shard) == number))) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  /** The files that may have versions of these ids after one number and up to another. */
+  List<HistoryFile> files(int shard, long fromId, long toId, long after, long through) {
+    return Stream.concat(
+            spans.stream().flatMap(span -> span.files.stream()),
+            shard(shard).patches.stream().flatMap(patch -> patch.files().stream()))
+        .filter(file -> file.mayHold(fromId, toId, after, through))
+        .toList();
+  }
+
+  /** Ends the current generation at these numbers, by shard. */
+  Cut cut(Map<Integer, Long> applied) {
     Span closed = current;
-    closed.closedMicros = context.now();
-    closed.through.defaultReturnValue(-1);
+    closed.close(context.host().wallMillis(), context.now());
     closed.through.putAll(applied);
-    current = new Span(new Generation(closed.generation.pages(), chunks));
+    generation = new Generation(generation.pages(), chunks);
+    current = begin(closed.last + 1, closed.closedMillis, generation);
     current.from.putAll(applied);
-    spans.add(current);
-    return closed.generation;
+    return new Cut(closed, applied.keySet());
   }
 
-  void onStored(StoredObjects stored) {
-    current.stored = stored;
+  List<HistoryFile> open(List<HistoryFile.Image> files) {
+    return files.stream().map(file -> new HistoryFile(store, file)).toList();
   }
 
-  /**
-   * Drops generations past the caps on time and bytes, oldest first. Pinned ones are spared as far
-   * as there is room, in the order of the pins, and the rest of them go like any other.
-   *
-   * @param mostMicros lowers the cap on time
-   */
-  void collect(List<Long> pins, long mostMicros) {
-    Tuning tuning = context.tuning();
-    List<Span> unpinned =
-        new ArrayList<>(spans.subList(0, spans.size() - (current.stored == null ? 2 : 1)));
-    long pinnedBytes = 0;
-    for (long pin : pins) {
-      for (Iterator<Span> each = unpinned.iterator(); each.hasNext(); ) {
-        Span span = each.next();
-        long withIt = pinnedBytes + span.generation.bytes();
-        if ((pinnedBytes == 0 || withIt <= tuning.historyBytes() * 3 / 2) && serves(span, pin)) {
-          pinnedBytes = withIt;
-          each.remove();
+  private Span begin(long number, long millis, Generation generation) {
+    Span span = new Span(number, millis == 0 ? context.host().wallMillis() : millis);
+    span.generation = generation;
+    spans.add(span);
+    return span;
+  }
+
+  private void setPicture(StoredObjects picture) {
+    current.setPicture(picture);
+    store.keep(current.first, picture);
+  }
+
+  private Picture inMemory(int index) {
+    Span span = spans.get(index);
+    Generation own = Objects.requireNonNull(span.generation);
+    if (span.hasPicture()) {
+      return new Picture(List.of(own), span.picture(), List.of(span.pictureReferences));
+    }
+    Span before = spans.get(index - 1);
+    return new Picture(
+        List.of(own, Objects.requireNonNull(before.generation)),
+        before.picture(),
+        List.of(before.pictureReferences));
+  }
+
+  /** What was dropped or absorbed after the checkpoint is listed in it, and is no longer there. */
+  private void recover(HistoryImage image) {
+    HistoryStore.Found found = store.recover();
+    Set<Long> files = new TreeSet<>(found.files());
+    Map<Long, StoredObjects> pictures = new TreeMap<>(found.pictures());
+    for (SpanImage listed : image.spans()) {
+      if (take(listed.files(), files)) {
+        Span span = Span.of(listed, open(listed.files()));
+        if (pictures.remove(span.first) instanceof StoredObjects picture) {
+          span.setPicture(picture);
+          spans.add(span);
+        } else if (!spans.isEmpty() && spans.getLast().isFollowedBy(span)) {
+          spans.getLast().absorb(span);
+        } else {
+          span.release();
         }
       }
     }
-    long excessBytes =
-        bytes() - Math.min(pinnedBytes + tuning.historyBytes(), 2 * tuning.historyBytes());
-    for (Span span : unpinned) {
-      if (excessBytes > 0
-          || context.now() - span.closedMicros > Math.min(mostMicros, tuning.historyMicros())) {
-        excessBytes -= drop(span);
+    for (ShardImage listed : image.shards()) {
+      ShardHistory shard = new ShardHistory(listed.shard());
+      shard.forgotten = listed.forgotten();
+      for (int i = 0; i < listed.gaps().length; i += 2) {
+        shard.gaps.add(listed.gaps()[i], listed.gaps()[i + 1]);
       }
+      for (PatchImage patch : listed.patches()) {
+        if (take(patch.files(), files)) {
+          shard.add(new Patch(patch.stretch(), open(patch.files())));
+        }
+      }
+      shards.put(listed.shard(), shard);
     }
+    files.forEach(store::delete);
+    pictures.values().forEach(StoredObjects::release);
   }
 
-  /** Whether the snapshot is read from this span, for some shard. */
-  private boolean serves(Span span, long snapshot) {
-    Span next = spans.get(spans.indexOf(span) + 1);
-    return span.from
-        .keySet()
-        .intStream()
-        .anyMatch(shard -> span.covers(shard, snapshot) && !next.covers(shard, snapshot));
-  }
-
-  private long drop(Span span) {
-    spans.remove(span);
-    span.dropped = true;
-    span.releaseIfUnused();
-    return span.generation.bytes();
-  }
-
-  private Picture picture(int index) {
-    Span span = spans.get(index);
-    if (span.stored != null) {
-      return new Picture(span, List.of(span.generation));
+  private static boolean take(List<HistoryFile.Image> wanted, Set<Long> found) {
+    List<Long> names = wanted.stream().map(HistoryFile.Image::name).toList();
+    boolean whole = found.containsAll(names);
+    if (whole) {
+      names.forEach(found::remove);
     }
-    Span before = spans.get(index - 1);
-    return new Picture(before, List.of(span.generation, before.generation));
+    return whole;
   }
 }

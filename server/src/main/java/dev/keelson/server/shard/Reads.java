@@ -7,8 +7,10 @@ import dev.keelson.protocol.Version;
 import dev.keelson.server.flow.Credits;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.shard.past.DamagedHistoryException;
 import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Counter;
+import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Exactly;
 import dev.keelson.server.wire.PeerMessage.PagesAt;
 import dev.keelson.server.wire.PeerMessage.RangeAt;
@@ -95,6 +97,7 @@ final class Reads {
           case PagesAt pages -> pages.snapshot();
           case RangeAt range -> range.snapshot();
           case Exactly versions -> versions.numbers()[0];
+          case PeerMessage.Past past -> past.needed();
         };
     if (replica == null || read.identity() != feed.identity() || !(exact || replica.isReady())) {
       decline(request, Status.NOT_READY);
@@ -263,7 +266,7 @@ final class Reads {
   private static ReadResult unlessDamaged(Waiting request, Supplier<ReadResult> work) {
     try {
       return work.get();
-    } catch (DamagedBlockException e) {
+    } catch (DamagedBlockException | DamagedHistoryException e) {
       return new ReadResult(request.read.call(), Status.NOT_READY, List.of(), 0);
     }
   }

@@ -77,7 +77,6 @@ final class Replica {
   private final Staging staging;
   private final ShardReader peers;
   private final ArrayDeque<Pending> queue = new ArrayDeque<>();
-  private final Gaps gaps = new Gaps();
   private long queuedIds;
   private State state = State.CATCHING_UP;
 
@@ -86,7 +85,7 @@ final class Replica {
 
   private long copyFromId;
 
-  /** The end of the last gap that a repair left. A restart keeps only this of the gaps. */
+  /** The end of the last gap that a repair left. */
   private long readableFrom;
 
   private long catchUpTo = Long.MAX_VALUE;
@@ -114,9 +113,8 @@ final class Replica {
     this.peers = peers;
     this.copySince = image.wholeThrough() == image.applied() ? WHOLE : image.wholeThrough();
     this.readableFrom = image.readableFrom();
-    gaps.add(0, readableFrom);
     this.checkpointed = image.wholeThrough();
-    history.startShard(shard, image.applied());
+    history.startShard(shard, image.applied(), readableFrom);
     resumeAfter(image.applied());
   }
 
@@ -134,7 +132,7 @@ final class Replica {
 
   /** Whether it has applied every write that a snapshot at this number could read. */
   boolean isWholeAt(long number) {
-    return !gaps.contains(number);
+    return history.isWholeAt(shard, number);
   }
 
   /** The number up to which a checkpoint holds the whole shard. */
@@ -194,8 +192,9 @@ final class Replica {
     }
   }
 
-  /** Voids the calls in flight. */
+  /** Voids the calls in flight, and gives up its history. */
   void drop() {
+    history.dropShard(shard);
     restarts++;
   }
 
@@ -290,7 +289,7 @@ final class Replica {
       copyFromId = result.nextId();
       if (copyFromId == 0) {
         history.onCopied(shard, copySince);
-        gaps.add(copySince + 1, applied());
+        history.addGap(shard, copySince + 1, applied());
         copySince = WHOLE;
         borrowed = true;
         state = State.CATCHING_UP;
@@ -361,7 +360,7 @@ final class Replica {
     borrowed = true;
     if (version.kind() == Version.Kind.WITHHELD) {
       readableFrom = Math.max(readableFrom, version.number());
-      gaps.add(applied() + 1, version.number());
+      history.addGap(shard, applied() + 1, version.number());
     } else {
       history.add(
           version.id(), version.number(), version.kind() == Version.Kind.DELETED, version.bytes());

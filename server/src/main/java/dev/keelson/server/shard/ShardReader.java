@@ -74,6 +74,11 @@ public final class ShardReader {
     start(shard, query, UNCREDITED_VALUE_BYTES, true, then);
   }
 
+  /** Asks about the history. An answer holds about a megabyte at most. */
+  public void read(int shard, PeerMessage.Past query, Consumer<ReadResult> then) {
+    start(shard, query, PeerMessage.Read.ANY_SIZE, true, then);
+  }
+
   void readFromOthers(int shard, Query query, Consumer<ReadResult> then) {
     start(shard, query, PeerMessage.Read.ANY_SIZE, false, then);
   }
@@ -99,12 +104,7 @@ public final class ShardReader {
 
   private void start(
       int shard, Query query, long creditBytes, boolean includingSelf, Consumer<ReadResult> then) {
-    Topology.Placement placement = feed.ledger().topology().shards().get(shard);
-    List<Integer> nodes = new ArrayList<>(placement.replicas());
-    Collections.rotate(nodes, rotation++);
-    if (placement.leaving() != 0 && !nodes.contains(placement.leaving())) {
-      nodes.add(placement.leaving());
-    }
+    List<Integer> nodes = holders(shard);
     nodes.removeIf(node -> !includingSelf && node == context.node());
     long now = context.now();
     nodes.sort(Comparator.comparingInt(node -> rank(node, now)));
@@ -120,6 +120,18 @@ public final class ShardReader {
     return node == context.node() ? 0 : now < suspectedUntil.get(node) ? 2 : 1;
   }
 
+  private List<Integer> holders(int shard) {
+    Topology.Placement placement =
+        shard == CommitLog.SHARD ? null : feed.ledger().topology().shards().get(shard);
+    List<Integer> nodes =
+        new ArrayList<>(placement == null ? feed.members() : placement.replicas());
+    Collections.rotate(nodes, rotation++);
+    if (placement != null && placement.leaving() != 0 && !nodes.contains(placement.leaving())) {
+      nodes.add(placement.leaving());
+    }
+    return nodes;
+  }
+
   private static long likelyBytes(Query query, long creditBytes) {
     if (query instanceof PeerMessage.PagesAt && Limits.isBulk(creditBytes)) {
       return creditBytes;
@@ -129,7 +141,8 @@ public final class ShardReader {
           case PeerMessage.PagesAt pages ->
               pages.queries().stream().mapToLong(page -> Long.bitCount(page.mask())).sum();
           case PeerMessage.Exactly versions -> versions.ids().length;
-          case PeerMessage.RangeAt _ -> 2048;
+          case PeerMessage.RangeAt _, PeerMessage.VersionsIn _ -> 2048;
+          case PeerMessage.Past _ -> 64;
         };
     return 512 * objects;
   }

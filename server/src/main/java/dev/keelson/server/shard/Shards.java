@@ -13,6 +13,7 @@ import dev.keelson.server.shard.ShardsImage.ReplicaImage;
 import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
+import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.ReplicaReport;
 import dev.keelson.server.wire.PeerMessage.StageResult;
@@ -31,6 +32,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,12 +49,14 @@ public final class Shards implements LedgerView.Listener {
   /** Deleted data leaves a full disk this soon: after a checkpoint, once no history shows it. */
   private static final long FULL_DISK_CHECKPOINT_MICROS = 1_000_000;
 
-  /** Long enough for the pin of a snapshot that is in use to arrive. */
-  private static final long FULL_DISK_HISTORY_MICROS = 5_000_000;
-
-  /** What to store, and what to tell the shards once it is stored. */
+  /**
+   * What to store, and what to tell the shards once it is stored.
+   *
+   * @param history writes the history's new file, and so waits for the disk
+   */
   public record Cut(
       ShardsImage image,
+      Supplier<HistoryImage> history,
       List<Integer> dropped,
       Checkpoint.Contents contents,
       Consumer<StoredObjects> onStored) {}
@@ -61,6 +65,11 @@ public final class Shards implements LedgerView.Listener {
   private final Feed feed;
   private final ShardReader peers;
   private final History history;
+  private final CommitLog commitLog;
+  private final Retention retention;
+  private final FileMerger merger;
+  private final Backfill backfill;
+  private final HistoryReads historyReads;
   private final Staging staging;
   private final StageCredits credits;
   private final Reads reads;
@@ -79,6 +88,7 @@ public final class Shards implements LedgerView.Listener {
   private LocalReplicas lent = LocalReplicas.NONE;
   private boolean hasSeenPresent;
   private long cutMicros;
+  private long commitLogCheckpointed;
 
   /** Picks up from a checkpoint and the writes staged after it. The feed must be restored. */
   public Shards(
@@ -87,11 +97,18 @@ public final class Shards implements LedgerView.Listener {
       ShardReader peers,
       StoredObjects stored,
       ShardsImage image,
+      HistoryImage past,
       List<Staged> staged) {
     this.context = context;
     this.feed = feed;
     this.peers = peers;
-    this.history = new History(context, stored);
+    this.history = new History(context, stored, past);
+    this.commitLog = new CommitLog(feed, history, past.commitNumber());
+    this.commitLogCheckpointed = past.commitNumber();
+    this.retention = new Retention(context, history);
+    this.merger = new FileMerger(context, history);
+    this.backfill = new Backfill(context, history, retention, peers, this::checkpointed);
+    this.historyReads = new HistoryReads(context, feed, history, this::applied);
     this.staging = new Staging(context);
     this.credits = new StageCredits(context, staging::dropPieces);
     this.reads = new Reads(context, feed, history, shard -> replicas.get(shard));
@@ -148,6 +165,7 @@ public final class Shards implements LedgerView.Listener {
 
   @Override
   public void onDecision(Decision decision) {
+    commitLog.onDecision(decision);
     for (int shard : decision.shards()) {
       if (replicas.get(shard) instanceof Replica replica) {
         replica.onDecision(decision);
@@ -156,7 +174,13 @@ public final class Shards implements LedgerView.Listener {
   }
 
   @Override
+  public void onBatch(Batch batch) {
+    commitLog.onBatch(batch);
+  }
+
+  @Override
   public void onGap(long lastNumber) {
+    commitLog.onGap();
     replicas.values().forEach(replica -> replica.onGap(lastNumber));
   }
 
@@ -185,6 +209,8 @@ public final class Shards implements LedgerView.Listener {
         }
       }
       case PeerMessage.Pins wanted -> pin(wanted);
+      case PeerMessage.Read read when read.query() instanceof PeerMessage.Past past ->
+          historyReads.onRead(from, read, past);
       case PeerMessage.Read read -> reads.onRead(from, read);
     }
   }
@@ -219,9 +245,11 @@ public final class Shards implements LedgerView.Listener {
     if (collecting.isDue(context.now())) {
       pins.values().removeIf(lapse -> lapse < context.now());
       credits.tick();
-      history.collect(
-          pinsByPriority(),
-          context.host().diskIsFull() ? FULL_DISK_HISTORY_MICROS : Long.MAX_VALUE);
+      retention.collect(pinsByPriority());
+      merger.tick();
+      if (hasSeenPresent) {
+        backfill.tick();
+      }
       if (hasRoom(2)) {
         repairs.tick();
       }
@@ -249,7 +277,7 @@ public final class Shards implements LedgerView.Listener {
 
   /** Whether something waits for a checkpoint. */
   public boolean needsCheckpoint() {
-    if (!leaving.isEmpty() || !abandoned.isEmpty()) {
+    if (!leaving.isEmpty() || !abandoned.isEmpty() || backfill.needsCheckpoint()) {
       return true;
     } else if (history.unsavedBytes() > 0
         && context.now() - cutMicros > FULL_DISK_CHECKPOINT_MICROS
@@ -280,7 +308,11 @@ public final class Shards implements LedgerView.Listener {
     List<Runnable> afterwards = replicas.values().stream().map(Replica::afterCheckpoint).toList();
     Map<Integer, Long> applied =
         images.stream().collect(Collectors.toMap(ReplicaImage::shard, ReplicaImage::applied));
-    Generation generation = history.cut(applied);
+    Map<Integer, Long> withLog = new TreeMap<>(applied);
+    long commitNumber = commitLog.applied();
+    withLog.put(CommitLog.SHARD, commitNumber);
+    History.Cut cut = history.cut(withLog);
+    Runnable patchesSaved = backfill.afterCheckpoint();
     // Objects go only once a stored checkpoint no longer claims them.
     List<Integer> dropped = List.copyOf(abandoned);
     abandoned.clear();
@@ -288,10 +320,13 @@ public final class Shards implements LedgerView.Listener {
     leaving.clear();
     return new Cut(
         new ShardsImage(images, List.copyOf(abandoned)),
+        cut::save,
         dropped,
-        visitor -> generation.forEachNewest(applied::containsKey, visitor),
+        visitor -> cut.generation.forEachNewest(applied::containsKey, visitor),
         stored -> {
-          history.onStored(stored);
+          cut.onStored(stored);
+          commitLogCheckpointed = commitNumber;
+          patchesSaved.run();
           afterwards.forEach(Runnable::run);
         });
   }
@@ -309,7 +344,8 @@ public final class Shards implements LedgerView.Listener {
                     replica.shard(),
                     replica.isReady(),
                     replica.checkpointed(),
-                    context.host().storedBytes(replica.shard())))
+                    context.host().storedBytes(replica.shard()),
+                    backfill.isFetching(replica.shard())))
         .toList();
   }
 
@@ -336,11 +372,38 @@ public final class Shards implements LedgerView.Listener {
   public List<NodeStatus.Measure> gauges() {
     return List.of(
         new NodeStatus.Measure("staged_bytes", staging.bytes()),
-        new NodeStatus.Measure("history_bytes", history.bytes()),
+        new NodeStatus.Measure("history_bytes", history.memoryBytes()),
+        new NodeStatus.Measure(
+            "history_disk_bytes",
+            history.fileBytes() + context.host().history().budget().pictureBytes()),
+        new NodeStatus.Measure(
+            "history_seconds", (context.host().wallMillis() - history.sinceMillis()) / 1000),
+        new NodeStatus.Measure("history_versions_fetched", backfill.fetchedVersions()),
+        new NodeStatus.Measure(
+            "history_fetching", replicas.keySet().intStream().filter(backfill::isFetching).count()),
         new NodeStatus.Measure("damaged_pages", repairs.waiting()),
         new NodeStatus.Measure("pinned_snapshots", pins.size()),
         new NodeStatus.Measure(
             "unapplied_decisions", replicas.values().stream().mapToLong(Replica::backlog).sum()));
+  }
+
+  /** How far a shard or the commit log can be read, or -1. */
+  private long applied(int shard) {
+    if (shard == CommitLog.SHARD) {
+      return commitLog.applied();
+    }
+    return replicas.get(shard) instanceof Replica replica && replica.isReady()
+        ? replica.applied()
+        : -1;
+  }
+
+  private long checkpointed(int shard) {
+    if (shard == CommitLog.SHARD) {
+      return commitLogCheckpointed;
+    }
+    return replicas.get(shard) instanceof Replica replica && replica.isReady()
+        ? replica.checkpointed()
+        : -1;
   }
 
   private void pin(PeerMessage.Pins wanted) {

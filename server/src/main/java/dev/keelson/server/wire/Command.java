@@ -74,4 +74,12 @@ public sealed interface Command {
 
   @Tag(62)
   record BreakClaim(long claim, String admin) implements Command {}
+
+  /** When the commits of this batch were made, by the leader's clock. */
+  @Tag(40)
+  record Timestamp(long millis) implements Command {}
+
+  /** What its author said of the commit in this batch that has this stage key. */
+  @Tag(41)
+  record Message(long stageKey, String text) implements Command {}
 }

@@ -171,8 +171,38 @@ public sealed interface PeerMessage {
       long reservation,
       long lockingClient,
       long[] locks,
+      String message,
       List<Write> unstaged)
       implements ToSequencer {
+    public Decide(
+        long call,
+        String name,
+        Command.Commit commit,
+        long checkedThrough,
+        ObjectSet reads,
+        ObjectSet blind,
+        long expiryMillis,
+        long placements,
+        long reservation,
+        long lockingClient,
+        long[] locks,
+        List<Write> unstaged) {
+      this(
+          call,
+          name,
+          commit,
+          checkedThrough,
+          reads,
+          blind,
+          expiryMillis,
+          placements,
+          reservation,
+          lockingClient,
+          locks,
+          "",
+          unstaged);
+    }
+
     @Override
     public boolean bulk() {
       return reads.pageCount() > BULK_PAGES;
@@ -214,7 +244,8 @@ public sealed interface PeerMessage {
   record Shed(int toNode, int sessions) implements PeerMessage {}
 
   /** One replica: whether it has caught up, and up to what number it has checkpointed. */
-  record ReplicaReport(int shard, boolean ready, long checkpointed, long bytes) {}
+  record ReplicaReport(
+      int shard, boolean ready, long checkpointed, long bytes, boolean fetchingHistory) {}
 
   /** For a node's shard replicas. Nothing is done for a node of another database. */
   sealed interface ToShards extends PeerMessage {}
@@ -293,6 +324,41 @@ public sealed interface PeerMessage {
    */
   @Tag(3)
   record Exactly(long[] ids, long[] numbers) implements Query {}
+
+  /** Asks about a shard's history, or about the commit log, which every node has. */
+  sealed interface Past extends Query {
+    /** How far the node must have applied. */
+    long needed();
+  }
+
+  /** The records of the next commits, as many as fit. */
+  @Tag(10)
+  record CommitsAfter(long after, int most) implements Past {
+    @Override
+    public long needed() {
+      return after + 1;
+    }
+  }
+
+  /** Where the unbroken history up to a number begins, if that is no later than another. */
+  @Tag(11)
+  record Earliest(long needed, long atMost) implements Past {}
+
+  /** A stretch of history that ends at a number, and is of a size to be fetched as a whole. */
+  @Tag(12)
+  record StretchTo(long needed) implements Past {}
+
+  /**
+   * The versions after one number and up to another, by id and then newest first, from one version
+   * on and as many as fit. Each object's are followed by the version that it had before.
+   */
+  @Tag(13)
+  record VersionsIn(long after, long through, long fromId, long fromNumber) implements Past {
+    @Override
+    public long needed() {
+      return through;
+    }
+  }
 
   /** An answer to a call that this node made. */
   sealed interface Result extends PeerMessage {

@@ -1,140 +1,305 @@
 package dev.keelson.server.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
+import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.host.Tuning;
+import dev.keelson.server.shard.past.DamagedHistoryException;
+import dev.keelson.server.support.Context;
 import dev.keelson.server.support.ManualHost;
-import java.util.ArrayList;
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class HistoryTest {
   private static final long ID = Ids.of(2, 5);
+  private static final long SECOND = 1_000_000;
+  private static final long ROOMY = 1L << 40;
 
   private final ManualHost host = new ManualHost();
-  private final List<Stored> pictures = new ArrayList<>(List.of(new Stored()));
-  private final History history =
-      new History(
-          host.context(new Tuning(1, 1, 1 << 20, 100, 64, 1, 1, 1, 1, 1, 1, 1, 1)),
-          pictures.getFirst());
+  private final Disk disk = new Disk();
+  private final Map<Long, TreeMap<Long, Version>> model = new TreeMap<>();
+  private Context context;
+  private Stored stored = new Stored();
+  private HistoryImage image = HistoryImage.EMPTY;
+  private History history;
+  private Retention retention;
+  private long number;
 
-  @Test
-  void everySnapshotReadsItsOwnVersionAcrossCheckpoints() {
-    writeVersions(1, 12);
-    Generation unsaved = history.cut(Map.of(0, 12L));
-    history.add(ID, 13, true, new byte[0]);
-    assertThat(LongStream.rangeClosed(1, 13).map(snapshot -> read(snapshot).number()))
-        .containsExactlyElementsOf(LongStream.rangeClosed(1, 13).boxed().toList());
-    store(unsaved);
-    assertThat(read(0)).isNull();
-    assertThat(read(7).bytes()).containsExactly(7);
-    assertThat(read(13).kind()).isEqualTo(Version.Kind.DELETED);
+  HistoryTest() {
+    host.history = disk;
+    restart();
   }
 
   @Test
-  void aPinKeepsOnlyItsOwnGenerationAndTheRestAreCollected() {
-    writeVersions(1, 20);
-    host.now += 1000;
-    history.collect(List.of(7L), Long.MAX_VALUE);
-    assertThat(read(7).bytes()).containsExactly(7);
-    assertThat(history.at(0, 2)).isNull();
-    assertThat(history.at(0, 13)).isNull();
-    assertThat(pictures.stream().map(picture -> picture.released))
-        .containsExactly(true, false, true, true, false);
+  void everyCommitReadsAsItWasThroughJoinsMergesAndRestarts() {
+    Random random = new Random(1);
+    for (int round = 0; round < 120; round++) {
+      for (int commits = random.nextInt(12); commits > 0; commits--) {
+        long id = Ids.of(2 + random.nextInt(3), random.nextInt(1 + random.nextInt(64)));
+        write(id, random.nextInt(8) == 0 ? -1 : random.nextInt(random.nextBoolean() ? 9 : 20_000));
+      }
+      checkpoint();
+      collect();
+      new FileMerger(context, history).tick();
+      if (random.nextInt(10) == 0) {
+        restart();
+      }
+    }
+    assertThat(disk.files.size()).isLessThan(30);
+    assertThat(disk.pictures.size()).isLessThan(4);
+    LongStream.rangeClosed(0, number).forEach(this::assertReadsAsItWas);
+  }
 
-    History.Picture inUse = history.at(0, 7);
-    history.collect(List.of(), Long.MAX_VALUE);
+  @Test
+  void aSnapshotIsReadWhileItsCheckpointIsBeingWritten() {
+    writeGenerations(2);
+    write(ID, 1);
+    history.cut(Map.of(0, number));
+    write(ID, -1);
+    collect();
+    LongStream.rangeClosed(0, number).forEach(this::assertReadsAsItWas);
+  }
+
+  @Test
+  void theOldestGoesFirstOnceTheShareIsUsed() {
+    disk.budget = new HistoryStore.Budget(ROOMY, 200_000, 0, ROOMY);
+    writeGenerations(100);
+    assertThat(history.fileBytes()).isBetween(140_000L, 200_000L);
+    assertThat(history.at(0, 1)).isNull();
+    LongStream.rangeClosed(number - 130, number).forEach(this::assertReadsAsItWas);
+  }
+
+  @Test
+  void historyLastsItsTimeAndAtMostAQuarterMore() {
+    disk.budget = new HistoryStore.Budget(400_000, ROOMY, 0, ROOMY);
+    writeGenerations(100);
+    assertReadsAsItWas(number - 39 * 5);
+    assertThat(history.at(0, number - 52 * 5)).isNull();
+  }
+
+  @Test
+  void aPinKeepsOneFileWhileAllElseGivesWay() {
+    writeGenerations(20);
+    write(ID, 1000);
+    long pin = number;
+    disk.budget = new HistoryStore.Budget(ROOMY, ROOMY, 0, -1);
+    writeGenerations(20, pin);
+    assertReadsAsItWas(pin);
+    assertThat(disk.files).hasSize(1);
+    writeGenerations(1);
+    assertThat(history.at(0, pin)).isNull();
+  }
+
+  @Test
+  void onAFullDiskAPinGivesWayOnlyIfThatMakesRoom() {
+    writeGenerations(3, 7);
+    host.full = true;
+    disk.budget = new HistoryStore.Budget(ROOMY, ROOMY, 0, -100_000);
+    writeGenerations(3, 7);
+    assertReadsAsItWas(7);
+    disk.budget = new HistoryStore.Budget(ROOMY, ROOMY, 200_000, -100_000);
+    collect(7);
     assertThat(history.at(0, 7)).isNull();
-    assertThat(pictures.get(1).released).isFalse();
-    inUse.close();
-    assertThat(pictures.get(1).released).isTrue();
   }
 
   @Test
-  void pinsPastTheCapLastAsLongAsAnUnpinnedSnapshotWould() {
-    history.startShard(0, 0);
-    for (long number = 1; number <= 12; number++) {
-      history.add(ID, number, false, new byte[240 << 10]);
-      store(history.cut(Map.of(0, number)));
-    }
-    history.collect(LongStream.rangeClosed(1, 11).boxed().toList(), Long.MAX_VALUE);
-    assertThat(history.bytes()).isLessThanOrEqualTo(2 << 20);
-    for (long kept : new long[] {1, 5, 11}) {
-      assertThat(read(kept).number()).isEqualTo(kept);
-    }
-    assertThat(history.at(0, 8)).isNull();
+  void aGenerationThatCouldNotBeSavedLeavesAHoleAndNoWrongAnswer() {
+    writeGenerations(2);
+    disk.refusesWrites = true;
+    writeGenerations(1);
+    disk.refusesWrites = false;
+    writeGenerations(2);
+    restart();
+    assertThat(history.at(0, 12)).isNull();
+    LongStream.of(3, 10, 15, 22).forEach(this::assertReadsAsItWas);
+  }
+
+  @Test
+  void aDamagedFileIsNoticedAndGivenUp() {
+    writeGenerations(1);
+    disk.files.values().forEach(bytes -> bytes[30] ^= 1);
+    assertThatThrownBy(() -> assertReadsAsItWas(3)).isInstanceOf(DamagedHistoryException.class);
+    collect();
+    assertThat(history.at(0, 3)).isNull();
+    assertThat(history.shard(0).forgotten).isZero();
   }
 
   @Test
   void aGenerationThatEndedDuringACopyServesOnlyWhatCameBeforeIt() {
-    writeVersions(1, 3);
-    store(history.cut(Map.of(0, 9L)));
+    writeGenerations(1);
+    number = 9;
+    checkpoint();
     history.add(ID, 8, false, new byte[] {8});
-    history.onCopied(0, 3);
-    store(history.cut(Map.of(0, 12L)));
-    assertThat(read(9).number()).isEqualTo(8);
-
-    host.now += 1000;
-    history.collect(List.of(2L), Long.MAX_VALUE);
-    assertThat(read(2).number()).isEqualTo(2);
-    assertThat(history.at(0, 9)).isNull();
+    history.onCopied(0, 5);
+    history.addGap(0, 6, 9);
+    number = 12;
+    checkpoint();
+    collect();
+    restart();
+    assertThat(history.isWholeAt(0, 8)).isFalse();
+    assertThat(history.at(0, 9).page(Ids.page(ID)).readOne(ID, 9).number()).isEqualTo(8);
+    assertReadsAsItWas(5);
   }
 
-  /** Writes one version a commit, with a checkpoint after every fifth. */
-  private void writeVersions(long first, long last) {
-    history.startShard(0, first - 1);
-    for (long number = first; number <= last; number++) {
-      history.add(ID, number, false, new byte[] {(byte) number});
-      if (number % 5 == 0) {
-        store(history.cut(Map.of(0, number)));
+  /** Five commits each, ten seconds apart. */
+  private void writeGenerations(int count, long... pins) {
+    for (int i = 0; i < count; i++) {
+      for (int commit = 0; commit < 5; commit++) {
+        write(ID, 1000);
       }
+      checkpoint();
+      collect(pins);
     }
   }
 
-  private void store(Generation generation) {
-    Stored next = new Stored();
-    next.objects.putAll(pictures.getLast().objects);
-    generation.forEachNewest(
+  /** A length of -1 deletes. */
+  private void write(long id, int length) {
+    byte[] value = new byte[Math.max(0, length)];
+    Arrays.fill(value, (byte) ++number);
+    history.add(id, number, length < 0, value);
+    model
+        .computeIfAbsent(id, _ -> new TreeMap<>())
+        .put(number, length < 0 ? Version.deleted(id, number) : Version.value(id, number, value));
+  }
+
+  private void collect(long... pins) {
+    host.now += 10 * SECOND;
+    retention.collect(LongStream.of(pins).boxed().toList());
+  }
+
+  private void checkpoint() {
+    History.Cut cut = history.cut(Map.of(0, number));
+    image = HistoryImage.CODEC.decode(HistoryImage.CODEC.encode(cut.save()));
+    Stored next = stored.copy();
+    cut.generation.forEachNewest(
         _ -> true,
-        (id, number, bytes, offset, length) -> {
+        (id, version, bytes, offset, length) -> {
           next.objects.put(
-              id, Version.value(id, number, Arrays.copyOfRange(bytes, offset, offset + length)));
+              id,
+              length == ObjectVisitor.DELETED
+                  ? Version.deleted(id, version)
+                  : Version.value(id, version, Arrays.copyOfRange(bytes, offset, offset + length)));
           return true;
         });
-    pictures.add(next);
-    history.onStored(next);
+    stored = next;
+    cut.onStored(next);
   }
 
-  private Version read(long snapshot) {
+  private void restart() {
+    context = host.context(Tuning.forHeap(1 << 30));
+    stored = stored.copy();
+    history = new History(context, stored, image);
+    history.startShard(0, number, 0);
+    retention = new Retention(context, history);
+  }
+
+  private void assertReadsAsItWas(long snapshot) {
     History.Picture picture = history.at(0, snapshot);
-    Version version = picture.page(Ids.page(ID)).readOne(ID, snapshot);
-    picture.close();
-    return version;
+    try {
+      model.forEach(
+          (id, versions) -> {
+            Version found = picture.page(Ids.page(id)).readOne(id, snapshot);
+            Version expected = versions.getOrDefault(floor(versions, snapshot), null);
+            assertThat(describe(found)).as("%d at %d", id, snapshot).isEqualTo(describe(expected));
+          });
+    } finally {
+      picture.close();
+    }
   }
 
-  private static final class Stored implements StoredObjects {
+  private static long floor(NavigableMap<Long, Version> versions, long snapshot) {
+    return versions.floorKey(snapshot) instanceof Long key ? key : -1;
+  }
+
+  private static String describe(Version version) {
+    return version == null
+        ? "none"
+        : version.number() + " " + version.kind() + " " + Arrays.hashCode(version.bytes());
+  }
+
+  private final class Stored implements StoredObjects {
     final TreeMap<Long, Version> objects = new TreeMap<>();
     boolean released;
+
+    Stored copy() {
+      Stored copy = new Stored();
+      copy.objects.putAll(objects);
+      return copy;
+    }
 
     @Override
     public void scan(long fromId, long toId, ObjectVisitor visitor) {
       assertThat(released).isFalse();
-      objects
-          .subMap(fromId, toId)
-          .forEach((id, v) -> visitor.visit(id, v.number(), v.bytes(), 0, v.bytes().length));
+      for (Version version : objects.subMap(fromId, toId).values()) {
+        int length =
+            version.kind() == Version.Kind.DELETED ? ObjectVisitor.DELETED : version.bytes().length;
+        if (!visitor.visit(version.id(), version.number(), version.bytes(), 0, length)) {
+          return;
+        }
+      }
     }
 
     @Override
     public void release() {
       released = true;
+      disk.pictures.values().remove(this);
+    }
+  }
+
+  private static final class Disk implements HistoryStore {
+    final Map<Long, byte[]> files = new HashMap<>();
+    final Map<Long, StoredObjects> pictures = new HashMap<>();
+    Budget budget = new Budget(ROOMY, ROOMY, 0, ROOMY);
+    boolean refusesWrites;
+
+    @Override
+    public Found recover() {
+      return new Found(Set.copyOf(files.keySet()), Map.copyOf(pictures));
+    }
+
+    @Override
+    public Budget budget() {
+      return budget;
+    }
+
+    @Override
+    public void keep(long name, StoredObjects picture) {
+      pictures.put(name, picture);
+    }
+
+    @Override
+    public boolean write(long file, Consumer<Sink> contents) {
+      if (!refusesWrites) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        contents.accept(bytes::write);
+        files.put(file, bytes.toByteArray());
+      }
+      return !refusesWrites;
+    }
+
+    @Override
+    public boolean read(long file, long offset, byte[] into) {
+      System.arraycopy(files.get(file), (int) offset, into, 0, into.length);
+      return true;
+    }
+
+    @Override
+    public void delete(long file) {
+      assertThat(files.remove(file)).isNotNull();
     }
   }
 }

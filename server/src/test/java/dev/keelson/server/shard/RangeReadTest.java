@@ -49,7 +49,9 @@ class RangeReadTest {
     }
     History history =
         new History(
-            new ManualHost().context(Tuning.forHeap(1 << 30)), new Stored(new TreeMap<>(model)));
+            new ManualHost().context(Tuning.forHeap(1 << 30)),
+            new Stored(new TreeMap<>(model)),
+            HistoryImage.EMPTY);
     for (int i = 0; i < recentVersions; i++) {
       Version version = anyVersion(2);
       model.put(version.id(), version);

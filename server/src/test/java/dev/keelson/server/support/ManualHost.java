@@ -1,6 +1,7 @@
 package dev.keelson.server.support;
 
 import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Host;
 import dev.keelson.server.host.Mailbox;
 import dev.keelson.server.host.StoredObjects;
@@ -15,6 +16,8 @@ import java.util.random.RandomGenerator;
 /** A host with a clock that the test moves, for parts that need nothing else. */
 public final class ManualHost implements Host {
   public long now;
+  public boolean full;
+  public HistoryStore history = HistoryStore.NONE;
   private final SplittableRandom random = new SplittableRandom(1);
 
   public Context context(Tuning tuning) {
@@ -68,11 +71,16 @@ public final class ManualHost implements Host {
 
   @Override
   public boolean diskIsFull() {
-    return false;
+    return full;
   }
 
   @Override
   public long storedBytes(int shard) {
     return 0;
+  }
+
+  @Override
+  public HistoryStore history() {
+    return history;
   }
 }

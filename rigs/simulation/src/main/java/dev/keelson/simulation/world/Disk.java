@@ -54,6 +54,11 @@ public final class Disk {
     return shard(objects, shard).values();
   }
 
+  /** Deletes the files of the history, as an operator in need of room might. */
+  public void loseHistory() {
+    historyFiles.clear();
+  }
+
   Recovered recover() {
     return new Recovered(
         state == null ? null : state.clone(),

@@ -7,7 +7,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +22,21 @@ import org.jspecify.annotations.Nullable;
  * @param runs all that hold objects, the newest of an extent first, and the archives
  * @param cut where the log that the checkpoint does not cover begins
  * @param state the logic's, or null before the first checkpoint
+ * @param olderRuns those that only the pictures have
  */
-public record CheckpointRecord(List<Place> runs, LogPosition cut, byte @Nullable [] state) {
+public record CheckpointRecord(
+    List<Place> runs,
+    LogPosition cut,
+    byte @Nullable [] state,
+    List<Place> olderRuns,
+    List<Picture> pictures) {
+  /**
+   * An old picture of the store, which the history reads.
+   *
+   * @param places its runs and archives, numbered through {@code runs} and then {@code olderRuns}
+   */
+  public record Picture(long name, long[] places) {}
+
   /**
    * Where a run or an archive is in its table.
    *
@@ -82,11 +99,32 @@ public record CheckpointRecord(List<Place> runs, LogPosition cut, byte @Nullable
     }
   }
 
-  static final CheckpointRecord NONE = new CheckpointRecord(List.of(), LogPosition.START, null);
+  static final CheckpointRecord NONE =
+      new CheckpointRecord(List.of(), LogPosition.START, null, List.of(), List.of());
 
   private static final byte VERSION = 3;
   private static final byte FORMAT_3_VERSION = 2;
   private static final Codec<CheckpointRecord> CODEC = Codec.of(CheckpointRecord.class);
+
+  /** The record of the store and of its old pictures, by name. */
+  static CheckpointRecord of(
+      Manifest manifest, Map<Long, Manifest> kept, LogPosition cut, byte @Nullable [] state) {
+    List<Place> runs = manifest.places().toList();
+    Map<Place, Integer> numbers = new LinkedHashMap<>();
+    ToLongFunction<Place> number = place -> numbers.computeIfAbsent(place, _ -> numbers.size());
+    runs.forEach(place -> numbers.put(place, numbers.size()));
+    List<Picture> pictures = new ArrayList<>();
+    kept.forEach(
+        (name, old) -> pictures.add(new Picture(name, old.places().mapToLong(number).toArray())));
+    return new CheckpointRecord(
+        runs, cut, state, numbers.keySet().stream().skip(runs.size()).toList(), pictures);
+  }
+
+  List<Place> placesOf(Picture picture) {
+    return Arrays.stream(picture.places())
+        .mapToObj(n -> n < runs.size() ? runs.get((int) n) : olderRuns.get((int) n - runs.size()))
+        .toList();
+  }
 
   static CheckpointRecord read(Path file, Tables tables) throws IOException {
     if (!Files.exists(file)) {
@@ -106,7 +144,7 @@ public record CheckpointRecord(List<Place> runs, LogPosition cut, byte @Nullable
     for (Format3Place run : old.runs()) {
       runs.add(run.complete(tables));
     }
-    return new CheckpointRecord(runs, old.cut(), old.state());
+    return new CheckpointRecord(runs, old.cut(), old.state(), List.of(), List.of());
   }
 
   void write(Path file) throws IOException {

@@ -98,6 +98,10 @@ final class DataFolder implements Closeable {
     return path.resolve("log");
   }
 
+  Path history() {
+    return path.resolve("history");
+  }
+
   Path store() {
     return path.resolve("store");
   }

@@ -61,6 +61,7 @@ public final class Disk implements Closeable {
   private final DataFolder folder;
   private final FileStore device;
   private final ObjectStore store;
+  private final HistoryFolder history;
   private final RecoveredLog recoveredLog;
   private final WriteAheadLog log;
   private final Worker checkpointing;
@@ -89,6 +90,12 @@ public final class Disk implements Closeable {
     this.folder = folder;
     this.store = store;
     device = Files.getFileStore(folder.path());
+    history =
+        new HistoryFolder(
+            folder.history(),
+            store,
+            settings.history(),
+            StoreLimits.ofThisProcess().openTables() / 4);
     recoveredLog = new RecoveredLog(folder.log(), store.last().cut());
     log = new WriteAheadLog(folder.log(), recoveredLog, settings.layout(), onDurable, halt);
     space = measureSpace();
@@ -177,7 +184,7 @@ public final class Disk implements Closeable {
   }
 
   public HistoryStore history() {
-    return HistoryStore.NONE;
+    return history;
   }
 
   public boolean isFull() {
@@ -223,7 +230,8 @@ public final class Disk implements Closeable {
     merging.close();
     checkpointing.close();
     try (folder;
-        store) {
+        store;
+        history) {
       log.close();
     }
   }
@@ -270,14 +278,21 @@ public final class Disk implements Closeable {
 
   private Space measureSpace() throws IOException {
     return Space.measure(
-        folder, store, device, settings.limitBytes(), log.totals().bytes() - storedLogBytes);
+        folder,
+        store,
+        history.bytes(),
+        device,
+        settings.limitBytes(),
+        log.totals().bytes() - storedLogBytes);
   }
 
   private void watch() throws IOException, InterruptedException {
     Ballast ballast = new Ballast(folder.path());
     for (boolean wasFull = false; ; Thread.sleep(WATCH_PERIOD)) {
+      history.sweep();
       Space now = measureSpace();
       space = now;
+      history.adjust(now, Math.min(settings.limitBytes(), device.getTotalSpace()));
       ballast.adjust(now, store.largestTableBytes());
       boolean full = isFull();
       if (full && !wasFull && !now.isFull()) {

@@ -52,6 +52,7 @@ final class MergePlanner {
   private final double waste;
   private final Set<Run> used = new HashSet<>();
   private final List<List<Run>> tiers = new ArrayList<>();
+  private final Collection<List<Run>> stacks;
   private final Map<Table, List<Run>> tables;
 
   /** By tier, what a merge would drop of each run. Most tiers stay the same from plan to plan. */
@@ -81,7 +82,17 @@ final class MergePlanner {
       }
     }
     tables = used.stream().collect(groupingBy(Run::table));
-    wastedBytes.keySet().retainAll(new HashSet<>(tiers));
+    stacks = manifest.stacks();
+    Set<List<Run>> wanted = new HashSet<>(tiers);
+    wanted.addAll(stacks);
+    wastedBytes.keySet().retainAll(wanted);
+  }
+
+  /** What could go if there were no pictures: what higher tiers hide, and dropped shards. */
+  long pictureBytes() {
+    return bytesOf(used)
+        - stacks.stream().mapToLong(this::mergedBytes).sum()
+        - tiers.stream().mapToLong(tier -> bytesOf(tier) - mergedBytes(tier)).sum();
   }
 
   /** How many runs too many the deepest tier has. */

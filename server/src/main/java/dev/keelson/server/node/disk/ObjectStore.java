@@ -3,6 +3,7 @@ package dev.keelson.server.node.disk;
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.DamagedBlockException;
+import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.node.disk.CheckpointRecord.Kind;
 import dev.keelson.server.node.disk.CheckpointRecord.Place;
 import java.io.Closeable;
@@ -11,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,11 +21,13 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +57,9 @@ final class ObjectStore implements Closeable {
   /** Free room changes without notice, so even a quiet store is looked at this often. */
   private static final int QUIET_SECONDS = 5;
 
+  /** What the pictures cost when this was the oldest. */
+  private record PictureCost(@Nullable StoreSnapshot oldest, long bytes) {}
+
   private final Path folder;
   private final Tables tables;
   private final StoreLimits limits;
@@ -67,6 +74,8 @@ final class ObjectStore implements Closeable {
   private final AtomicLong mergedBytes = new AtomicLong();
   private volatile CheckpointRecord last = CheckpointRecord.NONE;
   private volatile Manifest manifest = Manifest.EMPTY;
+  private volatile PictureCost pictureCost = new PictureCost(null, 0);
+  private final Map<Long, StoredObjects> recovered = new HashMap<>();
 
   /** The table of the checkpoint under way, which no manifest has yet, or 0. */
   private volatile long uncommittedTable;
@@ -119,6 +128,17 @@ final class ObjectStore implements Closeable {
     StoreSnapshot picture = new StoreSnapshot(manifest, this);
     pictures.add(picture);
     return picture;
+  }
+
+  /** The old pictures that the store had when it was opened, by name. */
+  Map<Long, StoredObjects> keptPictures() {
+    return Map.copyOf(recovered);
+  }
+
+  /** What the store holds only for old pictures, or 0 while that is being worked out again. */
+  long pictureBytes() {
+    PictureCost cost = pictureCost;
+    return cost.oldest != null && pictures.contains(cost.oldest) ? cost.bytes : 0;
   }
 
   /** Stores a checkpoint durably, however long the disk is full or merging is behind. */
@@ -247,20 +267,39 @@ final class ObjectStore implements Closeable {
   private void recover() throws IOException {
     DurableFiles.sync(folder); // The record's new name, if only the process crashed.
     last = CheckpointRecord.read(recordIn(folder), tables);
-    List<DeletionArchive> archives = new ArrayList<>();
-    for (Place place : last.runs()) {
-      if (place.kind() == Kind.ARCHIVE) {
-        archives.add(new DeletionArchive(tables.get(place.table()), place, indexes));
-      }
+    Map<Place, Run> runs = new HashMap<>();
+    manifest = manifestOf(last.runs(), runs);
+    for (CheckpointRecord.Picture kept : last.pictures()) {
+      StoreSnapshot picture = new StoreSnapshot(manifestOf(last.placesOf(kept), runs), this);
+      picture.keepAs(kept.name());
+      pictures.add(picture);
+      recovered.put(kept.name(), picture);
     }
-    List<Run> runs = load(last.runs().stream().filter(run -> run.kind() != Kind.ARCHIVE).toList());
-    manifest = Manifest.EMPTY.with(runs).withArchives(archives);
-    warm(runs);
+    warm(manifest.runs().toList());
     tables.deleteUnknown();
   }
 
+  /** Pictures share their runs, which is how a merge knows what it must not cross. */
+  private Manifest manifestOf(List<Place> places, Map<Place, Run> loaded) throws IOException {
+    List<DeletionArchive> archives = new ArrayList<>();
+    List<Run> runs = new ArrayList<>();
+    for (Place place : places) {
+      if (place.kind() == Kind.ARCHIVE) {
+        archives.add(new DeletionArchive(tables.get(place.table()), place, indexes));
+      } else {
+        if (!loaded.containsKey(place)) {
+          loaded.put(place, load(List.of(place)).getFirst());
+        }
+        runs.add(loaded.get(place));
+      }
+    }
+    return Manifest.EMPTY.with(runs).withArchives(archives);
+  }
+
   private boolean merge(Space space) throws IOException, InterruptedException {
+    StoreSnapshot oldest = kept().min(Comparator.comparingLong(StoreSnapshot::name)).orElse(null);
     MergePlanner planner = planner(space);
+    pictureCost = new PictureCost(oldest, planner.pictureBytes());
     List<Merge> due = planner.next(mergedExtent);
     reclaiming |= space.isFull();
     List<Merge> merges = due.isEmpty() && reclaiming ? planner.reclaim() : due;
@@ -299,25 +338,35 @@ final class ObjectStore implements Closeable {
   private synchronized void commit(
       List<Integer> droppedShards, List<Run> runs, LogPosition cut, byte[] state)
       throws IOException {
-    publish(manifest.without(droppedShards).with(runs), cut, state);
+    publish(manifest.without(droppedShards).with(runs), UnaryOperator.identity(), cut, state);
     uncommittedTable = 0;
     checkpointedBytes.addAndGet(Run.bytesOf(runs));
   }
 
   private synchronized void commit(List<Merge> merges, List<List<Run>> made) throws IOException {
-    publish(manifest.replacing(merges, made), last.cut(), last.state());
+    UnaryOperator<Manifest> change = old -> old.replacing(merges, made);
+    publish(change.apply(manifest), change, last.cut(), last.state());
     pictures.forEach(picture -> picture.onMerged(merges, made));
     mergedBytes.addAndGet(made.stream().mapToLong(Run::bytesOf).sum());
   }
 
   private synchronized void commit(Archiving archiving, DeletionArchive archive)
       throws IOException {
-    publish(manifest.archiving(archiving.stacks(), archive), last.cut(), last.state());
+    Manifest next = manifest.archiving(archiving.stacks(), archive);
+    publish(next, UnaryOperator.identity(), last.cut(), last.state());
     mergedBytes.addAndGet(archive.place().bytes());
   }
 
-  private void publish(Manifest next, LogPosition cut, byte @Nullable [] state) throws IOException {
-    CheckpointRecord record = new CheckpointRecord(next.places().toList(), cut, state);
+  private Stream<StoreSnapshot> kept() {
+    return pictures.stream().filter(picture -> picture.name() >= 0);
+  }
+
+  private void publish(
+      Manifest next, UnaryOperator<Manifest> ofPicture, LogPosition cut, byte @Nullable [] state)
+      throws IOException {
+    Map<Long, Manifest> kept = new TreeMap<>();
+    kept().forEach(picture -> kept.put(picture.name(), ofPicture.apply(picture.manifest())));
+    CheckpointRecord record = CheckpointRecord.of(next, kept, cut, state);
     record.write(recordIn(folder));
     last = record;
     manifest = next;
@@ -350,7 +399,7 @@ final class ObjectStore implements Closeable {
   }
 
   /** Also evicts the indexes that are no longer used. */
-  private synchronized Set<Table> unusedTables() {
+  private synchronized Set<Table> unusedTables() throws IOException {
     Set<Table> unused = new HashSet<>(tables.all());
     unused.removeIf(table -> table.number() == uncommittedTable);
     Set<Object> owners = new HashSet<>();
@@ -362,7 +411,25 @@ final class ObjectStore implements Closeable {
       owners.addAll(used.archives());
     }
     indexes.retainOwners(owners::contains);
+    if (unused.stream().anyMatch(this::isRecorded)) {
+      forgetReleasedPictures();
+      unused.removeIf(this::isRecorded);
+    }
     return unused;
+  }
+
+  private boolean isRecorded(Table table) {
+    return last.olderRuns().stream().anyMatch(place -> place.table() == table.number());
+  }
+
+  private void forgetReleasedPictures() throws IOException {
+    try {
+      publish(manifest, UnaryOperator.identity(), last.cut(), last.state());
+    } catch (IOException e) {
+      if (!FullDisk.isCauseOf(e)) {
+        throw e;
+      }
+    }
   }
 
   void onRelease(StoreSnapshot picture) {

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Set;
 
 /**
  * How much room a data folder takes and has.
@@ -27,10 +28,18 @@ record Space(long usedBytes, long freeBytes, long roomBytes) {
    * @param unstoredBytes what has been logged and has yet to be checkpointed
    */
   static Space measure(
-      DataFolder folder, ObjectStore store, FileStore disk, long limitBytes, long unstoredBytes)
+      DataFolder folder,
+      ObjectStore store,
+      long historyBytes,
+      FileStore disk,
+      long limitBytes,
+      long unstoredBytes)
       throws IOException {
-    // The store has thousands of files, so it is asked for their size.
-    long used = sizeOf(folder.path(), folder.store()) + store.bytes();
+    // The store and the history have thousands of files, so they are asked for their size.
+    long used =
+        sizeOf(folder.path(), Set.of(folder.store(), folder.history()))
+            + store.bytes()
+            + historyBytes;
     long free = disk.getUsableSpace();
     long total = disk.getTotalSpace();
     long reserve =
@@ -45,14 +54,14 @@ record Space(long usedBytes, long freeBytes, long roomBytes) {
     return roomBytes < 0;
   }
 
-  private static long sizeOf(Path folder, Path except) throws IOException {
+  private static long sizeOf(Path folder, Set<Path> except) throws IOException {
     var sum =
         new SimpleFileVisitor<Path>() {
           long bytes;
 
           @Override
           public FileVisitResult preVisitDirectory(Path inner, BasicFileAttributes attributes) {
-            return inner.equals(except) ? FileVisitResult.SKIP_SUBTREE : FileVisitResult.CONTINUE;
+            return except.contains(inner) ? FileVisitResult.SKIP_SUBTREE : FileVisitResult.CONTINUE;
           }
 
           @Override

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.core.NodeImage;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.FeedCodec;
+import dev.keelson.server.shard.HistoryImage;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.WalRecord;
@@ -45,6 +47,8 @@ class LayoutsTest {
         CheckpointRecord.Format3.class,
         FeedCodec.Format3.class,
         NodeImage.class,
+        HistoryImage.class,
+        CommitRecord.class,
         Batch.class,
         Feed.Image.class);
   }

@@ -74,6 +74,41 @@ class ObjectStoreTest {
   }
 
   @Test
+  void keptPicturesOutlastRestartsAndTheirRoomComesBackOnRelease() throws Exception {
+    NavigableMap<Long, Row> model = new TreeMap<>();
+    Map<Long, NavigableMap<Long, Row>> kept = new TreeMap<>();
+    for (long round = 1; round <= 30; round++) {
+      List<Integer> dropped = round == 25 ? List.of(0) : List.of();
+      dropped.forEach(_ -> model.clear());
+      NavigableMap<Long, Row> rows = ship(round, 3, 0.5);
+      store.store(checkpoint("", dropped, rows), CUT);
+      model.putAll(rows);
+      if (round % 10 == 3) {
+        store.picture().keepAs(round);
+        kept.put(round, new TreeMap<>(model));
+      }
+      mergeAll(round % 4 == 0 ? FULL : ROOMY);
+      if (round % 7 == 0) {
+        reopen();
+      }
+    }
+    reopen();
+    mergeAll(FULL);
+    assertThat(store.keptPictures()).containsOnlyKeys(kept.keySet());
+    store.keptPictures().forEach((name, picture) -> assertShows(picture, kept.get(name)));
+    long cost = store.pictureBytes();
+    long before = usedBytes();
+
+    store.keptPictures().values().forEach(StoredObjects::release);
+    assertThat(store.pictureBytes()).isZero();
+    mergeAll(FULL);
+    assertThat(before - usedBytes()).isBetween(cost * 9 / 10, cost * 11 / 10);
+    reopen();
+    assertThat(store.keptPictures()).isEmpty();
+    assertShows(store.picture(), model);
+  }
+
+  @Test
   void picturesStayAsTheyWereThroughCheckpointsMergesDropsAndRestarts() throws Exception {
     NavigableMap<Long, Row> model = new TreeMap<>();
     Map<StoredObjects, NavigableMap<Long, Row>> pictures = new LinkedHashMap<>();

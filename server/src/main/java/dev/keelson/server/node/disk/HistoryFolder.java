@@ -1,0 +1,194 @@
+package dev.keelson.server.node.disk;
+
+import dev.keelson.server.host.HistoryStore;
+import dev.keelson.server.host.StoredObjects;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The history's files, for any thread. They are written past the page cache: most are never read,
+ * and filling fresh cache pages is the larger part of what a write costs.
+ */
+final class HistoryFolder implements HistoryStore, Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryFolder.class);
+  private static final int BUFFER_BYTES = 1 << 20;
+
+  /** About 500 MB a second. The checkpoint waits for it, and the log's syncs slip in between. */
+  private static final int HASTE = 4;
+
+  /** History gives way once less than this share of the disk is left for writes. */
+  private static final int MARGIN_SHARE = 20;
+
+  private final Path folder;
+  private final ObjectStore store;
+  private final HistoryLimits limits;
+  private final ClockCache handles;
+  private final Map<Long, Table> files = new ConcurrentHashMap<>();
+  private final Queue<Long> unwanted = new ConcurrentLinkedQueue<>();
+  private final Queue<ByteBuffer> buffers = new ConcurrentLinkedQueue<>();
+  private volatile Budget budget = new Budget(Long.MAX_VALUE, Long.MAX_VALUE, 0, 0);
+  private volatile boolean full;
+
+  HistoryFolder(Path folder, ObjectStore store, HistoryLimits limits, int mostOpen)
+      throws IOException {
+    this.folder = Files.createDirectories(folder);
+    this.store = store;
+    this.limits = limits;
+    handles = new ClockCache(mostOpen);
+    DurableFiles.syncFolderOf(folder);
+    for (Path file : DurableFiles.list(folder)) {
+      String name = String.valueOf(file.getFileName());
+      if (name.matches("[0-9a-f]{16}")) {
+        open(HexFormat.fromHexDigitsToLong(name));
+      }
+    }
+  }
+
+  @Override
+  public Found recover() {
+    return new Found(Set.copyOf(files.keySet()), store.keptPictures());
+  }
+
+  @Override
+  public Budget budget() {
+    Budget last = budget;
+    return new Budget(
+        last.keepMillis(), last.shareBytes(), store.pictureBytes(), last.spareBytes());
+  }
+
+  @Override
+  public void keep(long name, StoredObjects picture) {
+    ((StoreSnapshot) picture).keepAs(name);
+  }
+
+  @Override
+  public boolean write(long file, Consumer<Sink> contents) {
+    if (full) {
+      return false;
+    }
+    try {
+      try {
+        fill(pathOf(file), contents);
+        open(file);
+        return true;
+      } catch (UncheckedIOException e) {
+        throw e.getCause();
+      } finally {
+        if (!files.containsKey(file)) {
+          Files.deleteIfExists(pathOf(file));
+        }
+      }
+    } catch (IOException e) {
+      if (FullDisk.isCauseOf(e)) {
+        return false;
+      }
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public boolean read(long file, long offset, byte[] into) {
+    try {
+      Objects.requireNonNull(files.get(file)).read(offset, into, into.length);
+      return true;
+    } catch (IOException e) {
+      if (!Thread.currentThread().isInterrupted()) {
+        LOG.warn("Part of the history cannot be read, and is given up: {}", e.getMessage());
+      }
+      return false;
+    }
+  }
+
+  @Override
+  public void delete(long file) {
+    unwanted.add(file);
+  }
+
+  long bytes() {
+    return files.values().stream().mapToLong(Table::bytes).sum();
+  }
+
+  /** Deletes what the logic has let go of. */
+  void sweep() throws IOException {
+    while (unwanted.poll() instanceof Long file) {
+      if (files.remove(file) instanceof Table table) {
+        table.close();
+        Files.deleteIfExists(pathOf(file));
+      }
+    }
+  }
+
+  /** Sets the budget, given what the folder may take in all. */
+  void adjust(Space space, long totalBytes) {
+    full = space.isFull();
+    budget =
+        new Budget(
+            limits.keepMillis(),
+            totalBytes / 100 * limits.diskPercent(),
+            0,
+            space.roomBytes()
+                - Math.min(totalBytes, space.usedBytes() + space.freeBytes()) / MARGIN_SHARE);
+  }
+
+  @Override
+  public void close() {
+    files.values().forEach(Table::close);
+  }
+
+  private void fill(Path path, Consumer<Sink> contents) throws IOException {
+    ByteBuffer buffer =
+        buffers.poll() instanceof ByteBuffer spare ? spare : DirectIo.buffer(BUFFER_BYTES);
+    IoRateLimiter rateLimiter = new IoRateLimiter(HASTE);
+    try (FileChannel channel = DirectIo.open(Files.createFile(path))) {
+      contents.accept(
+          (bytes, offset, length) -> {
+            for (int done = 0, part; done < length; done += part) {
+              part = Math.min(length - done, buffer.remaining());
+              if (!buffer.put(bytes, offset + done, part).hasRemaining()) {
+                drain(buffer, channel);
+                rateLimiter.after(BUFFER_BYTES);
+              }
+            }
+          });
+      drain(buffer.put(new byte[-buffer.position() & (Segment.BLOCK_BYTES - 1)]), channel);
+      channel.force(true);
+    } finally {
+      buffers.add(buffer.clear());
+    }
+    DurableFiles.syncFolderOf(path);
+  }
+
+  private static void drain(ByteBuffer buffer, FileChannel channel) {
+    try {
+      for (buffer.flip(); buffer.hasRemaining(); ) {
+        channel.write(buffer);
+      }
+      buffer.clear();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void open(long file) throws IOException {
+    files.put(file, new Table(pathOf(file), file, handles));
+  }
+
+  private Path pathOf(long file) {
+    return folder.resolve(HexFormat.of().toHexDigits(file));
+  }
+}

@@ -1,0 +1,83 @@
+package dev.keelson.server.shard;
+
+import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.Version;
+import dev.keelson.server.shard.past.HistoryFile;
+import dev.keelson.server.wire.PeerMessage.ReadResult;
+import dev.keelson.server.wire.PeerMessage.Status;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What a checkpoint records of a node's {@link History}.
+ *
+ * @param generation the number of the generation that the checkpoint begins
+ * @param commitNumber the last that the commit log had
+ */
+public record HistoryImage(
+    long generation,
+    long cutMillis,
+    long commitNumber,
+    List<SpanImage> spans,
+    List<ShardImage> shards) {
+  public static final Codec<HistoryImage> CODEC = Codec.of(HistoryImage.class);
+  public static final HistoryImage EMPTY = new HistoryImage(0, 0, 0, List.of(), List.of());
+
+  HistoryImage with(SpanImage newest) {
+    return new HistoryImage(
+        generation,
+        cutMillis,
+        commitNumber,
+        Stream.concat(spans.stream(), Stream.of(newest)).toList(),
+        shards);
+  }
+
+  /** A {@link Span}. */
+  public record SpanImage(
+      long first,
+      long last,
+      long openedMillis,
+      long closedMillis,
+      List<Coverage> coverage,
+      List<HistoryFile.Image> files) {
+    SpanImage with(List<HistoryFile.Image> written) {
+      return new SpanImage(first, last, openedMillis, closedMillis, coverage, written);
+    }
+  }
+
+  /** The commit numbers at which a shard is read from a span. */
+  public record Coverage(int shard, long from, long through) {}
+
+  /**
+   * A {@link ShardHistory}.
+   *
+   * @param gaps the start and the end of each
+   */
+  public record ShardImage(int shard, long forgotten, long[] gaps, List<PatchImage> patches) {}
+
+  /** A {@link ShardHistory.Patch}. */
+  public record PatchImage(Stretch stretch, List<HistoryFile.Image> files) {}
+
+  /**
+   * The commits after one number and through another.
+   *
+   * @param openedMillis a time by which the first number had been reached, or else {@link
+   *     Long#MAX_VALUE}
+   * @param closedMillis the same for the other
+   */
+  public record Stretch(long from, long through, long openedMillis, long closedMillis) {
+    private static final Codec<Stretch> CODEC = Codec.of(Stretch.class);
+
+    public static Stretch in(ReadResult result) {
+      return CODEC.decode(result.versions().getFirst().bytes());
+    }
+
+    ReadResult asResult(long call) {
+      return new ReadResult(call, Status.OK, List.of(Version.value(0, 0, CODEC.encode(this))), 0);
+    }
+
+    Stretch part(long start, long end) {
+      return new Stretch(start, end, start == from ? openedMillis : Long.MAX_VALUE, closedMillis);
+    }
+  }
+}

@@ -1,0 +1,305 @@
+package dev.keelson.server.shard;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Version;
+import dev.keelson.server.host.DamagedBlockException;
+import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.shard.HistoryImage.Stretch;
+import dev.keelson.server.shard.past.DamagedHistoryException;
+import dev.keelson.server.shard.past.HistoryFile;
+import dev.keelson.server.shard.past.MergedFiles;
+import dev.keelson.server.shard.past.PastObjects;
+import dev.keelson.server.shard.past.Ranges;
+import dev.keelson.server.support.Context;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.ReadResult;
+import dev.keelson.server.wire.PeerMessage.Status;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers for the commit log, and gives peers the history that they lack. */
+final class HistoryReads {
+  private static final int MAX_IN_FLIGHT = 64;
+  private static final int MAX_BYTES = 1 << 20;
+  private static final int VERSION_OVERHEAD_BYTES = 32;
+
+  /** Bounds the time of an answer that leaves out most of what it visits. */
+  private static final int MAX_VISITS = 1 << 20;
+
+  /** A peer fetches about this many files' worth as one patch. */
+  private static final int PATCH_FILES = 16;
+
+  private record Asked(int from, long call) {}
+
+  private final Context context;
+  private final LedgerView feed;
+  private final History history;
+
+  /** By shard, how far it has applied, or -1 if it cannot serve. */
+  private final IntToLongFunction applied;
+
+  private int inFlight;
+
+  HistoryReads(Context context, LedgerView feed, History history, IntToLongFunction applied) {
+    this.context = context;
+    this.feed = feed;
+    this.history = history;
+    this.applied = applied;
+  }
+
+  void onRead(int from, PeerMessage.Read read, PeerMessage.Past query) {
+    Asked asked = new Asked(from, read.call());
+    int shard = read.shard();
+    if (read.identity() != feed.identity() || applied.applyAsLong(shard) < query.needed()) {
+      decline(asked, Status.NOT_READY);
+    } else if (inFlight >= MAX_IN_FLIGHT) {
+      decline(asked, Status.BUSY);
+    } else {
+      switch (query) {
+        case PeerMessage.CommitsAfter commits -> readCommits(asked, commits);
+        case PeerMessage.StretchTo(long through) -> findStretch(asked, shard, through);
+        case PeerMessage.Earliest earliest -> findEarliest(asked, shard, earliest);
+        case PeerMessage.VersionsIn versions -> readVersions(asked, shard, versions);
+      }
+    }
+  }
+
+  /** Answers with the records that follow without a gap, from memory or else from the files. */
+  private void readCommits(Asked asked, PeerMessage.CommitsAfter query) {
+    long firstId = CommitLog.idOf(query.after() + 1);
+    long endId = firstId + query.most();
+    for (Span span : history.spans) {
+      if (span.generation instanceof Generation generation
+          && span.from.get(CommitLog.SHARD) <= query.after()
+          && query.after() < span.through.get(CommitLog.SHARD)) {
+        Commits commits = new Commits(firstId, endId);
+        boolean more = true;
+        for (long page = Ids.page(firstId); more && page == Ids.page(commits.nextId); page++) {
+          more = generation.forEachVersion(page, commits);
+        }
+        if (!commits.versions.isEmpty()) {
+          context.send(asked.from, commits.result(asked));
+          return;
+        }
+      }
+    }
+    List<HistoryFile> files =
+        history.files(CommitLog.SHARD, firstId, endId, query.after(), query.after() + query.most());
+    run(
+        asked,
+        files,
+        null,
+        () -> {
+          Commits commits = new Commits(firstId, endId);
+          MergedFiles.scan(files, firstId, Long.MAX_VALUE, commits);
+          return commits.result(asked);
+        });
+  }
+
+  /** Offers what ends at a number, within one span or patch and a few files. */
+  private void findStretch(Asked asked, int shard, long through) {
+    Ranges.Range range = rangeOf(shard, through - 1, through);
+    if (range == null) {
+      decline(asked, Status.TOO_OLD);
+      return;
+    }
+    Stretch piece = pieceWith(shard, through - 1, through);
+    long least = Math.max(range.from(), piece.from());
+    long from =
+        files(shard, Ids.firstOf(shard), least, through).stream()
+            .map(file -> file.image().highest())
+            .filter(highest -> highest < through)
+            .sorted(Comparator.reverseOrder())
+            .skip(PATCH_FILES)
+            .findFirst()
+            .orElse(least);
+    context.send(asked.from, piece.part(from, through).asResult(asked.call));
+  }
+
+  private void findEarliest(Asked asked, int shard, PeerMessage.Earliest query) {
+    if (rangeOf(shard, query.atMost(), query.needed()) instanceof Ranges.Range range) {
+      Stretch piece = pieceWith(shard, range.from(), range.from());
+      context.send(asked.from, piece.part(range.from(), query.needed()).asResult(asked.call));
+    } else {
+      decline(asked, Status.TOO_OLD);
+    }
+  }
+
+  private Ranges.@Nullable Range rangeOf(int shard, long from, long through) {
+    Ranges.Range range = history.shard(shard).ranges(history.spans).atOrBelow(from);
+    return range != null && range.through() >= Math.max(from, through) && from <= through
+        ? range
+        : null;
+  }
+
+  private Stretch pieceWith(int shard, long from, long through) {
+    return Stream.concat(
+            history.shard(shard).patches.stream().map(ShardHistory.Patch::stretch),
+            history.spans.stream().map(span -> span.stretch(shard)))
+        .filter(each -> each.from() <= from && through <= each.through())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void readVersions(Asked asked, int shard, PeerMessage.VersionsIn query) {
+    ShardHistory past = history.shard(shard);
+    List<Span> saved = history.spans.stream().filter(span -> span.saved).toList();
+    if (!past.ranges(saved).covers(query.after(), query.through())) {
+      boolean soon = past.ranges(history.spans).covers(query.after(), query.through());
+      decline(asked, soon ? Status.NOT_READY : Status.TOO_OLD);
+    } else if (history.onDisk(shard, query.after()) instanceof History.Picture before) {
+      List<HistoryFile> files = files(shard, query.fromId(), query.after(), query.through());
+      run(
+          asked,
+          files,
+          before,
+          () -> {
+            Versions versions = new Versions(shard, query, (PastObjects) before.stored());
+            MergedFiles.scan(files, query.fromId(), query.fromNumber(), versions);
+            return versions.finish(asked);
+          });
+    } else {
+      decline(asked, Status.TOO_OLD);
+    }
+  }
+
+  private List<HistoryFile> files(int shard, long fromId, long after, long through) {
+    return history.files(shard, fromId, Ids.firstOf(shard + 1), after, through);
+  }
+
+  private void run(
+      Asked asked,
+      List<HistoryFile> files,
+      History.@Nullable Picture picture,
+      Supplier<ReadResult> work) {
+    inFlight++;
+    files.forEach(file -> file.references().retain());
+    context
+        .host()
+        .read(
+            () -> {
+              try {
+                return work.get();
+              } catch (DamagedBlockException | DamagedHistoryException e) {
+                return new ReadResult(asked.call, Status.NOT_READY, List.of(), 0);
+              }
+            },
+            result -> {
+              inFlight--;
+              files.forEach(file -> file.references().release());
+              if (picture != null) {
+                picture.close();
+              }
+              context.send(asked.from, result);
+            });
+  }
+
+  private void decline(Asked asked, Status status) {
+    context.send(asked.from, new ReadResult(asked.call, status, List.of(), 0));
+  }
+
+  /** The versions of one answer. */
+  private static class Answer {
+    final List<Version> versions = new ArrayList<>();
+    private long bytes;
+
+    final boolean isFull() {
+      return bytes >= MAX_BYTES;
+    }
+
+    final boolean add(long id, long number, byte[] value, int offset, int length) {
+      versions.add(
+          length == ObjectVisitor.DELETED
+              ? Version.deleted(id, number)
+              : Version.value(id, number, Arrays.copyOfRange(value, offset, offset + length)));
+      bytes += VERSION_OVERHEAD_BYTES + Math.max(0, length);
+      return true;
+    }
+  }
+
+  private static final class Commits extends Answer implements ObjectVisitor {
+    private final long endId;
+    private long nextId;
+
+    Commits(long firstId, long endId) {
+      this.nextId = firstId;
+      this.endId = endId;
+    }
+
+    @Override
+    public boolean visit(long id, long number, byte[] bytes, int offset, int length) {
+      if (id != nextId) {
+        return id < nextId;
+      }
+      add(id, number, bytes, offset, length);
+      return ++nextId < endId && !isFull();
+    }
+
+    ReadResult result(Asked asked) {
+      return new ReadResult(
+          asked.call, versions.isEmpty() ? Status.TOO_OLD : Status.OK, versions, 0);
+    }
+  }
+
+  /** Each object's versions within the stretch, and then the one that it had before. */
+  private static final class Versions extends Answer implements ObjectVisitor {
+    private final int shard;
+    private final PeerMessage.VersionsIn query;
+    private final PastObjects.Finder before;
+
+    /** The object whose earlier version is still to come, or 0. */
+    private long openId;
+
+    private long nextId;
+    private int visits;
+
+    Versions(int shard, PeerMessage.VersionsIn query, PastObjects before) {
+      this.shard = shard;
+      this.query = query;
+      this.before = before.finder();
+    }
+
+    @Override
+    public boolean visit(long id, long number, byte[] bytes, int offset, int length) {
+      if (id != openId) {
+        closeObject();
+      }
+      boolean wanted = number > query.after() && number <= query.through();
+      if (Ids.shard(id) != shard) {
+        return false;
+      } else if (wanted ? isFull() : ++visits > MAX_VISITS && openId == 0 && id != lastId()) {
+        nextId = id;
+        return false;
+      } else if (wanted) {
+        openId = id;
+        add(id, number, bytes, offset, length);
+      }
+      return true;
+    }
+
+    ReadResult finish(Asked asked) {
+      if (nextId == 0) {
+        closeObject();
+      }
+      return new ReadResult(asked.call, Status.OK, versions, nextId);
+    }
+
+    private long lastId() {
+      return versions.isEmpty() ? query.fromId() : versions.getLast().id();
+    }
+
+    private void closeObject() {
+      if (openId != 0 && shard != CommitLog.SHARD) {
+        before.visit(openId, this::add);
+      }
+      openId = 0;
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package dev.keelson.server.shard;
+
+import dev.keelson.server.shard.HistoryImage.PatchImage;
+import dev.keelson.server.shard.HistoryImage.ShardImage;
+import dev.keelson.server.shard.HistoryImage.Stretch;
+import dev.keelson.server.shard.past.HistoryFile;
+import dev.keelson.server.shard.past.Ranges;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** What a node's spans lack of one shard's past, and what it has fetched of that from peers. */
+final class ShardHistory {
+  /**
+   * Every version that a stretch of commits made, and the version that each of those objects had
+   * before it. So the shard can be read within the stretch if it can be read at the stretch's end.
+   */
+  record Patch(Stretch stretch, List<HistoryFile> files) {
+    long bytes() {
+      return HistoryFile.bytesOf(files);
+    }
+
+    void release() {
+      files.forEach(file -> file.references().release());
+    }
+  }
+
+  final int shard;
+  final Gaps gaps = new Gaps();
+
+  /** In ascending order. */
+  final List<Patch> patches = new ArrayList<>();
+
+  /** What came before this number was dropped on purpose, and is not fetched again. */
+  long forgotten;
+
+  ShardHistory(int shard) {
+    this.shard = shard;
+  }
+
+  void forget(long through) {
+    forgotten = Math.max(forgotten, through);
+  }
+
+  void add(Patch patch) {
+    patches.add(patch);
+    patches.sort(Comparator.comparingLong(each -> each.stretch.from()));
+  }
+
+  /** The patches that lead from a number up to one that the spans must supply. */
+  List<Patch> patchesFrom(long number) {
+    List<Patch> chain = new ArrayList<>(0);
+    for (Patch patch : patches) {
+      if (patch.stretch.from() <= number && number < patch.stretch.through()) {
+        chain.add(patch);
+        number = patch.stretch.through();
+      }
+    }
+    return chain;
+  }
+
+  /** The stretches in which these spans and the patches have every version. */
+  Ranges ranges(List<Span> spans) {
+    Ranges ranges = new Ranges();
+    spans.forEach(span -> ranges.add(span.from.get(shard), span.through.get(shard)));
+    long[] ends = gaps.toArray();
+    for (int i = 0; i < ends.length; i += 2) {
+      ranges.remove(ends[i], ends[i + 1]);
+    }
+    for (Patch patch : patches.reversed()) {
+      if (ranges.covers(patch.stretch.through(), patch.stretch.through())) {
+        ranges.add(patch.stretch.from(), patch.stretch.through());
+      }
+    }
+    return ranges;
+  }
+
+  ShardImage image() {
+    return new ShardImage(
+        shard,
+        forgotten,
+        gaps.toArray(),
+        patches.stream()
+            .map(
+                patch ->
+                    new PatchImage(
+                        patch.stretch, patch.files.stream().map(HistoryFile::image).toList()))
+            .toList());
+  }
+}

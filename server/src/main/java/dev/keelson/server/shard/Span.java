@@ -1,0 +1,152 @@
+package dev.keelson.server.shard;
+
+import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.shard.HistoryImage.Coverage;
+import dev.keelson.server.shard.HistoryImage.SpanImage;
+import dev.keelson.server.shard.HistoryImage.Stretch;
+import dev.keelson.server.shard.past.HistoryFile;
+import dev.keelson.server.shard.past.RefCount;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A picture of the store and the generations that followed it, which together show any commit of
+ * that time. It begins as one generation in memory, which its checkpoint saves as a file. Later it
+ * absorbs the spans after it, or is absorbed.
+ */
+final class Span {
+  /** The numbers of its generations. Its picture is named after the first. */
+  final long first;
+
+  long last;
+  final long openedMillis;
+  long closedMillis = Long.MAX_VALUE;
+  long closedMicros = Long.MAX_VALUE;
+
+  /** By shard, the commit numbers that can be read from it. */
+  final Int2LongOpenHashMap from = new Int2LongOpenHashMap();
+
+  final Int2LongOpenHashMap through = new Int2LongOpenHashMap();
+
+  /** Null once it has left memory. */
+  @Nullable Generation generation;
+
+  /** Oldest first. */
+  final List<HistoryFile> files = new ArrayList<>();
+
+  /** Whether the files hold all its versions. */
+  boolean saved;
+
+  boolean pictureIsDamaged;
+
+  /** Null while the checkpoint that makes it is being written. */
+  private @Nullable StoredObjects picture;
+
+  final RefCount pictureReferences = new RefCount(() -> picture().release());
+
+  Span(long first, long openedMillis) {
+    this.first = first;
+    this.last = first;
+    this.openedMillis = openedMillis;
+    from.defaultReturnValue(Long.MAX_VALUE);
+    through.defaultReturnValue(Long.MAX_VALUE);
+  }
+
+  /** A span of an earlier run, still without its picture. */
+  static Span of(SpanImage image, List<HistoryFile> files) {
+    Span span = new Span(image.first(), image.openedMillis());
+    span.last = image.last();
+    span.close(image.closedMillis(), 0);
+    for (Coverage coverage : image.coverage()) {
+      span.from.put(coverage.shard(), coverage.from());
+      span.through.put(coverage.shard(), coverage.through());
+    }
+    span.files.addAll(files);
+    span.saved = true;
+    return span;
+  }
+
+  SpanImage image() {
+    List<Coverage> coverage =
+        from.keySet()
+            .intStream()
+            .sorted()
+            .filter(shard -> from.get(shard) <= through.get(shard))
+            .mapToObj(shard -> new Coverage(shard, from.get(shard), through.get(shard)))
+            .toList();
+    return new SpanImage(
+        first,
+        last,
+        openedMillis,
+        closedMillis,
+        coverage,
+        files.stream().map(HistoryFile::image).toList());
+  }
+
+  void close(long millis, long micros) {
+    closedMillis = millis;
+    closedMicros = micros;
+    through.defaultReturnValue(-1);
+  }
+
+  boolean hasPicture() {
+    return picture != null;
+  }
+
+  StoredObjects picture() {
+    return Objects.requireNonNull(picture);
+  }
+
+  void setPicture(StoredObjects picture) {
+    this.picture = picture;
+  }
+
+  boolean covers(int shard, long number) {
+    return from.get(shard) <= number && number <= through.get(shard);
+  }
+
+  long memoryBytes() {
+    return generation == null ? 0 : generation.bytes();
+  }
+
+  long fileBytes() {
+    return HistoryFile.bytesOf(files);
+  }
+
+  Stretch stretch(int shard) {
+    return new Stretch(from.get(shard), through.get(shard), openedMillis, closedMillis);
+  }
+
+  boolean isDamaged() {
+    return pictureIsDamaged || files.stream().anyMatch(HistoryFile::isDamaged);
+  }
+
+  boolean isFollowedBy(Span next) {
+    return last + 1 == next.first;
+  }
+
+  /** Takes over the files of the span that follows it, whose picture is then needless. */
+  void absorb(Span next) {
+    for (int shard : next.from.keySet().toIntArray()) {
+      if (next.from.get(shard) <= next.through.get(shard)) {
+        from.put(shard, Math.min(from.get(shard), next.from.get(shard)));
+        through.put(shard, next.through.get(shard));
+      }
+    }
+    files.addAll(next.files);
+    last = next.last;
+    closedMillis = next.closedMillis;
+    next.files.clear();
+    next.release();
+  }
+
+  void release() {
+    files.forEach(file -> file.references().release());
+    if (hasPicture()) {
+      pictureReferences.release();
+    }
+  }
+}
