@@ -37,6 +37,9 @@ public record Tuning(
   /** More would only wait for the core. */
   private static final int MAX_GATEWAYS = 4;
 
+  /** It takes about this many updates in flight to keep a core busy across a network. */
+  private static final int UPDATES_PER_CORE = 32;
+
   /** Each gateway needs room for the largest request and the largest answers. */
   private static final long HEAP_BYTES_PER_GATEWAY = 1L << 30;
 
@@ -58,7 +61,7 @@ public record Tuning(
         heapBytes / 32,
         8L << 30,
         300_000_000,
-        64,
+        Math.clamp((long) UPDATES_PER_CORE * cores, 64, 512),
         64 << 10,
         Math.clamp(Math.min(cores / 3, heapBytes / HEAP_BYTES_PER_GATEWAY), 1, MAX_GATEWAYS));
   }
