@@ -38,6 +38,12 @@ final class OverloadCommand implements Callable<Integer> {
   @Option(names = "--reads", description = "Offer reads that miss the cache, in place of updates.")
   boolean reads;
 
+  @Option(
+      names = "--read-cache-kb",
+      paramLabel = "N",
+      description = "With --reads, each client's cache. Its running reads need about 3,400.")
+  int readCacheKb = 256;
+
   @Option(names = "--seconds", paramLabel = "N", description = "How long the overload lasts.")
   int seconds = 20;
 
@@ -59,7 +65,8 @@ final class OverloadCommand implements Callable<Integer> {
               cluster.clientOptions(),
               CLIENTS,
               Duration.ofSeconds(timeoutSeconds),
-              reads ? Surge.Load.READS : Surge.Load.UPDATES)) {
+              reads ? Surge.Load.READS : Surge.Load.UPDATES,
+              readCacheKb * 1024L)) {
         measure(surge);
         boolean alive = cluster.nodes().stream().allMatch(cluster::isRunning);
         Surge.Audit audit = surge.audit();

@@ -68,7 +68,7 @@ public final class Surge implements AutoCloseable {
     }
   }
 
-  private record Client(Database database, long[] counters, AtomicLong turn) {}
+  private record Client(int number, Database database, long[] counters, AtomicLong turn) {}
 
   private final List<Client> clients = new ArrayList<>();
   private final ExecutorService calls = Executors.newVirtualThreadPerTaskExecutor();
@@ -85,10 +85,11 @@ public final class Surge implements AutoCloseable {
   private int nextClient;
 
   /** Connects this many clients, whose calls give up after the timeout. */
-  public Surge(ClientOptions options, int clientCount, Duration timeout, Load load) {
+  public Surge(
+      ClientOptions options, int clientCount, Duration timeout, Load load, long readCacheBytes) {
     this.options = options;
     this.load = load;
-    long cacheBytes = load == Load.READS ? 1 << 18 : 16 << 20;
+    long cacheBytes = load == Load.READS ? readCacheBytes : 16 << 20;
     try (Database loader = Database.connect(options)) {
       for (int i = 0; i < clientCount; i++) {
         long[] counters = new long[COUNTERS_PER_CLIENT];
@@ -98,7 +99,7 @@ public final class Surge implements AutoCloseable {
         if (load == Load.UPDATES) {
           database.read(view -> view.getMany(counters));
         }
-        clients.add(new Client(database, counters, new AtomicLong()));
+        clients.add(new Client(i, database, counters, new AtomicLong()));
       }
     }
   }
@@ -161,7 +162,7 @@ public final class Surge implements AutoCloseable {
     // The step is odd and longer than a page, so that every group's turn comes and none is cached.
     long[] ids =
         LongStream.range(turn * GROUPS_READ, (turn + 1) * GROUPS_READ)
-            .flatMap(number -> LongStream.of(group(client, number * 37)))
+            .flatMap(number -> LongStream.of(group(owner(client, number), number * 37)))
             .toArray();
     List<byte @Nullable []> values = client.database.read(view -> view.getMany(ids));
     for (int i = 0; i < ids.length; i++) {
@@ -169,6 +170,11 @@ public final class Surge implements AutoCloseable {
         tornReads.increment();
       }
     }
+  }
+
+  /** A reader goes round all the clients' counters, which are far more than its cache holds. */
+  private Client owner(Client reader, long number) {
+    return clients.get((int) ((reader.number + number) % clients.size()));
   }
 
   private static long[] group(Client client, long number) {
