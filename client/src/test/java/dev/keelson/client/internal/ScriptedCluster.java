@@ -169,6 +169,10 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
       this.call = call;
     }
 
+    public Request request() {
+      return call.request();
+    }
+
     /** Carries the call out, and returns the reply without sending it. */
     public Reply carryOut() {
       synchronized (ScriptedCluster.this) {
@@ -207,6 +211,11 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
     Connection(String address, Listener listener) {
       this.address = address;
       this.listener = listener;
+    }
+
+    /** Says something unasked. */
+    public void tell(Reply news) {
+      deliver(() -> new Incoming(this, new Call(0, Request.Sync.PLAIN)).answer(news));
     }
 
     public void cut() {

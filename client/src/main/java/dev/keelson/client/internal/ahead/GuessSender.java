@@ -35,8 +35,8 @@ final class GuessSender {
   private static final int MAX_QUEUED = 4096;
   private static final long LONGEST_QUEUED_NANOS = 2_000_000_000;
 
-  /** A guess that is unread for this long stops holding back newer ones, which may evict it. */
-  private static final long HOLDS_ROOM_NANOS = 1_000_000_000;
+  /** A guess that is unread for this many usual waits stops holding back newer ones. */
+  private static final int HOLDS_ROOM_WAITS = 16;
 
   private static final long PAUSE_AFTER_REFUSAL_NANOS = 250_000_000;
 
@@ -135,7 +135,8 @@ final class GuessSender {
   }
 
   private double roomInPages(Cache cache, long now) {
-    while (!holdingRoom.isEmpty() && now - holdingRoom.getFirst().sinceNanos > HOLDS_ROOM_NANOS) {
+    long holdNanos = HOLDS_ROOM_WAITS * distance.promptNanos();
+    while (!holdingRoom.isEmpty() && now - holdingRoom.getFirst().sinceNanos > holdNanos) {
       freeRoom(holdingRoom.removeFirst());
     }
     long free = cache.budgetBytes() - cache.bytes();

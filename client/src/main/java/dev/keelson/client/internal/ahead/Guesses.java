@@ -32,12 +32,17 @@ final class Guesses {
       Guess guess = byPage.get(page);
       if (guess != null && guess.state == State.SENT) {
         return guess;
-      } else if (guess == null || guess.state == State.CACHED) {
+      } else if (guess == null
+          || guess.state == State.CACHED
+          || (guess.state == State.NOTED && guess.slots != slots)) {
+        if (guess != null) {
+          drop(guess);
+        }
         guess = new Guess(page, slots);
         byPage.put(page, guess);
       }
-      guess.slots |= slots;
       if (guess.state == State.QUEUED) {
+        guess.slots |= slots;
         return guess;
       }
       boolean isNew = !guess.sources.contains(source);

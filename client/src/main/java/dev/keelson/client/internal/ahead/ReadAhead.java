@@ -140,10 +140,15 @@ public final class ReadAhead implements Session.Tenant {
           page.guessedSlots = guess == null ? 0 : page.guessedSlots & ~guess.slots;
           if (guess != null && guess.state == State.CACHED) {
             sender.onRead(guess);
+            // It stands for a miss, and without those the cache never learns whether pages pay.
+            cache.granularity.onMiss(page.id, null, Ids.bit(id), 1);
             Batch batch = guesses.new Batch();
-            long age = session.platform.nanoTime() - guess.sinceNanos;
+            boolean late = session.platform.nanoTime() - guess.sinceNanos < distance.promptNanos();
             followFrom(batch, page, id, guess.slots);
-            confirm(batch, guess, age < distance.promptNanos());
+            confirm(batch, guess, late);
+            if (late && guess.run == null && guess.slots == Ids.ALL_SLOTS) {
+              startRuns(batch, page.id);
+            }
             queue(batch, true);
           }
         });
@@ -217,8 +222,10 @@ public final class ReadAhead implements Session.Tenant {
       if (reads != null) {
         followReferrer(batch, id, reads);
       }
-      if (guess == null || guess.run == null) {
-        startRuns(batch, id);
+      boolean whole =
+          Guess.slotsToFetch(session.cache(), Ids.page(id), Ids.bit(id)) == Ids.ALL_SLOTS;
+      if (whole && (guess == null || guess.run == null)) {
+        startRuns(batch, Ids.page(id));
       }
       sender.add(batch.toFetch, true);
       guess = guesses.of(id);
@@ -274,14 +281,10 @@ public final class ReadAhead implements Session.Tenant {
     }
   }
 
-  private void startRuns(Batch batch, long id) {
-    Cache cache = session.cache();
-    long page = Ids.page(id);
-    if (cache.page(page) == null && Guess.slotsToFetch(cache, page, Ids.bit(id)) == Ids.ALL_SLOTS) {
-      for (int step = -1; step <= 1; step += 2) {
-        boolean continues = cache.page(page - step) != null;
-        extend(batch, new Run(runSources.get(step + 1 + (continues ? 1 : 0)), step), page);
-      }
+  private void startRuns(Batch batch, long page) {
+    for (int step = -1; step <= 1; step += 2) {
+      boolean continues = session.cache().page(page - step) != null;
+      extend(batch, new Run(runSources.get(step + 1 + (continues ? 1 : 0)), step), page);
     }
   }
 
