@@ -124,6 +124,10 @@ public sealed interface Reply {
       long remainingMillis,
       @Nullable String brokenBy) {}
 
+  /** Sent unasked, before a fetch's answer: pages that many sessions have begun to miss. */
+  @Tag(40)
+  record Popular(long[] pages, long[] followers) implements Reply {}
+
   /** Why a request was refused. */
   enum Reason {
     /** A leader changed or a shard did not answer. Try again soon, through the same gateway. */

@@ -56,9 +56,18 @@ public sealed interface Request {
     public static final int MAX_WANTED = 64;
   }
 
-  /** Reads at a number that the client has been told. Answered {@link Reply.Pages}, in order. */
+  /**
+   * Reads at a number that the client has been told. Answered {@link Reply.Pages}, in order.
+   *
+   * @param guess whether it only reads ahead. It then gets no large value, and a busy gateway
+   *     refuses it.
+   */
   @Tag(4)
-  record Fetch(long snapshot, List<PageQuery> queries) implements Request {}
+  record Fetch(long snapshot, List<PageQuery> queries, boolean guess) implements Request {
+    public Fetch(long snapshot, List<PageQuery> queries) {
+      this(snapshot, queries, false);
+    }
+  }
 
   /** Stops tracking pages. Not answered. Never sent for a page with a fetch in flight. */
   @Tag(5)

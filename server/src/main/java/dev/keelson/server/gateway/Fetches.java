@@ -38,6 +38,10 @@ final class Fetches {
   /** About what one answer to a scan holds. */
   private static final int SCAN_BYTES = 1 << 20;
 
+  private static final int MAX_GUESS_BYTES = 2 << 20;
+  private static final Reply NO_ROOM_FOR_GUESS =
+      new Reply.Refused(Reason.OVERLOADED, "The gateway has no room for reading ahead");
+
   private final AgentContext context;
   private final LedgerView feed;
   private final Sessions sessions;
@@ -45,6 +49,7 @@ final class Fetches {
   private final ShardReader reader;
   private final RemotePages remotePages;
   private final ReadCredits credits;
+  private final Trends trends = new Trends();
   private LocalReplicas localReplicas = LocalReplicas.NONE;
 
   Fetches(
@@ -73,8 +78,24 @@ final class Fetches {
             .allMatch(query -> Ids.isValidPage(query.page()) && query.since() >= 0)) {
       sessions.refuse(
           session, call, Reason.INVALID, "The fetch names a page or a commit that cannot exist");
+    } else if (request.guess() && credits.holdsUpOthersThan(session)) {
+      sessions.answer(session, call, NO_ROOM_FOR_GUESS);
     } else {
+      shareTrends(session, request);
       new Fetch(session, call, request).begin();
+    }
+  }
+
+  private void shareTrends(Session session, Request.Fetch request) {
+    long missed = 0;
+    if (!request.guess()
+        && request.queries().size() == 1
+        && request.queries().getFirst().wantsWholePage()) {
+      missed = request.queries().getFirst().page();
+      trends.onMiss(session, missed, sessions.all().size(), context.now());
+    }
+    if (trends.takeNews(session, missed, context.now()) instanceof Reply.Popular news) {
+      session.news = news;
     }
   }
 
@@ -149,6 +170,7 @@ final class Fetches {
     private final Session session;
     private final ReadCredits.Read credit;
     private final long snapshot;
+    private final boolean guess;
     private final List<PageQuery> queries;
 
     /** By query; null until it is answered. */
@@ -165,6 +187,7 @@ final class Fetches {
       this.session = session;
       this.credit = credits.new Read(session, call);
       this.snapshot = request.snapshot();
+      this.guess = request.guess();
       this.queries = request.queries();
     }
 
@@ -332,7 +355,10 @@ final class Fetches {
       for (List<Version> versions : results) {
         size += versions == null ? 0 : ReadResult.valueBytes(versions);
       }
-      if (uncoveredBytes > 0 || !credit.covers(size)) {
+      if (guess && size > MAX_GUESS_BYTES) {
+        credit.answer(NO_ROOM_FOR_GUESS);
+        return;
+      } else if (uncoveredBytes > 0 || !credit.covers(size)) {
         uncoveredBytes = 0;
         results.clear();
         credit.startAgain(size, this::plan);
@@ -346,7 +372,8 @@ final class Fetches {
             new ArrayList<>(Objects.requireNonNullElse(results.get(i), List.of()));
         for (int at = 0; at < versions.size(); at++) {
           Version version = versions.get(at);
-          if (bytes >= Limits.FETCH_BYTES && version.kind() == Version.Kind.VALUE) {
+          boolean tooLarge = guess && version.bytes().length > Limits.SMALL_OBJECT_BYTES;
+          if ((tooLarge || bytes >= Limits.FETCH_BYTES) && version.kind() == Version.Kind.VALUE) {
             versions.set(at, Version.withheld(version.id(), version.number()));
           } else if (query.wantsOneSlot()) {
             versions.set(at, values.shortened(version, query.since()));
@@ -369,6 +396,10 @@ final class Fetches {
       // A fetch that queued is in the old generation, from where it would keep these alive.
       results.clear();
       credit.answer(new Reply.Pages(images));
+      if (session.news != null) {
+        sessions.tell(session, session.news);
+        session.news = null;
+      }
     }
   }
 }

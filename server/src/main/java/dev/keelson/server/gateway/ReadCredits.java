@@ -52,6 +52,7 @@ final class ReadCredits {
   private final List<Read> window = new ArrayList<>();
 
   private long windowBytes;
+  private int waiting;
 
   ReadCredits(AgentContext context, Answerer answerer) {
     this.context = context;
@@ -71,6 +72,12 @@ final class ReadCredits {
       bytes += Math.min(objects * LIKELY_OBJECT_BYTES, Limits.PAGE_FILL_BYTES);
     }
     return bytes;
+  }
+
+  /** Whether the shards are so busy that other sessions' reads wait. */
+  boolean holdsUpOthersThan(Session session) {
+    int own = session.readCredit == null ? 0 : session.readCredit.waiting;
+    return windowBytes >= WINDOW_BYTES && waiting > own;
   }
 
   void step() {
@@ -128,6 +135,7 @@ final class ReadCredits {
         return;
       }
       account.waiting++;
+      waiting++;
       grantedBytes = Math.clamp(bytes, 1, MAX_ANSWER_BYTES);
       credit = account.credit.await(grantedBytes, () -> onGranted(work));
     }
@@ -143,21 +151,6 @@ final class ReadCredits {
       return credit != null;
     }
 
-    /**
-     * Whether guesses may add this much to a covered answer. They get only credit that is spare.
-     */
-    boolean tryAdd(long bytes) {
-      Claim both =
-          credit == null || credits.isContended()
-              ? null
-              : account.credit.tryTake(credit.bytes() + bytes);
-      if (both != null) {
-        release();
-        credit = both;
-      }
-      return both != null;
-    }
-
     void answer(Reply reply) {
       answerer.answer(session, call, reply);
       if (credit != null) {
@@ -168,6 +161,7 @@ final class ReadCredits {
 
     private void onGranted(Runnable work) {
       account.waiting--;
+      waiting--;
       if (session.closed) {
         release();
         return;

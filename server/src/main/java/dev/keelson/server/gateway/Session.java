@@ -33,6 +33,9 @@ final class Session {
   ReadCredits.@Nullable Account readCredit;
   int interestWeight;
 
+  final Trends.Reader trends = new Trends.Reader();
+  dev.keelson.protocol.Reply.@Nullable Popular news;
+
   /** The passes of its updates whose bodies are running. Some may have lapsed. */
   final ArrayDeque<Admission.Pass> passes = new ArrayDeque<>(1);
 

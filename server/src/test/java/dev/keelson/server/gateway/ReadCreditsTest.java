@@ -88,12 +88,12 @@ class ReadCreditsTest {
   }
 
   @Test
-  void guessesGetCreditOnlyWhileNoRealReadWaits() {
-    ReadCredits.Read read = credits.new Read(worker, 1);
-    assertThat(read.covers(100)).isTrue();
-    assertThat(read.tryAdd(MB)).isTrue();
+  void guessesAreTurnedAwayOnlyWhileAnotherSessionsReadWaits() {
+    assertThat(credits.holdsUpOthersThan(worker)).isFalse();
     fill(30);
-    assertThat(read.tryAdd(1)).isFalse();
+    assertThat(credits.holdsUpOthersThan(worker)).isTrue();
+    finish(1500);
+    assertThat(credits.holdsUpOthersThan(worker)).isFalse();
   }
 
   private List<Session> fill(int sessions) {

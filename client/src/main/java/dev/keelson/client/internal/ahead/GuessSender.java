@@ -29,7 +29,10 @@ final class GuessSender {
   private static final double LEAST_OF_A_PAGE = 2.0 * PAGES_A_CALL / Limits.FETCH_PAGES;
 
   /** Once the cache is full, unread guesses hold this share of it, which is half of probation. */
-  private static final int CACHE_SHARE = 16;
+  private static final int URGENT_SHARE = 16;
+
+  /** Guesses that are not urgent stop at this share, and so leave room for those that are. */
+  private static final int LATER_SHARE = 64;
 
   private static final int OVERHEAD_BYTES = 256;
   private static final int MAX_QUEUED = 4096;
@@ -54,7 +57,11 @@ final class GuessSender {
   private final Guesses guesses;
   private final Distance distance;
   private final Consumer<List<Guess>> onCached;
-  private final ArrayDeque<Guess> queue = new ArrayDeque<>();
+
+  /** Guesses that come of what is being read now, the latest first. They go before all others. */
+  private final ArrayDeque<Guess> urgent = new ArrayDeque<>();
+
+  private final ArrayDeque<Guess> later = new ArrayDeque<>();
   private final List<Call> inFlight = new ArrayList<>();
   private final ArrayDeque<Guess> holdingRoom = new ArrayDeque<>();
   private long calls;
@@ -86,42 +93,41 @@ final class GuessSender {
   }
 
   int queued() {
-    return queue.size();
+    return urgent.size() + later.size();
   }
 
-  /**
-   * Queues guesses, in order.
-   *
-   * @param urgent whether they come of what is being read now, and so go before all others
-   */
-  void add(List<Guess> batch, boolean urgent) {
-    for (Guess guess : urgent ? batch.reversed() : batch) {
-      guess.sinceNanos = session.platform.nanoTime();
-      if (urgent) {
-        queue.addFirst(guess);
-      } else {
-        queue.addLast(guess);
-      }
-    }
-    while (queue.size() > MAX_QUEUED) {
-      dropIfQueued(queue.removeLast());
-    }
+  void addUrgent(List<Guess> batch) {
+    batch.reversed().forEach(urgent::addFirst);
+    onAdded(urgent, batch);
   }
 
-  /** Posts as much of the queue as may go now. */
+  void addLater(List<Guess> batch) {
+    later.addAll(batch);
+    onAdded(later, batch);
+  }
+
+  /** Posts as much of the queues as may go now. */
   void send() {
-    if (queue.isEmpty() || !session.isOpen()) {
+    if (queued() == 0 || !session.isOpen()) {
       return;
     }
     long now = session.platform.nanoTime();
     refused &= now - refusedNanos < PAUSE_AFTER_REFUSAL_NANOS;
+    if (refused) {
+      return;
+    }
+    freeOldRoom(now);
     Cache cache = session.cache();
-    double allowed = refused ? 0 : Math.min(distance.windowPages(), roomInPages(cache, now));
-    while (!queue.isEmpty() && pagesInFlight + 1 <= allowed) {
-      Call call = takeCall(cache, Math.min(PAGES_A_CALL, allowed - pagesInFlight), now);
-      if (!call.asks.isEmpty()) {
-        post(cache, call);
+    double urgentPages = allowedPages(cache, URGENT_SHARE);
+    double laterPages = allowedPages(cache, LATER_SHARE);
+    while (true) {
+      Call call = new Call();
+      fill(call, urgent, urgentPages, now);
+      fill(call, later, laterPages, now);
+      if (call.asks.isEmpty()) {
+        return;
       }
+      post(cache, call);
     }
   }
 
@@ -134,13 +140,25 @@ final class GuessSender {
     List.copyOf(inFlight).forEach(call -> end(call).forEach(guesses::drop));
   }
 
-  private double roomInPages(Cache cache, long now) {
+  private void onAdded(ArrayDeque<Guess> queue, List<Guess> batch) {
+    batch.forEach(guess -> guess.sinceNanos = session.platform.nanoTime());
+    while (queue.size() > MAX_QUEUED) {
+      dropIfQueued(queue.removeLast());
+    }
+  }
+
+  /** How many pages may be in flight, if unread guesses may take this share of a full cache. */
+  private double allowedPages(Cache cache, int share) {
+    long free = cache.budgetBytes() - cache.bytes();
+    long room = Math.max(free, cache.budgetBytes() / share - unreadBytes);
+    return Math.min(distance.windowPages(), room / bytesPerPage);
+  }
+
+  private void freeOldRoom(long now) {
     long holdNanos = HOLDS_ROOM_WAITS * distance.promptNanos();
     while (!holdingRoom.isEmpty() && now - holdingRoom.getFirst().sinceNanos > holdNanos) {
       freeRoom(holdingRoom.removeFirst());
     }
-    long free = cache.budgetBytes() - cache.bytes();
-    return Math.max(free, cache.budgetBytes() / CACHE_SHARE - unreadBytes) / bytesPerPage;
   }
 
   private void freeRoom(Guess guess) {
@@ -148,9 +166,9 @@ final class GuessSender {
     guess.unreadBytes = 0;
   }
 
-  private Call takeCall(Cache cache, double pages, long now) {
-    Call call = new Call();
-    call.sentNanos = now;
+  private void fill(Call call, ArrayDeque<Guess> queue, double allowedPages, long now) {
+    Cache cache = session.cache();
+    double pages = Math.min(PAGES_A_CALL, allowedPages - pagesInFlight);
     while (!queue.isEmpty() && call.pages + 1 <= pages) {
       Guess guess = queue.removeFirst();
       boolean wanted = guess.state == State.QUEUED && now - guess.sinceNanos < LONGEST_QUEUED_NANOS;
@@ -165,7 +183,6 @@ final class GuessSender {
         call.pages += Math.max(LEAST_OF_A_PAGE, (double) Long.bitCount(guess.slots) / Ids.SLOTS);
       }
     }
-    return call;
   }
 
   private void dropIfQueued(Guess guess) {
@@ -177,10 +194,11 @@ final class GuessSender {
   private void post(Cache cache, Call call) {
     long snapshot = cache.through();
     calls++;
+    call.sentNanos = session.platform.nanoTime();
     inFlight.add(call);
     pagesInFlight += call.pages;
     session.post(
-        new Request.Fetch(snapshot, call.asks.stream().map(Ask::query).toList()),
+        new Request.Fetch(snapshot, call.asks.stream().map(Ask::query).toList(), true),
         reply -> onReply(cache, snapshot, call, reply));
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.ahead;
 
+import dev.keelson.protocol.Reply;
 import dev.keelson.client.internal.ahead.Guess.State;
 import dev.keelson.client.internal.ahead.Guesses.Batch;
 import dev.keelson.client.internal.cache.Cache;
@@ -88,6 +89,9 @@ public final class ReadAhead implements Session.Tenant {
   /** By direction, and by whether the page behind is cached. */
   private final List<Source> runSources = sources(4);
 
+  private final Source popular = new Source(distance);
+  private final Source followers = new Source(distance);
+
   public ReadAhead(Session session, Fetching fetching) {
     this.session = session;
     this.sender = new GuessSender(session, fetching, guesses, distance, this::onGuessesCached);
@@ -126,7 +130,7 @@ public final class ReadAhead implements Session.Tenant {
             references.learn(page.id);
             Batch batch = guesses.new Batch();
             followFrom(batch, page, id, slots);
-            queue(batch, true);
+            queueUrgent(batch);
           }
         });
   }
@@ -149,7 +153,7 @@ public final class ReadAhead implements Session.Tenant {
             if (late && guess.run == null && guess.slots == Ids.ALL_SLOTS) {
               startRuns(batch, page.id);
             }
-            queue(batch, true);
+            queueUrgent(batch);
           }
         });
   }
@@ -163,7 +167,7 @@ public final class ReadAhead implements Session.Tenant {
   @Override
   public void onNews(Answer answer) {
     List<Version> changed = answer.changes() == null ? List.of() : answer.changes().versions();
-    if (changed.isEmpty()) {
+    if (changed.isEmpty() && !(answer.reply() instanceof Reply.Popular)) {
       return;
     }
     Batch batch = guesses.new Batch();
@@ -174,7 +178,19 @@ public final class ReadAhead implements Session.Tenant {
             value, 0, value.length, new Follower(batch, Holder.CHANGED, Ids.page(version.id())));
       }
     }
-    sender.add(batch.toFetch, false);
+    if (answer.reply() instanceof Reply.Popular news) {
+      for (long page : news.pages()) {
+        if (!OFF.contains("popular")) guess(batch, popular, page, Ids.ALL_SLOTS);
+      }
+      for (long page : news.followers()) {
+        if (!OFF.contains("followers")) guess(batch, followers, page, Ids.ALL_SLOTS);
+      }
+      if (news.followers().length > 0) {
+        queueUrgent(batch);
+        return;
+      }
+    }
+    sender.addLater(batch.toFetch);
   }
 
   @Override
@@ -227,17 +243,19 @@ public final class ReadAhead implements Session.Tenant {
       if (whole && (guess == null || guess.run == null)) {
         startRuns(batch, Ids.page(id));
       }
-      sender.add(batch.toFetch, true);
+      sender.addUrgent(batch.toFetch);
       guess = guesses.of(id);
     }
     // Going with its siblings, it spares the reader a second wait for the next of them.
     if (guess != null && guess.state == State.QUEUED) {
-      sender.add(List.of(guess), true);
+      sender.addUrgent(List.of(guess));
       sender.send();
     }
     if (guess != null && guess.call != null) {
       guess.call.waiting.add(session.platform.newSignal());
       return guess.call.waiting.getLast();
+    } else if (guess != null && guess.state == State.QUEUED) {
+      guesses.confirm(guess); // It was right, though there was no room for it.
     } else if (guess != null) {
       guesses.drop(guess);
     }
@@ -255,11 +273,16 @@ public final class ReadAhead implements Session.Tenant {
         follow(batch, Holder.GUESSED, page, guess.slots);
       }
     }
-    queue(batch, false);
+    sender.addLater(batch.toFetch);
+    sendIfWorthIt();
   }
 
-  private void queue(Batch batch, boolean urgent) {
-    sender.add(batch.toFetch, urgent);
+  private void queueUrgent(Batch batch) {
+    sender.addUrgent(batch.toFetch);
+    sendIfWorthIt();
+  }
+
+  private void sendIfWorthIt() {
     boolean isFar = distance.worthOfAWait() > Distance.MIN_WORTH;
     if (session.cache().hasReaders() && (isFar || sender.queued() >= WORTH_A_REQUEST)) {
       sender.send();
