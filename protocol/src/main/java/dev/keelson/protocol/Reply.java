@@ -124,9 +124,9 @@ public sealed interface Reply {
       long remainingMillis,
       @Nullable String brokenBy) {}
 
-  /** Sent unasked, before a fetch's answer: pages that many sessions have begun to miss. */
+  /** Sent unasked, after a fetch's answer: pages that many sessions have begun to miss. */
   @Tag(40)
-  record Popular(long[] pages, long[] followers) implements Reply {}
+  record Popular(long[] pages) implements Reply {}
 
   /** Why a request was refused. */
   enum Reason {

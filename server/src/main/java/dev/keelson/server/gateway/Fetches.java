@@ -38,6 +38,9 @@ final class Fetches {
   /** About what one answer to a scan holds. */
   private static final int SCAN_BYTES = 1 << 20;
 
+  /** A page with fewer is most likely another page's overflow, and of no use without that. */
+  private static final int TRENDING_OBJECTS = 4;
+
   private static final int MAX_GUESS_BYTES = 2 << 20;
   private static final Reply NO_ROOM_FOR_GUESS =
       new Reply.Refused(Reason.OVERLOADED, "The gateway has no room for reading ahead");
@@ -81,21 +84,7 @@ final class Fetches {
     } else if (request.guess() && credits.holdsUpOthersThan(session)) {
       sessions.answer(session, call, NO_ROOM_FOR_GUESS);
     } else {
-      shareTrends(session, request);
       new Fetch(session, call, request).begin();
-    }
-  }
-
-  private void shareTrends(Session session, Request.Fetch request) {
-    long missed = 0;
-    if (!request.guess()
-        && request.queries().size() == 1
-        && request.queries().getFirst().wantsWholePage()) {
-      missed = request.queries().getFirst().page();
-      trends.onMiss(session, missed, sessions.all().size(), context.now());
-    }
-    if (trends.takeNews(session, missed, context.now()) instanceof Reply.Popular news) {
-      session.news = news;
     }
   }
 
@@ -396,9 +385,19 @@ final class Fetches {
       // A fetch that queued is in the old generation, from where it would keep these alive.
       results.clear();
       credit.answer(new Reply.Pages(images));
-      if (session.news != null) {
-        sessions.tell(session, session.news);
-        session.news = null;
+      shareTrends(images);
+    }
+
+    private void shareTrends(List<PageImage> images) {
+      if (!guess
+          && queries.size() == 1
+          && queries.getFirst().wantsWholePage()
+          && images.getFirst().versions().size() >= TRENDING_OBJECTS) {
+        trends.onMiss(session, images.getFirst().page(), sessions.all().size(), context.now());
+      }
+      long[] popular = trends.takeNews(session, context.now());
+      if (popular.length > 0) {
+        sessions.tell(session, new Reply.Popular(popular));
       }
     }
   }

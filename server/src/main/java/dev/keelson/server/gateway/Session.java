@@ -33,8 +33,8 @@ final class Session {
   ReadCredits.@Nullable Account readCredit;
   int interestWeight;
 
-  final Trends.Reader trends = new Trends.Reader();
-  dev.keelson.protocol.Reply.@Nullable Popular news;
+  /** Its place in the news of {@link Trends}. */
+  long trendsHeard;
 
   /** The passes of its updates whose bodies are running. Some may have lapsed. */
   final ArrayDeque<Admission.Pass> passes = new ArrayDeque<>(1);

@@ -1,10 +1,7 @@
 package dev.keelson.server.gateway;
 
-import dev.keelson.protocol.Reply;
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the pages that many sessions have begun to miss, so that the others can read them ahead.
@@ -12,21 +9,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class Trends {
   /** A page is popular once this share of the sessions, and at least two, miss it in a window. */
-  private static final int SHARE = Integer.getInteger("share", 16);
+  private static final int SHARE = Integer.getInteger("share", 8);
 
-  private static final long WINDOW_MICROS = Long.getLong("window", 4) * 1_000_000;
+  private static final long WINDOW_MICROS = Long.getLong("window", 3) * 1_000_000;
 
   private static final int MAX_PAGES = 4096;
 
   /** A session that falls further behind hears only of the latest. */
   private static final int MAX_NEWS = 64;
 
-  /** One session's place in the news. */
-  static final class Reader {
-    private long heard;
-    private long lastMissed;
-    private long lastMicros;
-  }
+  private static final long[] NO_NEWS = {};
 
   private static final class Misses {
     final long firstMicros;
@@ -41,7 +33,8 @@ final class Trends {
 
   private final Long2ObjectLinkedOpenHashMap<Misses> oldestFirst =
       new Long2ObjectLinkedOpenHashMap<>();
-  private final Long2LongLinkedOpenHashMap next = new Long2LongLinkedOpenHashMap();
+
+  // A ring of the pages that became popular, and when.
   private final long[] newsPages = new long[MAX_NEWS];
   private final long[] newsMicros = new long[MAX_NEWS];
   private long newsCount;
@@ -50,7 +43,7 @@ final class Trends {
   void onMiss(Session session, long page, int sessions, long now) {
     while (!oldestFirst.isEmpty()
         && (oldestFirst.size() >= MAX_PAGES
-            || now - oldestFirst.firstEntry().getValue().firstMicros > WINDOW_MICROS)) {
+            || now - oldestFirst.get(oldestFirst.firstLongKey()).firstMicros > WINDOW_MICROS)) {
       oldestFirst.removeFirst();
     }
     Misses misses = oldestFirst.computeIfAbsent(page, _ -> new Misses(now));
@@ -63,32 +56,21 @@ final class Trends {
         newsMicros[place] = now;
       }
     }
-    Reader reader = session.trends;
-    if (now - reader.lastMicros < 200_000) {
-      next.putAndMoveToLast(reader.lastMissed, page);
-      if (next.size() > 1 << 18) {
-        next.removeFirstLong();
-      }
-    }
-    reader.lastMissed = page;
-    reader.lastMicros = now;
   }
 
-  /** The popular pages that a session has not heard of, or null if there are none. */
-  Reply.@Nullable Popular takeNews(Session session, long missed, long now) {
-    Reader reader = session.trends;
-    LongArrayList followers = new LongArrayList();
-    for (long page = next.get(missed); page != 0 && followers.size() < 32; page = next.get(page)) {
-      followers.add(page);
+  /** The pages that have lately become popular, and that the session has not heard of. */
+  long[] takeNews(Session session, long now) {
+    if (session.trendsHeard == newsCount) {
+      return NO_NEWS;
     }
     LongArrayList pages = new LongArrayList();
-    for (long i = Math.max(reader.heard, newsCount - MAX_NEWS); i < newsCount; i++) {
+    for (long i = Math.max(session.trendsHeard, newsCount - MAX_NEWS); i < newsCount; i++) {
       int place = (int) (i % MAX_NEWS);
       if (now - newsMicros[place] <= WINDOW_MICROS) {
         pages.add(newsPages[place]);
       }
     }
-    reader.heard = newsCount;
-    return pages.isEmpty() && followers.isEmpty() ? null : new Reply.Popular(pages.toLongArray(), followers.toLongArray());
+    session.trendsHeard = newsCount;
+    return pages.toLongArray();
   }
 }

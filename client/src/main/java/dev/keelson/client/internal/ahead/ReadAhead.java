@@ -1,6 +1,5 @@
 package dev.keelson.client.internal.ahead;
 
-import dev.keelson.protocol.Reply;
 import dev.keelson.client.internal.ahead.Guess.State;
 import dev.keelson.client.internal.ahead.Guesses.Batch;
 import dev.keelson.client.internal.cache.Cache;
@@ -11,6 +10,7 @@ import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Version;
 import java.util.EnumMap;
 import java.util.List;
@@ -39,6 +39,7 @@ public final class ReadAhead implements Session.Tenant {
   /** A reference to a page further off than this was probably not created with its holder. */
   private static final int NEAR_PAGES = 64;
 
+  private static final int OVERFLOW_CHEAPNESS = 3;
   private static final int MAX_REFERENCES = 1024;
 
   /** How far back a miss looks for the object that led to it. */
@@ -90,7 +91,6 @@ public final class ReadAhead implements Session.Tenant {
   private final List<Source> runSources = sources(4);
 
   private final Source popular = new Source(distance);
-  private final Source followers = new Source(distance);
 
   public ReadAhead(Session session, Fetching fetching) {
     this.session = session;
@@ -182,13 +182,6 @@ public final class ReadAhead implements Session.Tenant {
       for (long page : news.pages()) {
         if (!OFF.contains("popular")) guess(batch, popular, page, Ids.ALL_SLOTS);
       }
-      for (long page : news.followers()) {
-        if (!OFF.contains("followers")) guess(batch, followers, page, Ids.ALL_SLOTS);
-      }
-      if (news.followers().length > 0) {
-        queueUrgent(batch);
-        return;
-      }
     }
     sender.addLater(batch.toFetch);
   }
@@ -260,6 +253,15 @@ public final class ReadAhead implements Session.Tenant {
       guesses.drop(guess);
     }
     return null;
+  }
+
+  /** The second leads to late members of a list, which lie on overflow pages that hold little. */
+  private List<Source> referenceSources() {
+    return List.of(
+        new Source(distance),
+        new Source(distance, OVERFLOW_CHEAPNESS),
+        new Source(distance),
+        new Source(distance));
   }
 
   private List<Source> sources(int count) {
@@ -395,7 +397,7 @@ public final class ReadAhead implements Session.Tenant {
         int kind = (Math.abs(page - home) <= NEAR_PAGES ? 2 : 0) + (namedHome ? 1 : 0);
         guess(
             batch,
-            referenceSources.computeIfAbsent(holder, key -> sources(4)).get(kind),
+            referenceSources.computeIfAbsent(holder, key -> referenceSources()).get(kind),
             page,
             Ids.bit(id));
       }

@@ -16,9 +16,16 @@ final class Source {
   private static final int ADVANCE = 20;
 
   private final Distance distance;
+  private final int cheapness;
   private int credit;
 
   Source(Distance distance) {
+    this(distance, 1);
+  }
+
+  /** For guesses of which this many cost as much as an ordinary one. */
+  Source(Distance distance, int cheapness) {
+    this.cheapness = cheapness;
     this.distance = distance;
   }
 
@@ -32,7 +39,7 @@ final class Source {
 
   void reward() {
     int worth = distance.worthOfAWait();
-    credit = Math.min(credit + worth, MAX_SAVINGS * worth);
+    credit = Math.min(credit + worth * cheapness, MAX_SAVINGS * worth);
   }
 
   private int advance() {

@@ -107,7 +107,7 @@ class ReadAheadTest extends ScriptedTest {
     for (int i = 0; i < 10; i++) {
       long id = spaced(i);
       set(i, id);
-      cluster.connections.getLast().tell(new Reply.Popular(new long[] {Ids.page(id)}, new long[0]));
+      cluster.connections.getLast().tell(new Reply.Popular(new long[] {Ids.page(id)}));
       read(db, X);
       read(db, X);
       read(db, X);
@@ -163,7 +163,8 @@ class ReadAheadTest extends ScriptedTest {
       small.read(view -> view.getMany(working));
     }
     for (long head : heads) {
-      small.read(view -> LongStream.of(partsOf(view, head)).limit(PARTS / 2).mapToObj(view::get).toList());
+      small.read(
+          view -> LongStream.of(partsOf(view, head)).limit(PARTS / 2).mapToObj(view::get).toList());
     }
     long before = small.stats().fetchWaits();
     small.read(view -> view.getMany(working));
