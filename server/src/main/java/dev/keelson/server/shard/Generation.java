@@ -31,8 +31,8 @@ final class Generation {
   private static final int FIRST_CHUNK_BYTES = 1 << 10;
   private static final int LARGEST_CHUNK_BYTES = 8 << 20;
 
-  /** One page's versions, newest first. */
-  record Chain(byte[][] chunks, long head) {
+  /** One page's versions, newest first, and the slots that they are of. */
+  record Chain(byte[][] chunks, long head, long slots) {
     void walk(ObjectVisitor visitor) {
       for (long place = head; place != NOWHERE; ) {
         byte[] chunk = chunks[(int) (place >>> 32)];
@@ -58,7 +58,7 @@ final class Generation {
   }
 
   long bytes() {
-    return bytes + 32L * heads.size() + pages.bytes();
+    return bytes + 48L * heads.size() + pages.bytes();
   }
 
   int pages() {
@@ -90,7 +90,7 @@ final class Generation {
     LONG.set(chunk, used + PREVIOUS, previous);
     INT.set(chunk, used + LENGTH, deleted ? ObjectVisitor.DELETED : length);
     System.arraycopy(value, 0, chunk, used + VALUE, length);
-    heads.put(Ids.page(id), (long) (chunks.length - 1) << 32 | used);
+    heads.put(id, (long) (chunks.length - 1) << 32 | used);
     used += size;
     bytes += size;
   }
@@ -103,8 +103,8 @@ final class Generation {
 
   /** Any thread may ask. */
   Chain chain(long page) {
-    long head = heads.get(page); // First, so that the chunks reach it.
-    return new Chain(chunks, head);
+    long head = heads.get(page); // First, so that the rest covers it.
+    return new Chain(chunks, head, head == NOWHERE ? 0 : heads.slots(page));
   }
 
   /** The first pages of a range that have versions here, in order. */

@@ -86,7 +86,9 @@ record PageSource(long page, List<Generation.Chain> newestFirst, StoredObjects s
 
   private boolean tryCollect(Collector collector) {
     for (Generation.Chain chain : newestFirst) {
-      chain.walk(collector);
+      if ((chain.slots() & collector.missing) != 0) {
+        chain.walk(collector);
+      }
     }
     return collector.missing == 0
         || stored.tryRead(page, collector.missing, collector.since, collector)

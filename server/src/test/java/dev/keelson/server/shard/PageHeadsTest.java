@@ -2,6 +2,7 @@ package dev.keelson.server.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.protocol.Ids;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -13,10 +14,14 @@ class PageHeadsTest {
     SplittableRandom random = new SplittableRandom(1);
     PageHeads heads = new PageHeads(0);
     Map<Long, Long> expected = new HashMap<>();
+    Map<Long, Long> slots = new HashMap<>();
     for (long place = 0; place < 20_000; place++) {
       long page = random.nextLong(5000);
       assertThat(heads.get(page)).isEqualTo(expected.getOrDefault(page, PageHeads.NOWHERE));
-      heads.put(page, place);
+      assertThat(heads.slots(page)).isEqualTo(slots.getOrDefault(page, 0L));
+      long id = Ids.of(page, random.nextInt(Ids.SLOTS));
+      heads.put(id, place);
+      slots.merge(page, Ids.bit(id), (a, b) -> a | b);
       expected.put(page, place);
     }
     assertThat(heads.size()).isEqualTo(expected.size());

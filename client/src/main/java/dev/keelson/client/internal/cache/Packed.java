@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.cache;
 
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -61,6 +62,9 @@ public final class Packed {
   }
 
   public long entry(int slot) {
+    if (known == Ids.ALL_SLOTS) { // Spares most reads the counting of bits.
+      return (long) ENTRY.getAcquire(entries, slot);
+    }
     return (known & 1L << slot) == 0 ? UNKNOWN : (long) ENTRY.getAcquire(entries, index(slot));
   }
 

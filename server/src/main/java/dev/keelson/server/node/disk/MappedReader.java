@@ -25,7 +25,7 @@ final class MappedReader {
   private static final int DENSE_SHARE = 4;
 
   /** A block that was seen in the page cache is taken to be there for this long. */
-  private static final long RESIDENT_NANOS = 1_000_000_000;
+  private static final long RESIDENT_NANOS = 3_000_000_000L;
 
   private static final VarHandle DIGEST = MethodHandles.arrayElementVarHandle(long[][].class);
   private static final ThreadLocal<MappedReader> OF_THREAD =
