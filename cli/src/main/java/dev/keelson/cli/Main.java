@@ -33,6 +33,7 @@ import picocli.CommandLine.ScopeType;
       ReplaceNodeCommand.class,
       VouchCommand.class,
       ResolveCommand.class,
+      ClaimsCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       RootsCommand.class,

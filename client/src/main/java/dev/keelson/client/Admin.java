@@ -3,6 +3,7 @@ package dev.keelson.client;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.NodeStatus;
 import java.util.Iterator;
+import java.util.Optional;
 
 /** What operators do to a cluster. All but {@link #status} need the admin role. */
 public interface Admin extends AutoCloseable {
@@ -33,8 +34,16 @@ public interface Admin extends AutoCloseable {
    */
   void drainNode(int node);
 
-  /** Shuts out every certificate with this name. */
+  /** Shuts out every certificate with this name, and ends its claims. */
   void revoke(String name);
+
+  /**
+   * Frees the objects of the claim with this number. Its holder's commits that use them fail until
+   * the holder releases the claim or takes it again.
+   *
+   * @return the broken claim, or empty if it has ended
+   */
+  Optional<Claim> breakClaim(long claim);
 
   /** Opens shards up to this one, and marks its pages below this number as used. */
   void provision(int shard, long nextPage);

@@ -1,6 +1,7 @@
 package dev.keelson.client;
 
 import dev.keelson.client.internal.Client;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -73,8 +74,37 @@ public interface Database extends AutoCloseable {
    */
   Checkout lock(long... ids);
 
-  /** The name of the client that has this object checked out, if any. */
+  /** The name of the client that has locked this object, if any. */
   Optional<String> lockHolder(long id);
+
+  /**
+   * Checks objects out to this client's name, all or none, until the claim is released, broken or
+   * expired. It outlives this connection: any client with the name may change them, and no other.
+   * An earlier claim with the same name is replaced, which is how to renew, widen or narrow one.
+   *
+   * @throws LockedException if one of them is in another claim, or locked under another name
+   */
+  Claim claim(String name, Duration life, long... ids);
+
+  /** Takes a claim for 72 hours. */
+  default Claim claim(String name, long... ids) {
+    return claim(name, Claim.DEFAULT_LIFE, ids);
+  }
+
+  /** Ends this client's name's claim, standing or broken. Does nothing if there is none. */
+  void releaseClaim(String name);
+
+  /** Everyone's claims, broken ones included, oldest first. */
+  List<Claim> claims();
+
+  /** Those {@link #claims} that belong to this client's name. */
+  List<Claim> ownClaims();
+
+  /** The claim that stands on an object, if any. */
+  Optional<Claim> claimOn(long id);
+
+  /** The objects of the claim with this number, in ascending order. None if it has ended. */
+  long[] claimedObjects(long claim);
 
   /**
    * Tells the listener of each change to these objects after this call, coalesced and in commit

@@ -20,7 +20,8 @@ import java.util.stream.IntStream;
 
 /**
  * Several engineers, each with a connection and a cache of their own, lay and remove pipes in one
- * new zone, while a clash check reads all of it again and again. No two pipes ever share a cell.
+ * new zone, while a clash check reads all of it again and again. No two pipes ever share a cell. A
+ * {@link WorkingDay} follows.
  */
 public final class PipeRouting {
   static final Root<Ref<Zone>> ZONE = Root.of("pipe-routing-example", Zone.class);
@@ -38,8 +39,9 @@ public final class PipeRouting {
 
   /** Takes the addresses of some nodes, or none for the local cluster. */
   public static void main(String[] addresses) throws InterruptedException, ExecutionException {
-    Report report =
-        run(ClientOptions.of(addresses.length > 0 ? addresses : new String[] {"127.0.0.1:7400"}));
+    ClientOptions options =
+        ClientOptions.of(addresses.length > 0 ? addresses : new String[] {"127.0.0.1:7400"});
+    Report report = run(options);
     System.out.printf(
         "%d engineers left %d pipes, after %d reruns. %d checks of the zone found %d clashes.%n",
         report.engineers().size(),
@@ -48,6 +50,7 @@ public final class PipeRouting {
         report.checks(),
         report.clashes().size());
     report.clashes().forEach(System.out::println);
+    WorkingDay.run(options).forEach(System.out::println);
     System.exit(report.clashes().isEmpty() ? 0 : 1);
   }
 

@@ -53,6 +53,11 @@ record Zone(List<Ref<Compartment>> compartments, Index<String, Pipe> pipes) {
     tx.delete(pipe);
   }
 
+  /** The pipes' numbers, in order. */
+  List<String> numbers(ObjectView view) {
+    return pipes.entries(view).map(Map.Entry::getKey).toList();
+  }
+
   /** Reads the whole zone, and describes each place that two pipes occupy. */
   List<String> clashes(ObjectView view) {
     List<String> clashes = new ArrayList<>();

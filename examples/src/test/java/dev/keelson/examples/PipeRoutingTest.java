@@ -41,6 +41,18 @@ class PipeRoutingTest {
   }
 
   @Test
+  void aClaimLastsTheNightAndAClashingEditIsRoutedAgain() {
+    List<String> story = WorkingDay.run(DATABASE.options());
+    assertThat(story.getFirst()).contains("claimed by ada", "pump room");
+    assertThat(story.subList(1, story.size()))
+        .containsExactly(
+            "Ada sees [fuel], and Bo []",
+            "Ada's save clashes, so she redoes [lay fuel]",
+            "Bo sees [fire, fuel], with clashes []");
+    assertThat(alice.claims()).isEmpty();
+  }
+
+  @Test
   void theCheckFindsAClash() {
     var cell = new Cell(1, 1, 1);
     alice.write(

@@ -1,11 +1,14 @@
 package dev.keelson.objects;
 
 import dev.keelson.client.Checkout;
+import dev.keelson.client.Claim;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.ClientStats;
 import dev.keelson.client.Database;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.Watch;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -102,7 +105,55 @@ public final class Keelson implements AutoCloseable {
     return lock(List.of(refs));
   }
 
-  /** The name of the client that has this object checked out, if any. */
+  /**
+   * Checks objects out to this client's name, all or none, until the claim is released, broken or
+   * expired. It outlives this connection: any client with the name may change them, and no other.
+   * An earlier claim with the same name is replaced, which is how to renew, widen or narrow one.
+   *
+   * @throws LockedException if one of them is in another claim, or locked under another name
+   */
+  public Claim claim(String name, Duration life, Collection<? extends Ref<?>> refs) {
+    return database.claim(name, life, ObjectView.ids(refs));
+  }
+
+  /** Takes a claim for 72 hours. */
+  public Claim claim(String name, Collection<? extends Ref<?>> refs) {
+    return claim(name, Claim.DEFAULT_LIFE, refs);
+  }
+
+  /** Takes a claim for 72 hours. */
+  public Claim claim(String name, Ref<?>... refs) {
+    return claim(name, List.of(refs));
+  }
+
+  /** Ends this client's name's claim, standing or broken. Does nothing if there is none. */
+  public void releaseClaim(String name) {
+    database.releaseClaim(name);
+  }
+
+  /** Everyone's claims, broken ones included, oldest first. */
+  public List<Claim> claims() {
+    return database.claims();
+  }
+
+  /** Those {@link #claims} that belong to this client's name. */
+  public List<Claim> ownClaims() {
+    return database.ownClaims();
+  }
+
+  /** The claim that stands on an object, if any. */
+  public Optional<Claim> claimOn(Ref<?> ref) {
+    return database.claimOn(ref.id());
+  }
+
+  /** A claim's objects as this type, which is checked when each is read. None if it has ended. */
+  public <T> List<Ref<T>> claimedObjects(Claim claim, Class<T> type) {
+    return Arrays.stream(database.claimedObjects(claim.number()))
+        .mapToObj(id -> Ref.of(type, id))
+        .toList();
+  }
+
+  /** The name of the client that has locked this object, if any. */
   public Optional<String> lockHolder(Ref<?> ref) {
     return database.lockHolder(ref.id());
   }

@@ -139,6 +139,7 @@ public sealed interface Request {
           Unlock,
           CheckLock,
           Inspect,
+          Claims,
           Admin.Change {}
 
   /** Asks for a client incarnation. Answered {@link Reply.Registered}. */
@@ -203,6 +204,10 @@ public sealed interface Request {
   /** Asks who has locked an object. Answered {@link Reply.Holder} or, for nobody, Done. */
   @Tag(16)
   record Inspect(long id) implements Sequenced {}
+
+  /** Takes, ends or looks at claims. */
+  @Tag(97)
+  record Claims(ClaimCall call) implements Sequenced {}
 
   /** What operators ask. Answered {@link Reply.Done} unless it says otherwise. */
   sealed interface Admin extends Request {

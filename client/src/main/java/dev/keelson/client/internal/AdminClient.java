@@ -1,6 +1,7 @@
 package dev.keelson.client.internal;
 
 import dev.keelson.client.Admin;
+import dev.keelson.client.Claim;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.LimitExceededException;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -70,6 +72,11 @@ public final class AdminClient implements Admin {
   @Override
   public void revoke(String name) {
     call(new Request.Admin.Revoke(name), Reply.Done.class);
+  }
+
+  @Override
+  public Optional<Claim> breakClaim(long claim) {
+    return client.transactions.claims.breakOne(claim);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.keelson.client.internal;
 
 import dev.keelson.client.Checkout;
+import dev.keelson.client.Claim;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.ClientStats;
 import dev.keelson.client.Database;
@@ -193,6 +194,43 @@ public final class Client implements Database {
   public Optional<String> lockHolder(long id) {
     return Optional.ofNullable(BaseView.isObject(id) ? locks.holder(id) : null)
         .map(Reply.Holder::name);
+  }
+
+  @Override
+  public Claim claim(String name, Duration life, long... ids) {
+    bodies.checkOutside("claim");
+    ObjectSet objects = objects(ids, Limits.CLAIMED_OBJECTS, "claim");
+    return inOneHistory(cache -> transactions.claims.take(cache, name, life, objects));
+  }
+
+  @Override
+  public void releaseClaim(String name) {
+    bodies.checkOutside("releaseClaim");
+    inOneHistory(
+        cache -> {
+          transactions.claims.release(cache, name);
+          return true;
+        });
+  }
+
+  @Override
+  public List<Claim> claims() {
+    return transactions.claims.list(false);
+  }
+
+  @Override
+  public List<Claim> ownClaims() {
+    return transactions.claims.list(true);
+  }
+
+  @Override
+  public Optional<Claim> claimOn(long id) {
+    return transactions.claims.on(id);
+  }
+
+  @Override
+  public long[] claimedObjects(long claim) {
+    return transactions.claims.objectsOf(claim);
   }
 
   @Override

@@ -29,9 +29,10 @@ public final class Trials {
       case "scans" -> scans();
       case "cluster" -> cluster(addressed(args));
       case "flood" -> Flood.run(addressed(args));
+      case "workday" -> Workday.run(addressed(args));
       default ->
           throw new IllegalArgumentException(
-              "Give pauses, scans, cluster ADDRESS... or flood ADDRESS...");
+              "Give pauses, scans, or else cluster, flood or workday with addresses");
     }
   }
 

@@ -32,6 +32,7 @@ class TortureTest {
             "--json");
     assertThat(report.get("faults_injected").asLong()).isPositive();
     assertThat(report.get("cross_shard_updates").asLong()).isPositive();
+    assertThat(report.get("claims").asLong()).isPositive();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway;
 
+import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply.Reason;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class ForwardChecks {
   private static final int MAX_RESERVED_PAGES =
       Limits.TRANSACTION_READS + Limits.TRANSACTION_WRITES;
+
+  private static final long MILLIS_PER_DAY = 86_400_000;
 
   private ForwardChecks() {}
 
@@ -31,6 +34,20 @@ final class ForwardChecks {
           invalid("A lock needs a positive number and at least one object");
       case Request.Lock lock when lock.objects().size() > Limits.LOCKED_OBJECTS ->
           limit("A lock may cover " + Limits.LOCKED_OBJECTS + " objects at most");
+      case Request.Claims(ClaimCall.Change change)
+          when !Clients.isWellFormed(change.id())
+              || change.name().isEmpty()
+              || isLong(change.name()) ->
+          invalid("A change to a claim needs an id and a short name");
+      case Request.Claims(ClaimCall.Take take)
+          when take.objects().pageCount() == 0 || take.lifeMillis() < 1 ->
+          invalid("A claim needs at least one object and some time");
+      case Request.Claims(ClaimCall.Take take)
+          when take.objects().size() > Limits.CLAIMED_OBJECTS
+              || take.lifeMillis() > Limits.CLAIM_DAYS * MILLIS_PER_DAY ->
+          limit(
+              "A claim may cover %s objects for %s days at most"
+                  .formatted(Limits.CLAIMED_OBJECTS, Limits.CLAIM_DAYS));
       case Admin.AddNode(int node, String address, String zone)
           when node < 1 || address.isEmpty() || isLong(address) || isLong(zone) ->
           invalid("A node needs a number from 1, an address and a short zone name");

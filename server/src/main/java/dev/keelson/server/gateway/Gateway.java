@@ -1,6 +1,7 @@
 package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Call;
+import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.NodeStatus;
@@ -292,7 +293,8 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
   private static Role roleFor(Request request) {
     return switch (request) {
       case Admin.Status _, Admin.RevokedNodes _, Request.Inspect _ -> Role.READER;
-      case Admin _ -> Role.ADMIN;
+      case Request.Claims(ClaimCall.Query _) -> Role.READER;
+      case Admin _, Request.Claims(ClaimCall.Break _) -> Role.ADMIN;
       case Request.Commit _, Request.Sequenced _ -> Role.WRITER;
       default -> Role.READER;
     };

@@ -181,6 +181,7 @@ public final class Sequencer {
           tip.ledger().locks().stands(client, lock)
               ? Reply.DONE
               : new Refused(Reason.LOCK_LOST, "That lock has ended");
+      case Request.Claims claims -> ClaimRules.carryOut(tip, name, claims.call());
       case Request.Inspect inspect ->
           tip.ledger().locks().holderAgainst(0, inspect.id()) instanceof String holder
               ? new Reply.Holder(holder)

@@ -17,6 +17,7 @@ final class Incarnation {
   private int lanesOpened;
   private int lanesRetired;
   private boolean forgotten;
+  private @Nullable TxId lastClaimId;
 
   Incarnation(long id, Cache cache) {
     this.id = id;
@@ -44,6 +45,15 @@ final class Incarnation {
       return new TxId(id, last.lane(), last.sequence() + 1);
     }
     return lanesOpened < Limits.LANES ? new TxId(id, lanesOpened++, 1) : null;
+  }
+
+  /**
+   * Like {@link #takeId}, always in one lane, so that no change to claims lands after a later one.
+   */
+  synchronized @Nullable TxId takeClaimId() {
+    TxId last = lastClaimId;
+    lastClaimId = last == null ? takeId() : new TxId(id, last.lane(), last.sequence() + 1);
+    return lastClaimId;
   }
 
   /** Frees the lane of a commit whose outcome is known. */

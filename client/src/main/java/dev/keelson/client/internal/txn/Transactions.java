@@ -11,6 +11,7 @@ public final class Transactions {
   final Session session;
   final Fetcher fetcher;
   public final Locks locks;
+  public final Claims claims;
   public final Committer committer;
   public final Bodies bodies;
   private final long timeoutNanos;
@@ -22,6 +23,7 @@ public final class Transactions {
     this.timeoutNanos = timeoutNanos;
     Registrar registrar = new Registrar(session);
     locks = new Locks(session, registrar, timeoutNanos);
+    claims = new Claims(session, registrar, timeoutNanos);
     committer = new Committer(session, registrar, locks, timeoutNanos);
     bodies = new Bodies(session.platform);
   }

@@ -28,11 +28,16 @@ public final class Roots {
   }
 
   public static void checkName(String name) {
+    checkName("A root's", name);
+  }
+
+  /** Checks a name that a user has chosen. The message begins with whose it is. */
+  public static void checkName(String whose, String name) {
     if (name.isEmpty() || !StandardCharsets.UTF_8.newEncoder().canEncode(name)) {
-      throw new IllegalArgumentException("A root's name must be text, and not empty");
+      throw new IllegalArgumentException(whose + " name must be text, and not empty");
     } else if (name.length() > Limits.NAME_CHARS) {
       throw new LimitExceededException(
-          "A root's name has at most " + Limits.NAME_CHARS + " characters, not " + name.length());
+          whose + " name has at most " + Limits.NAME_CHARS + " characters, not " + name.length());
     }
   }
 

@@ -25,6 +25,12 @@ public enum Anomaly {
   LOCK_BROKEN,
   /** A lock outlived 10 seconds of its holder's silence. */
   LOCK_OUTLIVED,
+  /** Another holder wrote, locked or claimed an object while it was claimed. */
+  CLAIM_IGNORED,
+  /** A claim was gone before anybody ended it. */
+  CLAIM_LOST,
+  /** A claim stood after its end, or its holder committed on it after it was broken. */
+  CLAIM_OUTLIVED,
   WATCH_DISORDER,
   WATCH_MISSED,
   /** An error reached a caller with no fault to excuse it. */

@@ -37,6 +37,7 @@ public final class Checker {
     VersionOrder.establish(history, findings);
     Serializability.check(history, findings);
     Watches.check(history, findings);
+    Claims.check(history, findings);
     long longestLapse = new Leases(history, findings).check();
     Availability availability = new Availability(history);
     availability.checkErrors(findings);
@@ -62,6 +63,7 @@ public final class Checker {
                 Collectors.groupingBy(Event.Resolved::result, TreeMap::new, Collectors.counting())),
         history.events(Event.Held.class).size(),
         longestLapse / 1000,
+        history.events(Event.Claimed.class).size(),
         history.events(Event.Watched.class).size(),
         byKind(pauses, availability.clusterPauses()),
         findings.counts,

@@ -29,6 +29,7 @@ public record Report(
     Map<Event.Result, Long> resolutions,
     long locks,
     long longestLapseMs,
+    long claims,
     long watches,
     Map<String, Pauses> faults,
     Map<Anomaly, Long> anomalies,
@@ -59,8 +60,8 @@ public record Report(
         "%,d transactions acknowledged (%,d updates, %,d across shards) in %,d runs%n",
         acknowledged, updates, crossShardUpdates, runs);
     out.printf(
-        "%,d errors, resolved %s; %,d watches; %,d locks, the longest lapse seen %,d ms%n",
-        errors, resolutions, watches, locks, longestLapseMs);
+        "%,d errors, resolved %s; %,d watches; %,d claims; %,d locks, the longest lapse seen %,d ms%n",
+        errors, resolutions, watches, claims, locks, longestLapseMs);
     out.printf(
         "%,d faults, longest pause %,d ms, %,d commits lost, %,d violations %s%n",
         faultsInjected, longestPauseMs, lost, violations, anomalies.isEmpty() ? "" : anomalies);

@@ -69,6 +69,26 @@ public sealed interface Event {
   @Tag(11)
   record Supervised() implements Event {}
 
+  /** A claim was granted, and cannot expire within the span. */
+  @Tag(20)
+  record Claimed(long claim, String holder, long[] keys, Span span) implements Event {}
+
+  /** A client is about to end a claim, or was told that it has. */
+  @Tag(21)
+  record ClaimEnding(long claim, ClaimStep step, long at) implements Event {}
+
+  /** Asked during the span, the cluster named this claim as standing on the object, or 0. */
+  @Tag(22)
+  record ClaimSeen(long key, long claim, Span span) implements Event {}
+
+  /** The moments before and after the calls that end a claim. */
+  enum ClaimStep {
+    RELEASING,
+    RELEASED,
+    BREAKING,
+    BROKEN
+  }
+
   /**
    * A value that was read.
    *

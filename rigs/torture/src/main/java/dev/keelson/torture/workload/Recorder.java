@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongBiFunction;
 
 /** Runs bodies through each way that the client offers, and records every run and its ending. */
 final class Recorder {
@@ -80,6 +81,13 @@ final class Recorder {
             return tx.commit();
           }
         });
+  }
+
+  /** Makes a run of several parts, which records itself before its commit can be sent. */
+  boolean assembled(ToLongBiFunction<Long, Consumer<Event.Ran>> work) {
+    Call call = new Call(Mode.EXPLICIT);
+    return call.make(
+        Result.COMMITTED, () -> work.applyAsLong(lastRun.incrementAndGet(), call::record));
   }
 
   boolean snapshot(BiConsumer<Attempt, Snapshot> body) {
@@ -167,6 +175,13 @@ final class Recorder {
       // What an ordinary transaction read must still be current when it asks to commit.
       from = mode == Mode.READ ? called : history.now();
       return 0;
+    }
+
+    void record(Event.Ran ran) {
+      run = ran.run();
+      wrote = !ran.writes().isEmpty();
+      history.add(ran);
+      from = history.now();
     }
 
     boolean make(Result success, LongSupplier call) {

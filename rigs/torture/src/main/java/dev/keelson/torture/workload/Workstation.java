@@ -1,6 +1,7 @@
 package dev.keelson.torture.workload;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.KeelsonException;
@@ -64,13 +65,14 @@ public final class Workstation {
             settings.credentials == null ? null : Path.of(settings.credentials));
     Clock clock = new Clock(settings.clockShift);
     try (var history = new HistoryFile(Path.of(settings.historyFolder), settings.name, clock);
-        Database database = persist(() -> Database.connect(options))) {
+        Database database = persist(() -> Database.connect(options));
+        Admin admin = Admin.connect(options)) {
       Recorder.Doubts doubts = (run, id) -> System.out.println(DOUBT + " " + run + " " + id);
-      new Workstation(new Recorder(database, history, doubts)).work(settings);
+      new Workstation(new Recorder(database, history, doubts)).work(settings, admin);
     }
   }
 
-  private void work(Settings settings) throws IOException, InterruptedException {
+  private void work(Settings settings, Admin admin) throws IOException, InterruptedException {
     Dataset data = persist(() -> Dataset.find(recorder.database, settings.dataset));
     SplittableRandom seeds = new SplittableRandom(settings.seed);
     Supplier<Transactions> mix =
@@ -81,12 +83,16 @@ public final class Workstation {
     repeat("locker", new Locker(recorder, data, mix.get())::round);
     Transactions forWatcher = mix.get();
     repeat("watcher", () -> Watcher.round(recorder, data, forWatcher));
+    Claimer claimer = new Claimer(recorder, admin, data, mix.get(), settings.name);
+    repeat("claimer", claimer::round);
+    repeat("editor", new Editor(recorder, data, mix.get())::round);
     repeat("reporter", this::report);
     System.in.transferTo(OutputStream.nullOutputStream());
     stopping = true;
     for (Thread thread : threads) {
       thread.join();
     }
+    attempt(claimer::releaseAll);
   }
 
   private void report() throws InterruptedException {
@@ -102,17 +108,23 @@ public final class Workstation {
   }
 
   private void repeat(Round round) {
-    while (!stopping) {
-      long called = recorder.history.now();
-      try {
-        round.run();
-      } catch (KeelsonException e) {
-        recorder.failed(called, e);
-      } catch (InterruptedException | RuntimeException e) {
-        recorder.incident(e);
-        return;
-      }
+    for (boolean sound = true; sound && !stopping; ) {
+      sound = attempt(round);
     }
+  }
+
+  /** Records what goes wrong, and tells whether more rounds may follow. */
+  private boolean attempt(Round round) {
+    long called = recorder.history.now();
+    try {
+      round.run();
+    } catch (KeelsonException e) {
+      recorder.failed(called, e);
+    } catch (InterruptedException | RuntimeException e) {
+      recorder.incident(e);
+      return false;
+    }
+    return true;
   }
 
   /** Waits out a cluster that is down, for as long as the process that started this one lives. */

@@ -259,6 +259,46 @@ class CheckerTest {
   }
 
   @Test
+  void findsWritesLocksAndClaimsUnderAnothersClaim() {
+    add("ann", new Event.Claimed(1, "ann", new long[] {X}, new Span(10, SECOND)));
+    add("ann", new Event.ClaimEnding(1, Event.ClaimStep.RELEASING, 100));
+    add("bob", new Event.Claimed(2, "bob", new long[] {X, Y}, new Span(110, SECOND)));
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 20, 30);
+    new Tx(3).by("bob").appends(X, 2).ends(COMMITTED, 90, 105);
+    assertThat(audit(3, SETUP).anomalies()).isEmpty();
+    new Tx(4).appends(Y, SETUP).ends(COMMITTED, 120, 130);
+    add("bob", new Event.Held(new long[] {X}, new Span(40, 50)));
+    add("ann", new Event.Claimed(3, "ann", new long[] {Y}, new Span(200, SECOND)));
+    assertThat(check(Duration.ZERO).anomalies()).containsEntry(Anomaly.CLAIM_IGNORED, 3L);
+  }
+
+  @Test
+  void findsAClaimThatIsLostOrComesBack() {
+    add("ann", new Event.Claimed(1, "ann", new long[] {X}, new Span(10, SECOND)));
+    add("ann", new Event.ClaimEnding(1, Event.ClaimStep.RELEASING, 100));
+    add("ann", new Event.ClaimEnding(1, Event.ClaimStep.RELEASED, 120));
+    add("bob", new Event.ClaimSeen(X, 0, new Span(90, 110)));
+    add("bob", new Event.ClaimSeen(X, 1, new Span(110, 130)));
+    assertThat(audit(SETUP, SETUP).anomalies()).isEmpty();
+    add("bob", new Event.ClaimSeen(X, 0, new Span(20, 30)));
+    add("bob", new Event.ClaimSeen(X, 1, new Span(130, 140)));
+    assertThat(check(Duration.ZERO).anomalies())
+        .isEqualTo(Map.of(Anomaly.CLAIM_LOST, 1L, Anomaly.CLAIM_OUTLIVED, 1L));
+  }
+
+  @Test
+  void findsACommitOnABrokenClaim() {
+    add("ann", new Event.Claimed(1, "ann", new long[] {X}, new Span(10, SECOND)));
+    add("ann", new Event.ClaimEnding(1, Event.ClaimStep.BREAKING, 20));
+    add("ann", new Event.ClaimEnding(1, Event.ClaimStep.BROKEN, 30));
+    add("ann", new Event.ClaimEnding(1, Event.ClaimStep.RELEASING, 100));
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 25, 35);
+    new Tx(3).appends(X, 2).ends(COMMITTED, 40, 50);
+    new Tx(4).appends(X, 3).ends(COMMITTED, 90, 110);
+    assertThat(audit(4, SETUP).anomalies()).isEqualTo(Map.of(Anomaly.CLAIM_OUTLIVED, 1L));
+  }
+
+  @Test
   void findsALockThatOutlivesItsLease() {
     add("bob", new Event.Silenced("ann", new Span(SECOND, 20 * SECOND)));
     add("bob", new Event.HolderSeen("ann", new Span(10 * SECOND, 12 * SECOND)));

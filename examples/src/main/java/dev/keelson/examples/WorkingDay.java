@@ -1,0 +1,56 @@
+package dev.keelson.examples;
+
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.ConflictException;
+import dev.keelson.client.LockedException;
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.ObjectEditingSession;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * An engineer claims a compartment for the night, closes her laptop, and in the morning lays a pipe
+ * through it in an editing session, while a colleague works on in the same zone.
+ */
+final class WorkingDay {
+  private static final String CLAIM = "pump room";
+
+  private WorkingDay() {}
+
+  /** Makes a zone of its own, and tells what happens in it. */
+  static List<String> run(ClientOptions options) {
+    List<String> story = new ArrayList<>();
+    try (Keelson bo = Keelson.connect(options.withName("bo"))) {
+      Zone zone = bo.update(tx -> tx.get(Zone.create(tx, 2)));
+      try (Keelson ada = Keelson.connect(options.withName("ada"))) {
+        ada.claim(CLAIM, zone.compartments().getFirst());
+      }
+      try {
+        bo.write(tx -> zone.lay(tx, "bilge", new Cell(1, 1, 1), new Cell(4, 1, 1)));
+      } catch (LockedException e) {
+        story.add("At night, Bo is told: " + e.getMessage());
+      }
+      try (Keelson ada = Keelson.connect(options.withName("ada"))) {
+        morning(zone, ada, bo, story);
+        ada.releaseClaim(CLAIM);
+      }
+    }
+    return story;
+  }
+
+  private static void morning(Zone zone, Keelson ada, Keelson bo, List<String> story) {
+    ObjectEditingSession session = ada.edit();
+    session.write("lay fuel", tx -> zone.lay(tx, "fuel", new Cell(1, 2, 0), new Cell(11, 2, 0)));
+    story.add("Ada sees " + session.read(zone::numbers) + ", and Bo " + bo.read(zone::numbers));
+
+    // Bo crosses her unsaved pipe, in the compartment that she has not claimed.
+    bo.write(tx -> zone.lay(tx, "fire", new Cell(8, 0, 0), new Cell(8, 4, 0)));
+    try {
+      session.save();
+    } catch (ConflictException e) {
+      story.add("Ada's save clashes, so she redoes " + session.redo());
+      session.save();
+    }
+    story.add("Bo sees " + bo.read(zone::numbers) + ", with clashes " + bo.read(zone::clashes));
+  }
+}
