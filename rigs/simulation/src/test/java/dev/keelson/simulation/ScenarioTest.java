@@ -464,6 +464,8 @@ class ScenarioTest {
   @Test
   void clientsThatReadAndVanishLeaveNothingBehind() {
     Scene scene = new Scene();
+    scene.cluster.limitHistory(1000, 1 << 20);
+    scene.world.run(10 * SECONDS);
     User writer = scene.connect(scene.leader());
     long[] ids = writer.create(40);
     List<User> readers = new ArrayList<>();
@@ -474,7 +476,7 @@ class ScenarioTest {
     }
     scene.world.run(5 * SECONDS);
     List<String> gauges =
-        List.of("sessions", "interest_bytes", "pinned_snapshots", "history_bytes");
+        List.of("sessions", "interest_bytes", "pinned_snapshots", "history_disk_bytes");
     assertThat(gauges).allMatch(gauge -> scene.total(gauge) > 0);
 
     readers.add(writer);

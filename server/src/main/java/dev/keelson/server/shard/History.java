@@ -81,6 +81,7 @@ final class History {
     private final List<Integer> kept;
     private final List<HistoryFile> needless = List.copyOf(replaced);
     private volatile @Nullable List<HistoryFile.Image> written;
+    private volatile @Nullable Generation made;
 
     private Cut(Span span, Collection<Integer> kept) {
       this.span = span;
@@ -98,6 +99,7 @@ final class History {
 
     /** Writes the generation's file, if there is room, and returns what to record. Any thread. */
     HistoryImage save() {
+      made = new Generation(generation.pages(), chunks);
       List<HistoryFile.Image> files = List.of();
       if (generation.pages() > 0) {
         HistoryFile.Image file =
@@ -119,6 +121,7 @@ final class History {
         span.saved = true;
       }
       setPicture(picture);
+      spare = made;
       needless.forEach(file -> file.references().release());
       replaced.removeAll(needless);
     }
@@ -136,6 +139,9 @@ final class History {
   private final ChunkSupply chunks;
   private Span current;
   private Generation generation;
+
+  /** The next generation. A checkpoint makes it, since its table is too large for this thread. */
+  private @Nullable Generation spare;
 
   History(Context context, StoredObjects stored, HistoryImage image) {
     this.context = context;
@@ -301,7 +307,8 @@ final class History {
     Span closed = current;
     closed.close(context.host().wallMillis(), context.now());
     closed.through.putAll(applied);
-    generation = new Generation(generation.pages(), chunks);
+    generation = spare == null ? new Generation(0, chunks) : spare;
+    spare = null;
     current = begin(closed.last + 1, closed.closedMillis, generation);
     current.from.putAll(applied);
     return new Cut(closed, applied.keySet());
