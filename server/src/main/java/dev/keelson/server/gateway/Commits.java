@@ -1,6 +1,5 @@
 package dev.keelson.server.gateway;
 
-import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
@@ -54,10 +53,6 @@ final class Commits {
   /** A step looks no further down the queue once this many commits have had to stay. */
   private static final int MAX_LOOKED_AT = 64;
 
-  private static final int MAX_IN_FLIGHT = 4096;
-  private static final int MAX_PER_SHARD = MAX_IN_FLIGHT * 2 / 3;
-  private static final int MAX_PER_SESSION = 256;
-
   private static final int MAX_REPORTED_CONFLICTS = 1 << 12;
 
   private enum Phase {
@@ -86,8 +81,6 @@ final class Commits {
 
   /** By stage key, the sessions whose commits have a verdict that the feed has yet to bring. */
   private final Long2ObjectOpenHashMap<Session> decided = new Long2ObjectOpenHashMap<>();
-
-  private final int[] inFlightByShard = new int[Ids.MAX_SHARDS];
 
   private final LongArrayList conflicts = new LongArrayList();
 
@@ -134,7 +127,7 @@ final class Commits {
     long bytes = CommitChecks.bytesOf(request);
     Reply objection = CommitChecks.check(request, session.name, feed.ledger());
     Admission.Pass pass = objection == null ? passFor(session, request) : null;
-    if (objection == null && !hasRoom(session, request, pass != null)) {
+    if (objection == null && pass == null && admission.isBacklogged()) {
       objection = new Refused(Reason.OVERLOADED, "Too many commits are waiting at this gateway");
     }
     if (objection == null) {
@@ -197,16 +190,6 @@ final class Commits {
         : kept;
   }
 
-  /** What would have to wait for a pass is refused first. */
-  private boolean hasRoom(Session session, Request.Commit request, boolean admitted) {
-    int quarters = admitted ? 4 : 3;
-    return (admitted || !admission.isBacklogged())
-        && inFlight.size() < MAX_IN_FLIGHT * quarters / 4
-        && inFlightByShard[Ids.shard(request.writes().getFirst().id())]
-            < MAX_PER_SHARD * quarters / 4
-        && session.commitsInFlight < MAX_PER_SESSION;
-  }
-
   private void answer(Session session, long call, Reply reply) {
     if (reply instanceof Reply.Conflict conflict) {
       context.count(Counter.CONFLICTS);
@@ -265,7 +248,7 @@ final class Commits {
 
     void begin(Admission.@Nullable Pass given) {
       inFlight.put(key, this);
-      account(1);
+
       if (given == null) {
         admission.await(this::admit);
       } else {
@@ -511,13 +494,6 @@ final class Commits {
       } else if (phase == Phase.QUEUED) {
         queued.remove(this);
       }
-      account(-1);
-    }
-
-    private void account(int sign) {
-
-      session.commitsInFlight += sign;
-      inFlightByShard[Ids.shard(request.writes().getFirst().id())] += sign;
     }
   }
 }

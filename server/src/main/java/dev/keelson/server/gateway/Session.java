@@ -28,7 +28,6 @@ final class Session {
   long activeMicros = Long.MIN_VALUE;
 
   int callsInFlight;
-  int commitsInFlight;
 
   ReadCredits.@Nullable Account readCredit;
   int interestWeight;

@@ -23,7 +23,7 @@ final class Intake {
           Limits.TRANSACTION_BYTES, Limits.TRANSACTION_WRITES, Limits.TRANSACTION_READS);
 
   /** What any call costs: its records, and the logic's state for it. */
-  static final int OVERHEAD_BYTES = 256;
+  static final int OVERHEAD_BYTES = 512;
 
   /** Each client may always have this much, so that no other can shut it out. */
   private static final int OWN_BYTES = 4 << 10;
