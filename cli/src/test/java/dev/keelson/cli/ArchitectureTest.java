@@ -28,7 +28,7 @@ class ArchitectureTest {
           .importPackages("dev.keelson");
 
   private static final String[] LOGIC =
-      packages("server.", "flow wire host support replication ledger sequencer shard gateway core");
+      packages("server.", "flow wire host support replication ledger sequencer shard gateway outliers core");
 
   @ParameterizedTest(name = "{0} uses only: {1}")
   @CsvSource({
@@ -52,7 +52,8 @@ class ArchitectureTest {
     "sequencer, wire host support replication ledger",
     "shard, flow wire host support ledger",
     "gateway, flow wire host support replication ledger sequencer shard",
-    "core, flow wire host support replication ledger sequencer shard gateway",
+    "outliers, wire host support replication ledger",
+    "core, flow wire host support replication ledger sequencer shard gateway outliers",
     "node, flow wire host core",
   })
   void serverPackagesAreLayered(String part, String below) {

@@ -178,6 +178,25 @@ class SlowMachinesTest {
     assertThat(slow.measure("sessions_opened")).isEqualTo(sessions);
   }
 
+  @Test
+  void aWorkstationIsNotSentBackToTheGatewayThatItFoundSilent() {
+    startWork(5);
+    Machine frozen = scene.leader();
+    for (int i = 0; i < 20; i++) {
+      startWorker(frozen);
+    }
+    delayFrom(machineIn(Role.VOTER), 30 * MILLIS);
+    scene.world.run(3 * SECONDS);
+    updating = false;
+    scene.world.run(SECONDS);
+    long start = scene.world.nowMicros();
+    frozen.program().freeze();
+    scene.world.run(3 * SECONDS);
+    endWork();
+
+    assertThat(longestWaitSince(start)).isLessThan(SECONDS);
+  }
+
   @ParameterizedTest
   @EnumSource
   void aFreezeCostsNobodyMoreThanTheTimeToNoticeIt(Role role) {

@@ -32,6 +32,7 @@ final class Judge {
   private static final long BUSY_PERCENT = 50;
 
   private static final long BUSY_EVIDENCE_MICROS = 5_000_000;
+  private static final long ACUTE_MICROS = 1_000_000;
   private static final long CLEARING_MICROS = 3_000_000;
 
   /** Slowness that returns this soon may have gone only because the node was spared its work. */
@@ -63,6 +64,11 @@ final class Judge {
 
   @Nullable Outlier verdict() {
     return verdict;
+  }
+
+  /** Whether the symptom is still there, rather than the verdict waiting to be cleared. */
+  boolean isAcute(long now) {
+    return verdict != null && now < symptomMicros + ACUTE_MICROS;
   }
 
   /** A leader, perhaps this node, has found itself slow. */

@@ -210,7 +210,7 @@ public final class Outliers {
   }
 
   private long wantedEvacuationMicros() {
-    if (own == null || !hasRefuge()) {
+    if (own == null || !hasRefuge() || !(stopping || judge.isAcute(context.now()))) {
       return 0;
     }
     return switch (own.reason()) {

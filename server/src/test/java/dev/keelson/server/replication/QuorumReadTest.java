@@ -1,5 +1,6 @@
 package dev.keelson.server.replication;
 
+import dev.keelson.server.wire.PeerMessage;
 import static dev.keelson.server.replication.RaftGroup.IDENTITY;
 import static dev.keelson.server.support.ScriptedNetwork.ANY;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,6 +32,23 @@ class QuorumReadTest {
     group.elect(2);
     group.propose(2, "a");
     assertThat(group.read(1)).isCompletedWithValue("a");
+  }
+
+  @Test
+  void aLateVoterIsReplacedWithinMilliseconds() {
+    group = RaftGroup.of(5);
+    group.read(5);
+    group.forgetSent();
+    group.read(5);
+    int usual = group.sent(PeerMessage.AskPresent.class, 5, 2).isEmpty() ? 3 : 2;
+    var late = group.hold(PeerMessage.Present.class, usual, 5);
+    var read = group.read(5);
+    assertThat(read).isNotDone();
+    group.run(4);
+
+    assertThat(read).isDone();
+    assertThat(group.read(5)).isDone();
+    assertThat(late.held()).hasSize(2);
   }
 
   @Test

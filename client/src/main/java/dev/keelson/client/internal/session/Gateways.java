@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.session;
 
+import java.util.Objects;
 import dev.keelson.client.internal.platform.Platform;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,6 +25,11 @@ final class Gateways {
   /** The gateway that sent the client away, until it has reached another. */
   private @Nullable String fled;
 
+  private @Nullable String current;
+
+  /** The last gateway whose connection ended unasked. */
+  private @Nullable String failed;
+
   Gateways(Platform platform, List<String> given) {
     this.platform = platform;
     this.given = given;
@@ -32,7 +38,8 @@ final class Gateways {
 
   String next() {
     next %= order.size();
-    return order.get(next++);
+    current = order.get(next++);
+    return current;
   }
 
   /**
@@ -73,7 +80,8 @@ final class Gateways {
     }
     fled = from;
     order.removeAll(List.of(from, to));
-    order.addFirst(to);
+    // The gateway may not know yet what the client has just found out about that node.
+    order.add(to.equals(failed) ? order.size() : 0, to);
     order.add(Math.min(2, order.size()), from);
     next = 0;
     return true;
@@ -90,6 +98,7 @@ final class Gateways {
 
   /** Notes a connection's end, and returns how long to wait before the next. */
   long onFailed() {
+    failed = Objects.equals(current, fled) ? failed : current;
     int rounds = Math.min(failures++ / order.size(), 10);
     return Math.floorMod(
         platform.randomLong(), Math.min(FIRST_PAUSE_NANOS << rounds, LONGEST_PAUSE_NANOS));

@@ -1,0 +1,66 @@
+package dev.keelson.server.outliers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.server.wire.Outlier;
+import dev.keelson.server.wire.Vitals;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class JudgeTest {
+  private static final Vitals SOUND = stalling(500, 20);
+  private static final Vitals STARVED = stalling(90_000, 5);
+
+  private final Judge judge = new Judge(1);
+  private long now;
+
+  @Test
+  void aMomentOfSlownessConvictsNobody() {
+    for (int i = 0; i < 20; i++) {
+      review(200, STARVED, SOUND, SOUND);
+      review(100, SOUND, SOUND, SOUND);
+      assertThat(judge.verdict()).isNull();
+    }
+  }
+
+  @Test
+  void twoOfThreeCannotBothStandOut() {
+    review(10_000, STARVED, STARVED, SOUND);
+    assertThat(judge.verdict()).isNull();
+  }
+
+  @Test
+  void aNodeThatIsTheBusiestOfABusyClusterKeepsItsWork() {
+    review(60_000, stalling(90_000, 95), stalling(2_000, 50), stalling(2_000, 50));
+    assertThat(judge.verdict()).isNull();
+  }
+
+  @Test
+  void aNodeThatAloneIsBusyIsGivenTimeToWarmUp() {
+    review(4_000, stalling(90_000, 95), SOUND, SOUND);
+    assertThat(judge.verdict()).isNull();
+    review(2_000, stalling(90_000, 95), SOUND, SOUND);
+    assertThat(judge.verdict()).isEqualTo(new Outlier(1, Outlier.Reason.CPU, 90_000, 500));
+  }
+
+  @Test
+  void eachRelapseIsRememberedForLonger() {
+    for (long millis : new long[] {3_000, 6_000, 12_000}) {
+      review(1_000, STARVED, SOUND, SOUND);
+      review(millis - 200, SOUND, SOUND, SOUND);
+      assertThat(judge.verdict()).isNotNull();
+      review(400, SOUND, SOUND, SOUND);
+      assertThat(judge.verdict()).isNull();
+    }
+  }
+
+  private void review(long millis, Vitals own, Vitals... peers) {
+    for (long end = now + 1000 * millis; now < end; now += Prober.PULSE_MICROS) {
+      judge.review(own, List.of(peers), false, now);
+    }
+  }
+
+  private static Vitals stalling(long micros, int cpuPercent) {
+    return new Vitals(1_000, 0, micros, cpuPercent, 1_000, 0);
+  }
+}
