@@ -1,5 +1,7 @@
 package dev.keelson.server.gateway;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
@@ -24,6 +26,9 @@ final class ReadIndex {
 
   private final Period probing = new Period(PROBE_MICROS);
 
+  /** The sessions that wait to be opened. Others that are not open only ask for the status. */
+  private final Set<Session> opening = new HashSet<>();
+
   /** When the unanswered probe was sent, or never. */
   private long probeMicros = Long.MAX_VALUE;
 
@@ -36,11 +41,18 @@ final class ReadIndex {
 
   /** A gateway that cannot see the present takes on no more waiting than it has. */
   void whenPresent(Session session, Runnable task) {
-    if (isStalled(context.now())) {
+    if (isStalled(context.now()) && (session.open || session.callsInFlight == 1)) {
       context.count(Counter.SESSIONS_DROPPED);
       sessions.close(session);
-    } else {
+    } else if (session.open) {
       timeWait(task);
+    } else {
+      opening.add(session);
+      timeWait(
+          () -> {
+            opening.remove(session);
+            task.run();
+          });
     }
   }
 
@@ -51,8 +63,11 @@ final class ReadIndex {
    */
   void tick(long now, boolean eager) {
     if (isStalled(now)) {
+      // A client that has also asked for the status needs that answer to know whose node this is.
       sessions.closeAll(
-          session -> session.open || session.callsInFlight > 0, Counter.SESSIONS_DROPPED);
+          session -> session.open || (opening.contains(session) && session.callsInFlight == 1),
+          Counter.SESSIONS_DROPPED);
+      opening.removeIf(session -> session.closed);
     } else if (probeMicros == Long.MAX_VALUE
         && !sessions.all().isEmpty()
         && (probing.isDue(now) || eager)) {

@@ -22,7 +22,9 @@ public final class Liveness {
   private static final int SILENT_TICKS = 6;
   private static final int CONNECTING_TICKS = 8;
 
-  /** For the gateway after a prompt one. Whatever struck that one may have struck it too. */
+  /**
+   * For the gateway after one that died in silence. Whatever struck that one may have struck it.
+   */
   private static final int SECOND_CHOICE_TICKS = 4;
 
   private static final int SILENCE_REMEMBERED_TICKS = 240;
@@ -35,7 +37,7 @@ public final class Liveness {
   private boolean heard;
   private boolean wasDue;
   private boolean connecting;
-  private boolean wasPrompt;
+  private boolean diedInSilence;
   private int connectingTicks = CONNECTING_TICKS;
   private int longestSilence;
   private int ticksSinceLongest;
@@ -52,8 +54,8 @@ public final class Liveness {
     turnedAway = false;
     connecting = true;
     connectingTicks =
-        wasPrompt ? SECOND_CHOICE_TICKS : Math.max(CONNECTING_TICKS, SILENT_TICKS * patience);
-    wasPrompt = false;
+        diedInSilence ? SECOND_CHOICE_TICKS : Math.max(CONNECTING_TICKS, SILENT_TICKS * patience);
+    diedInSilence = false;
     heard = false;
     wasDue = true;
   }
@@ -105,7 +107,7 @@ public final class Liveness {
     }
     int usual = Math.min(LEAST_SILENT_TICKS + Math.max(0, longestSilence - 1) * 3, SILENT_TICKS);
     int limit = connecting ? connectingTicks : patience == 1 ? usual : SILENT_TICKS * patience;
-    wasPrompt = limit == LEAST_SILENT_TICKS;
+    diedInSilence = silentTicks >= limit && limit == LEAST_SILENT_TICKS;
     String verdict =
         silentTicks >= limit
             ? "it fell silent"
