@@ -28,7 +28,9 @@ class ArchitectureTest {
           .importPackages("dev.keelson");
 
   private static final String[] LOGIC =
-      packages("server.", "flow wire host support replication ledger sequencer shard gateway outliers core");
+      packages(
+          "server.",
+          "flow wire host support replication ledger sequencer shard gateway outliers core");
 
   @ParameterizedTest(name = "{0} uses only: {1}")
   @CsvSource({

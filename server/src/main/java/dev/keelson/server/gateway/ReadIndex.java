@@ -1,10 +1,10 @@
 package dev.keelson.server.gateway;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.LongConsumer;
 
 /** Brings the gateway to the present for its sessions, and sends them away when it cannot. */

@@ -1,10 +1,10 @@
 package dev.keelson.server.replication;
 
-import dev.keelson.server.wire.PeerMessage;
 import static dev.keelson.server.replication.RaftGroup.IDENTITY;
 import static dev.keelson.server.support.ScriptedNetwork.ANY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Append;
 import dev.keelson.server.wire.PeerMessage.AskPresent;
 import dev.keelson.server.wire.PeerMessage.Present;

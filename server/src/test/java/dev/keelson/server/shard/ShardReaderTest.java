@@ -39,7 +39,8 @@ class ShardReaderTest {
   ShardReaderTest() {
     var placement = new Topology.Placement(1, List.of(1, 2, 3), 0, 0, 0);
     LedgerView feed = new LedgerView(16);
-    feed.skipTo(new Ledger(Ledger.Image.founded(1, new Topology(List.of(), List.of(placement), 3))));
+    feed.skipTo(
+        new Ledger(Ledger.Image.founded(1, new Topology(List.of(), List.of(placement), 3))));
     reader = new ShardReader(context, feed);
   }
 

@@ -1,10 +1,10 @@
 package dev.keelson.client.internal.session;
 
-import java.util.Objects;
 import dev.keelson.client.internal.platform.Platform;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
