@@ -37,9 +37,9 @@ class QuorumReadTest {
   @Test
   void aLateVoterIsReplacedWithinMilliseconds() {
     group = RaftGroup.of(5);
-    group.read(5);
+    assertThat(group.read(5)).isDone();
     group.forgetSent();
-    group.read(5);
+    assertThat(group.read(5)).isDone();
     int usual = group.sent(PeerMessage.AskPresent.class, 5, 2).isEmpty() ? 3 : 2;
     var late = group.hold(PeerMessage.Present.class, usual, 5);
     var read = group.read(5);
