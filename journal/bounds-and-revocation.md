@@ -2,6 +2,8 @@
 
 ## Totals
 
+The budgets for frames and calls have since become [credits](flow-control.md).
+
 Every client had limits, and their sum had none. `NodeBoundsTest` killed a node with a 256 MB heap in three ways: 256 sessions that
 each watched 100,000 scattered objects, one 16 MB `Sync`, and one commit of 60,000 objects that 150 sessions had cached. With 512 open
 files, idle connections killed it too. We found the large commit by reading, while looking for siblings of the watches.
