@@ -1,6 +1,9 @@
 package dev.keelson.protocol;
 
 import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** What a client asks of its gateway. Any request may also be answered {@link Reply.Refused}. */
 public sealed interface Request {
@@ -69,9 +72,24 @@ public sealed interface Request {
     }
   }
 
-  /** Stops tracking pages. Not answered. Never sent for a page with a fetch in flight. */
+  /**
+   * Stops tracking pages and objects. Not answered. Never sent for a page with a fetch in flight.
+   */
   @Tag(5)
-  record Forget(long[] pages) implements Request {}
+  record Forget(long[] pages, ObjectSet objects) implements Request {
+    public Forget(long[] pages) {
+      this(pages, ObjectSet.EMPTY);
+    }
+
+    /** Names whole pages as such, which is shorter. */
+    public static Forget of(ObjectSet all) {
+      long[] pages = IntStream.range(0, all.pageCount()).mapToLong(all::page).toArray();
+      LongPredicate whole = page -> all.maskOf(page) == Ids.ALL_SLOTS;
+      return new Forget(
+          LongStream.of(pages).filter(whole).toArray(),
+          ObjectSet.ofPages(LongStream.of(pages).filter(whole.negate()).toArray(), all::maskOf));
+    }
+  }
 
   /**
    * Replaces the set of objects whose changes are pushed, at a bounded rate, if their pages are

@@ -295,6 +295,7 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
       }
       case Request.Forget forget -> {
         Arrays.stream(forget.pages()).forEach(page -> from.session.forget(page, Ids.ALL_SLOTS));
+        forget.objects().forEach(id -> from.session.forget(Ids.page(id), Ids.bit(id)));
         yield Reply.DONE;
       }
       case Request.Register _ -> new Reply.Registered(++lastClient);

@@ -32,7 +32,7 @@ public final class Trials {
       case "workday" -> Workday.run(addressed(args));
       default ->
           throw new IllegalArgumentException(
-              "Give pauses, scans, or else cluster, flood or workday with addresses");
+              "Give scans, or else cluster, flood or workday with addresses");
     }
   }
 

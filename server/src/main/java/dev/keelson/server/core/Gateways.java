@@ -15,6 +15,7 @@ import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.replication.QuorumRead;
 import dev.keelson.server.replication.Raft;
+import dev.keelson.server.shard.LocalReplicas;
 import dev.keelson.server.shard.Shards;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Context;
@@ -129,6 +130,9 @@ final class Gateways implements LedgerView.Listener {
 
   /** Ends a step of the core. */
   void publishLogState() {
+    if (shards.lendIfChanged() instanceof LocalReplicas replicas) {
+      publish(new ToGateway.Lent(replicas));
+    }
     var state = new ToGateway.LogState(raft.term(), raft.leader(), raft.appliedIndex(), cutOff);
     if (!state.equals(published)) {
       published = state;

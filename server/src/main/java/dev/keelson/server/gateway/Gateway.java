@@ -27,7 +27,6 @@ import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Principal.Role;
 import dev.keelson.server.wire.Topology;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -109,6 +108,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
         AgentContext.check(!batchWrites.hasNext(), "each decision comes with its writes");
       }
       case ToGateway.Restored(Ledger.Image ledger) -> feed.skipTo(new Ledger(ledger));
+      case ToGateway.Lent lent -> fetches.onLent(lent.replicas());
       case ToGateway.LogState state -> core.onLogState(state);
       case ToGateway.Present(long ticket) -> core.onPresent(ticket);
       case ToGateway.Received(int from, PeerMessage received) -> onReceived(from, received);
@@ -268,8 +268,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     }
     switch (request) {
       case Request.Heartbeat heartbeat -> heartbeats.onHeartbeat(session, call, heartbeat);
-      case Request.Forget forget ->
-          Arrays.stream(forget.pages()).forEach(page -> sessions.interest().forget(session, page));
+      case Request.Forget forget -> sessions.interest().forget(session, forget);
       case Request.Release release -> forwarder.release(session, release.reservation());
       default -> {
         session.activeMicros = session.heardMicros;

@@ -1,6 +1,7 @@
 package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Request;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -85,8 +86,13 @@ final class Interest {
     return true;
   }
 
-  void forget(Session session, long page) {
-    forget(session, page, Ids.ALL_SLOTS);
+  void forget(Session session, Request.Forget request) {
+    for (long page : request.pages()) {
+      forget(session, page, Ids.ALL_SLOTS);
+    }
+    for (int i = 0; i < request.objects().pageCount(); i++) {
+      forget(session, request.objects().page(i), request.objects().mask(i));
+    }
   }
 
   /** A whole page stays tracked if there is no room to note the part that is left. */

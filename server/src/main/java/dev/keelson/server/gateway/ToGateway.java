@@ -2,6 +2,7 @@ package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.shard.LocalReplicas;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.PeerMessage;
 import java.util.List;
@@ -27,6 +28,9 @@ public sealed interface ToGateway {
    * @param cutOff whether most voters have left a quorum read unanswered
    */
   record LogState(long term, int leader, long appliedIndex, boolean cutOff) implements ToGateway {}
+
+  /** This node's replicas, which the gateway may read on its own thread. */
+  record Lent(LocalReplicas replicas) implements ToGateway {}
 
   /** Answers {@link ToCore.AwaitPresent}, and all of the gateway's earlier ones. */
   record Present(long ticket) implements ToGateway {}

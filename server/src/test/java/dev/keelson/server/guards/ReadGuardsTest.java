@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.PageImage;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
@@ -71,7 +72,9 @@ class ReadGuardsTest {
   @Test
   void answersCarryOnlyTheChangesOfTrackedObjects() {
     reader.ask(Request.Sync.PLAIN);
-    reader.fetch(created, new PageQuery(Ids.page(a), Ids.bit(a), 0, true));
+    reader.fetch(created, new PageQuery(Ids.page(a), Ids.bit(a) | Ids.bit(b), 0, true));
+    var _ = reader.send(Request.Forget.of(ObjectSet.of(b)));
+    reader.ask(Request.Sync.PLAIN);
     writer.commit(put(a, "1"), put(b, "2"));
     reader.ask(Request.Sync.PLAIN);
 

@@ -295,20 +295,8 @@ public final class Cache {
     return next;
   }
 
-  /** Takes the whole pages among {@link #takeForgettableObjects}. */
-  public long[] takeForgettable(LongPredicate heldBack) {
-    ObjectSet all = takeForgettableObjects(heldBack);
-    LongStream.Builder whole = LongStream.builder();
-    for (int i = 0; i < all.pageCount(); i++) {
-      if (all.mask(i) == Ids.ALL_SLOTS) {
-        whole.add(all.page(i));
-      }
-    }
-    return whole.build().toArray();
-  }
-
   /** Takes what the gateway should stop tracking, but for the pages that are held back. */
-  public ObjectSet takeForgettableObjects(LongPredicate heldBack) {
+  public ObjectSet takeForgettable(LongPredicate heldBack) {
     PageMasks all = toForget;
     toForget = new PageMasks();
     for (int i = 0; i < all.pageCount(); i++) {

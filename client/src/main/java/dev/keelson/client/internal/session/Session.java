@@ -13,6 +13,7 @@ import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.util.ArrayList;
@@ -549,9 +550,9 @@ public final class Session {
         fetch.queries().forEach(query -> fetching.add(query.page()));
       }
     }
-    long[] pages = cache.takeForgettable(fetching::contains);
-    if (pages.length > 0) {
-      post(new Request.Forget(pages), null);
+    ObjectSet objects = cache.takeForgettable(fetching::contains);
+    if (objects.pageCount() > 0) {
+      post(Request.Forget.of(objects), null);
     }
   }
 

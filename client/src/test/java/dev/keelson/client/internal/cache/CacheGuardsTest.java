@@ -37,7 +37,7 @@ class CacheGuardsTest {
   void anAnswerThatLeavesOutSomeNumbersNeitherVerifiesNorTracksAPage() {
     install(10, 8, List.of());
     assertThat(cache.find(X, 10)).isNull();
-    assertThat(cache.takeForgettableObjects(_ -> false).maskOf(PAGE)).isEqualTo(Ids.ALL_SLOTS);
+    assertThat(cache.takeForgettable(_ -> false).maskOf(PAGE)).isEqualTo(Ids.ALL_SLOTS);
   }
 
   @Test

@@ -239,9 +239,7 @@ class CacheModelTest {
 
     void forget() {
       LongPredicate fetching = id -> inFlight.stream().anyMatch(f -> f.ask.query().page() == id);
-      cache
-          .takeForgettableObjects(fetching)
-          .forEach(id -> session.forget(Ids.page(id), Ids.bit(id)));
+      cache.takeForgettable(fetching).forEach(id -> session.forget(Ids.page(id), Ids.bit(id)));
     }
 
     void check(String when) {
