@@ -1,5 +1,6 @@
 package dev.keelson.server.wire;
 
+import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.PageQuery;
@@ -215,6 +216,7 @@ public sealed interface PeerMessage {
     public boolean bulk() {
       return switch (request) {
         case Request.Reserve reserve -> reserve.pageCount() > BULK_PAGES;
+        case Request.Claims(ClaimCall.Take take) -> take.objects().pageCount() > BULK_PAGES;
         case Request.Lock lock -> lock.objects().pageCount() > BULK_PAGES;
         default -> false;
       };
