@@ -9,9 +9,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  */
 final class Trends {
   /** A page is popular once this share of the sessions, and at least two, miss it in a window. */
-  private static final int SHARE = Integer.getInteger("share", 8);
+  private static final int SHARE = 6;
 
-  private static final long WINDOW_MICROS = Long.getLong("window", 3) * 1_000_000;
+  private static final long WINDOW_MICROS = 3_000_000;
 
   private static final int MAX_PAGES = 4096;
 

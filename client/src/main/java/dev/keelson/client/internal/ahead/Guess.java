@@ -34,7 +34,7 @@ final class Guess {
   List<Guess> siblings = List.of();
 
   /** The run of pages that it continues, if any. */
-  ReadAhead.@Nullable Run run;
+  Runs.@Nullable Run run;
 
   /** While it is sent, the call that carries it. */
   GuessSender.@Nullable Call call;

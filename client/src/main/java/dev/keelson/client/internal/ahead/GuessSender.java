@@ -64,7 +64,6 @@ final class GuessSender {
   private final ArrayDeque<Guess> later = new ArrayDeque<>();
   private final List<Call> inFlight = new ArrayList<>();
   private final ArrayDeque<Guess> holdingRoom = new ArrayDeque<>();
-  private long calls;
   private double pagesInFlight;
   private long unreadBytes;
 
@@ -87,11 +86,6 @@ final class GuessSender {
     this.onCached = onCached;
   }
 
-  /** How many calls it has posted. */
-  long calls() {
-    return calls;
-  }
-
   int queued() {
     return urgent.size() + later.size();
   }
@@ -106,26 +100,26 @@ final class GuessSender {
     onAdded(later, batch);
   }
 
-  /** Posts as much of the queues as may go now. */
-  void send() {
+  /** Posts as much of the queues as may go now, and tells whether that was anything. */
+  boolean send() {
     if (queued() == 0 || !session.isOpen()) {
-      return;
+      return false;
     }
     long now = session.platform.nanoTime();
     refused &= now - refusedNanos < PAUSE_AFTER_REFUSAL_NANOS;
     if (refused) {
-      return;
+      return false;
     }
     freeOldRoom(now);
     Cache cache = session.cache();
     double urgentPages = allowedPages(cache, URGENT_SHARE);
     double laterPages = allowedPages(cache, LATER_SHARE);
-    while (true) {
+    for (boolean sent = false; ; sent = true) {
       Call call = new Call();
       fill(call, urgent, urgentPages, now);
       fill(call, later, laterPages, now);
       if (call.asks.isEmpty()) {
-        return;
+        return sent;
       }
       post(cache, call);
     }
@@ -193,7 +187,6 @@ final class GuessSender {
 
   private void post(Cache cache, Call call) {
     long snapshot = cache.through();
-    calls++;
     call.sentNanos = session.platform.nanoTime();
     inFlight.add(call);
     pagesInFlight += call.pages;

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.ahead;
 
+import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.ahead.Guess.State;
 import dev.keelson.protocol.Ids;
 import java.util.ArrayDeque;
@@ -22,13 +23,23 @@ final class Guesses {
 
   /** Guesses that are made together. */
   final class Batch {
+    final Cache cache;
+
     /** Those that are to be fetched, in order. */
     final List<Guess> toFetch = new ArrayList<>(0);
 
     private final List<Guess> unpaid = new ArrayList<>(0);
 
-    /** Makes a guess, unless the page has one under way. Returns the page's guess. */
-    Guess add(Source source, long page, long slots) {
+    Batch(Cache cache) {
+      this.cache = cache;
+    }
+
+    /** Guesses some of a page's objects. Returns the page's guess, or null if it needs none. */
+    @Nullable Guess add(Source source, long page, long wanted) {
+      long slots = Guess.slotsToFetch(cache, page, wanted);
+      if (slots == 0 || !References.canHoldObjects(page)) {
+        return null;
+      }
       Guess guess = byPage.get(page);
       if (guess != null && guess.state == State.SENT) {
         return guess;
