@@ -1,7 +1,7 @@
 package dev.keelson.client.internal.ahead;
 
-import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.ahead.Guess.State;
+import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.protocol.Ids;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -101,7 +101,6 @@ final class WalkTimings {
           });
     } else {
       time(name, view -> walk(view.raw(), roots[1], encoding.mask));
-      time(name + ", second client", view -> walk(view.raw(), roots[1], encoding.mask));
     }
   }
 
