@@ -27,7 +27,8 @@ public final class Delta {
       int start = keep < 0 ? shared : at + keep;
       int stop = start;
       while (stop < end && !agree(from, to, stop, shared)) {
-        stop++;
+        // A long run is crossed in growing strides, so that a rewritten value costs little.
+        stop = Math.min(end, stop + 1 + (stop - start) / 64);
       }
       if (out.size() + stop - start > to.length / 2) {
         return null;
@@ -37,6 +38,11 @@ public final class Delta {
       at = stop;
     }
     return out.toArray();
+  }
+
+  /** The length of the value that the delta makes. */
+  public static int lengthOf(byte[] delta) {
+    return new Input(delta, 0, delta.length).readBelow(Limits.OBJECT_BYTES + 1);
   }
 
   /** The value that the delta makes of the older one. */

@@ -114,6 +114,8 @@ public sealed interface Request {
    * @param lockingClient the incarnation under which the client takes its locks, or 0. It can be an
    *     earlier one than the id's.
    * @param locks the client's locks that cover something read or written, which must still stand
+   * @param bases in the order of the writes, those whose values are a {@link Delta} from the
+   *     version named. If the gateway lacks one, it refuses the commit as too old.
    */
   @Tag(8)
   record Commit(
@@ -123,8 +125,27 @@ public sealed interface Request {
       List<Write> writes,
       long reservation,
       long lockingClient,
-      long[] locks)
-      implements Request {}
+      long[] locks,
+      List<Held> bases)
+      implements Request {
+    public static final int MAX_DELTAS = 1024;
+
+    /** With whole values only. */
+    public Commit(
+        TxId id,
+        long snapshot,
+        ObjectSet reads,
+        List<Write> writes,
+        long reservation,
+        long lockingClient,
+        long[] locks) {
+      this(id, snapshot, reads, writes, reservation, lockingClient, locks, List.of());
+    }
+
+    public Commit with(List<Write> writes, List<Held> bases) {
+      return new Commit(id, snapshot, reads, writes, reservation, lockingClient, locks, bases);
+    }
+  }
 
   /**
    * Waits for room at the gateway, before a bulk commit is sent. Answered {@link Reply.Done}.

@@ -55,6 +55,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
   private final Evacuation evacuation;
   private final Admission admission;
   private final Commits commits;
+  private final DeltaWrites deltaWrites;
   private final ReadIndex readIndex;
   private final Heartbeats heartbeats;
   private final Revocations revocations;
@@ -94,6 +95,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
             admission,
             affinity,
             new CommitRoute(context, feed, hot));
+    this.deltaWrites = new DeltaWrites(context, feed, values);
     this.readIndex = new ReadIndex(context, core, sessions, admission::onSynced);
     this.heartbeats = new Heartbeats(context, feed, sessions, forwarder);
     feed.subscribe(this);
@@ -314,16 +316,26 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
       case Request.Refresh refresh when session.open ->
           admit(session, call, refresh.startsUpdate(), () -> refresh(session, call, refresh));
       case Request.Reserve reserve when session.open ->
-          admit(session, call, reserve.startsUpdate(), () -> forward(session, call, reserve));
+          admit(session, call, reserve.startsUpdate(), () -> reserve(session, call, reserve));
       case Request.Fetch fetch when session.open -> fetches.fetch(session, call, fetch);
       case Request.Scan scan when session.open -> fetches.scan(session, call, scan);
-      case Request.Commit commit when session.open -> commits.commit(session, call, commit);
+      case Request.Commit commit when session.open -> commit(session, call, commit);
       case Request.Watch watch when session.open -> watch(session, call, watch.objects());
       case Request.Sequenced sequenced when session.open -> forward(session, call, sequenced);
       default ->
           sessions.refuse(
               session, call, Reason.INVALID, "A session must be opened first, and only once");
     }
+  }
+
+  private void commit(Session session, long call, Request.Commit request) {
+    deltaWrites.expand(
+        request,
+        whole -> commits.commit(session, call, whole),
+        refusal -> {
+          forwarder.release(session, request.reservation());
+          sessions.answer(session, call, refusal);
+        });
   }
 
   private Reply describe() {
@@ -355,6 +367,14 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
             }
           });
     }
+  }
+
+  /** An update costs nothing while it waits for a grant, and its commit needs no pass. */
+  private void reserve(Session session, long call, Request.Reserve request) {
+    if (admission.takeKept(session) instanceof Admission.Pass kept) {
+      admission.release(kept);
+    }
+    forward(session, call, request);
   }
 
   /** Others wait while the client reads what it has reserved, so the values come along. */
