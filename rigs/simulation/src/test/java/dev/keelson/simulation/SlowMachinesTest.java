@@ -145,6 +145,18 @@ class SlowMachinesTest {
   }
 
   @Test
+  void aGatewayWithFewTicksSendsManyWorkstationsAwayAsQuickly() {
+    Machine slow = machineIn(Role.VOTER);
+    for (int i = 0; i < 100; i++) {
+      scene.connect(slow);
+    }
+    inflict(Fault.CPU, slow);
+    scene.world.run(1500 * MILLIS);
+
+    assertThat(slow.measure("sessions_evacuated")).isEqualTo(100);
+  }
+
+  @Test
   void aGatewayThatHearsOnlyTheLeaderLateIsLeft() {
     startWork(5);
     Machine late = machineIn(Role.VOTER);

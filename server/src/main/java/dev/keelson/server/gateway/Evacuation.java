@@ -21,8 +21,11 @@ final class Evacuation {
   private final Sessions sessions;
   private final IntSet told = new IntOpenHashSet();
 
-  /** How many workstations to tell in a tick, or 0 while they may stay. */
-  private int perTick;
+  /** How far apart workstations are told, or 0 while they may stay. */
+  private long gapMicros;
+
+  /** By the clock, since a node that lacks CPU has few ticks. */
+  private long nextMicros;
 
   private int turn;
 
@@ -36,21 +39,24 @@ final class Evacuation {
   /** Sends all workstations away over about this long, or with 0 lets them stay. */
   void spreadOver(long micros) {
     if (micros == 0) {
-      perTick = 0;
+      gapMicros = 0;
       told.clear();
-    } else if (perTick == 0) {
-      perTick = (int) (1 + sessions.all().size() * AgentContext.TICK_MICROS / micros);
+    } else if (gapMicros == 0) {
+      gapMicros = Math.clamp(micros / (1 + sessions.all().size()), 1, AgentContext.TICK_MICROS);
+      nextMicros = context.now();
     }
   }
 
   void tick() {
-    if (perTick == 0) {
+    if (gapMicros == 0 || context.now() < nextMicros) {
       return;
     }
+    long due = 1 + (context.now() - nextMicros) / gapMicros;
+    nextMicros += due * gapMicros;
     List<Session> next =
         sessions.all().stream()
             .filter(session -> session.open && !told.contains(session.number))
-            .limit(perTick)
+            .limit(due)
             .toList();
     for (Session session : next) {
       List<Topology.Node> refuges = refugesFor(session);

@@ -17,6 +17,13 @@ final class ReadIndex {
   /** The same while it hears the voters, who may just be holding an election. */
   private static final long STALLED_MICROS = 1_000_000;
 
+  /**
+   * After all nodes have restarted, every gateway is as late as the next, and each workstation that
+   * is sent away costs a cold node another handshake. So for this long, or until a probe has been
+   * prompt, it is left to the workstations to give up.
+   */
+  private static final long STARTING_MICROS = 10_000_000;
+
   private final AgentContext context;
   private final CoreLink core;
   private final Sessions sessions;
@@ -32,11 +39,14 @@ final class ReadIndex {
   /** When the unanswered probe was sent, or never. */
   private long probeMicros = Long.MAX_VALUE;
 
+  private long startingUntilMicros;
+
   ReadIndex(AgentContext context, CoreLink core, Sessions sessions, LongConsumer onSynced) {
     this.onSynced = onSynced;
     this.context = context;
     this.core = core;
     this.sessions = sessions;
+    this.startingUntilMicros = context.now() + STARTING_MICROS;
   }
 
   /** A gateway that cannot see the present takes on no more waiting than it has. */
@@ -72,8 +82,15 @@ final class ReadIndex {
         && !sessions.all().isEmpty()
         && (probing.isDue(now) || eager)) {
       probeMicros = now;
-      timeWait(() -> probeMicros = Long.MAX_VALUE);
+      timeWait(this::onProbed);
     }
+  }
+
+  private void onProbed() {
+    if (context.now() - probeMicros < PROBE_MICROS) {
+      startingUntilMicros = Long.MIN_VALUE;
+    }
+    probeMicros = Long.MAX_VALUE;
   }
 
   private void timeWait(Runnable task) {
@@ -86,7 +103,8 @@ final class ReadIndex {
   }
 
   private boolean isStalled(long now) {
-    return probeMicros < now - CUT_OFF_MICROS
+    return now > startingUntilMicros
+        && probeMicros < now - CUT_OFF_MICROS
         && (probeMicros < now - STALLED_MICROS || core.isCutOff());
   }
 }

@@ -18,7 +18,7 @@ final class Judge {
 
   private static final long STALL_MARGIN_MICROS = 20_000;
   private static final long ROUND_TRIP_MARGIN_MICROS = 10_000;
-  private static final long RESENT_MARGIN_PER_MILLE = 8;
+  private static final long RESENT_MARGIN_PER_MILLE = 12;
   private static final long FSYNC_MARGIN_MICROS = 30_000;
   private static final long FEED_MARGIN_MICROS = 20_000;
 
@@ -32,6 +32,10 @@ final class Judge {
   private static final long BUSY_PERCENT = 50;
 
   private static final long BUSY_EVIDENCE_MICROS = 5_000_000;
+
+  /** A busy node that is this young is compiling and taking in workstations, which slows all. */
+  private static final long WARM_UP_MICROS = 30_000_000;
+
   private static final long ACUTE_MICROS = 1_000_000;
   private static final long CLEARING_MICROS = 3_000_000;
 
@@ -47,6 +51,7 @@ final class Judge {
   private static final long LONGEST_LEADER_EVIDENCE_MICROS = 128_000_000;
 
   private final int node;
+  private final long startMicros;
   private @Nullable Outlier verdict;
   private boolean hasSymptom;
   private long onsetMicros;
@@ -58,7 +63,8 @@ final class Judge {
   private long handoverMicros;
   private int handovers;
 
-  Judge(int node) {
+  Judge(int node, long startMicros) {
+    this.startMicros = startMicros;
     this.node = node;
   }
 
@@ -149,7 +155,9 @@ final class Judge {
 
   private long evidenceMicros(Reason reason, Vitals own, boolean leading) {
     long micros = reason == Reason.DISK ? DISK_EVIDENCE_MICROS : EVIDENCE_MICROS;
-    if (reason == Reason.CPU && own.cpuPercent() >= BUSY_PERCENT) {
+    boolean young = onsetMicros < startMicros + WARM_UP_MICROS;
+    if (own.cpuPercent() >= BUSY_PERCENT
+        && (reason == Reason.CPU || (young && reason != Reason.DISK))) {
       micros = BUSY_EVIDENCE_MICROS;
     }
     boolean followsRole =

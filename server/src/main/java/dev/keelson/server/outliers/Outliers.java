@@ -39,7 +39,7 @@ public final class Outliers {
   /** Such a wait is reported even if every node has it. */
   private static final long HUNG_DISK_MICROS = 3_000_000;
 
-  private static final long SLOW_EVACUATION_MICROS = 400_000;
+  private static final long SLOW_EVACUATION_MICROS = 200_000;
   private static final long ORDERLY_EVACUATION_MICROS = 2_000_000;
 
   /** Hears what the rest of the node should do. */
@@ -81,7 +81,7 @@ public final class Outliers {
     this.feed = feed;
     this.listener = listener;
     this.prober = new Prober(context, raft, feed);
-    this.judge = new Judge(context.node());
+    this.judge = new Judge(context.node(), context.now());
   }
 
   public void onMessage(int from, PeerMessage.ToOutliers message) {

@@ -226,8 +226,9 @@ public final class ShardReader {
         long micros = context.now() - startMicros;
         context.time(Latency.SHARD_READ, micros);
         // Most local reads take no time, which says nothing about the others.
-        if (from != context.node() || micros > AT_HAND_MICROS) {
-          hedging.onAnswer(Math.max(0, micros - transferMicros));
+        if (transferMicros <= LARGE_TRANSFER_MICROS
+            && (from != context.node() || micros > AT_HAND_MICROS)) {
+          hedging.onAnswer(micros);
         }
         finish(result);
         return;

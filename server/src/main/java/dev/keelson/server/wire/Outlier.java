@@ -34,7 +34,7 @@ public record Outlier(int node, Reason reason, long value, long typical) {
               "loses packets: it sends %.1f%% again, against %.1f%% on its peers",
               value / 10.0,
               typical / 10.0);
-      case DISK -> "has a slow disk: its fsyncs take " + times;
+      case DISK -> "has a slow disk: writes to its log take " + times;
       case FEED -> "hears the leader late: its feed lags by " + times;
       case SILENT -> "does not answer the leader";
       case STOPPING -> "is stopping";

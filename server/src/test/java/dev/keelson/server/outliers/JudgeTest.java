@@ -11,7 +11,7 @@ class JudgeTest {
   private static final Vitals SOUND = stalling(500, 20);
   private static final Vitals STARVED = stalling(90_000, 5);
 
-  private final Judge judge = new Judge(1);
+  private final Judge judge = new Judge(1, 0);
   private long now;
 
   @Test
