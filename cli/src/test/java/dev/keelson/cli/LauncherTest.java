@@ -76,6 +76,24 @@ class LauncherTest {
     assertThat(Files.readAllLines(scratch.resolve("builds"))).hasSize(3);
   }
 
+  @Test
+  void theWrapperInstallsNoMavenWithTheWrongChecksum() throws Exception {
+    Path mirror = scratch.resolve("mirror");
+    script(
+        mirror.resolve("org/apache/maven/apache-maven/3.9.11/apache-maven-3.9.11-bin.tar.gz"),
+        "not Maven");
+    script(scratch.resolve("new/bin/curl"), "#!/bin/sh\ncat \"$2\"\n");
+    ProcessBuilder builder = new ProcessBuilder("../mvnw", "--version");
+    builder.environment().put("PATH", scratch.resolve("new/bin") + ":" + System.getenv("PATH"));
+    builder.environment().put("HOME", scratch.toString());
+    builder.environment().put("MVNW_REPOURL", mirror.toString());
+    Process wrapper = builder.start();
+
+    assertThat(wrapper.errorReader().lines()).anyMatch(line -> line.contains("wrong checksum"));
+    assertThat(wrapper.waitFor()).isOne();
+    assertThat(scratch.resolve(".m2/wrapper")).isEmptyDirectory();
+  }
+
   private Process launch(String... arguments) throws IOException {
     ProcessBuilder builder = new ProcessBuilder(checkout.resolve("keelson").toString());
     builder.command().addAll(List.of(arguments));
