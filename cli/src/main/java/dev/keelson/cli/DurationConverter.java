@@ -11,7 +11,7 @@ import picocli.CommandLine.TypeConversionException;
  * seconds.
  */
 final class DurationConverter implements ITypeConverter<Duration> {
-  private static final Pattern FORM = Pattern.compile("([1-9]\\d{0,5})(ms|s|m|h|)");
+  private static final Pattern FORM = Pattern.compile("([1-9]\\d{0,5})(ms|s|m|h|d|)");
 
   @Override
   public Duration convert(String text) {
@@ -23,6 +23,7 @@ final class DurationConverter implements ITypeConverter<Duration> {
     return switch (matcher.group(2)) {
       case "ms" -> Duration.ofMillis(amount);
       case "m" -> Duration.ofMinutes(amount);
+      case "d" -> Duration.ofDays(amount);
       case "h" -> Duration.ofHours(amount);
       default -> Duration.ofSeconds(amount);
     };

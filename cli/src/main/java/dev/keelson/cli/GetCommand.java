@@ -2,10 +2,11 @@ package dev.keelson.cli;
 
 import dev.keelson.cli.transfer.LineWriter;
 import dev.keelson.client.Database;
+import dev.keelson.client.Snapshot;
 import dev.keelson.client.View;
-import dev.keelson.protocol.Ids;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,6 +20,13 @@ final class GetCommand extends Subcommand {
   @Option(names = "--json", description = "Print one line an object, as export does.")
   private boolean json;
 
+  @Option(
+      names = "--at",
+      paramLabel = "WHEN",
+      converter = Moment.Converter.class,
+      description = "As they were at " + Moment.FORMS + ".")
+  private @Nullable Moment at;
+
   @Mixin private ConnectionOptions connection;
 
   private record Found(long id, byte[] bytes) {}
@@ -27,15 +35,28 @@ final class GetCommand extends Subcommand {
   public Integer call() throws IOException {
     try (Database database = connection.connect();
         LineWriter writer = new LineWriter(out(), !json)) {
-      for (Found found : database.read(v -> names.stream().map(name -> find(v, name)).toList())) {
+      for (Found found : findAll(database)) {
         writer.object(found.id(), found.bytes());
       }
     }
     return 0;
   }
 
+  private List<Found> findAll(Database database) {
+    if (at == null) {
+      return database.read(this::findAll);
+    }
+    try (Snapshot past = database.history().asOf(at.commitIn(database.history()))) {
+      return findAll(past);
+    }
+  }
+
+  private List<Found> findAll(View view) {
+    return names.stream().map(name -> find(view, name)).toList();
+  }
+
   private static Found find(View view, String name) {
-    long id = view.root(name).orElseGet(() -> parseId(name));
+    long id = ObjectNames.idOf(view, name);
     byte[] bytes = view.get(id);
     if (bytes == null) {
       long version = view.version(id);
@@ -46,13 +67,5 @@ final class GetCommand extends Subcommand {
               + ".");
     }
     return new Found(id, bytes);
-  }
-
-  private static long parseId(String name) {
-    if (!name.matches("[0-9]{1,18}") || !Ids.isValid(Long.parseLong(name))) {
-      throw new CommandException(
-          "\"" + name + "\" is neither a root nor an object id. `keelson roots` lists the roots.");
-    }
-    return Long.parseLong(name);
   }
 }

@@ -38,6 +38,8 @@ import picocli.CommandLine.ScopeType;
       RestoreCommand.class,
       RootsCommand.class,
       GetCommand.class,
+      LogCommand.class,
+      UndoCommand.class,
       ImportCommand.class,
       DiscardImportCommand.class,
       ExportCommand.class,

@@ -1,11 +1,11 @@
 package dev.keelson.cli;
 
-import dev.keelson.cli.backup.BackupReader;
 import dev.keelson.cli.backup.Contents;
 import dev.keelson.cli.backup.Restore;
 import dev.keelson.client.ClientOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -17,15 +17,18 @@ import picocli.CommandLine.Parameters;
 final class RestoreCommand extends Subcommand {
   @Mixin ConnectionOptions connection;
 
-  @Parameters(paramLabel = "FILE", description = "The backup.")
-  Path file;
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "A full backup, and then any incremental ones in order.")
+  List<Path> files;
 
   @Override
   public Integer call() throws IOException {
     ClientOptions cluster = connection.clientOptions();
     // Damage that turned up half way would leave the cluster neither empty nor restored.
-    Contents contents = BackupReader.verify(file, progress().meter("Checked"));
-    Restore.run(cluster, file, contents, progress().meter("Restored"));
+    Contents contents = Restore.verify(files, progress().meter("Checked"));
+    Restore.run(cluster, files, contents, progress().meter("Restored"));
     out().println("Restored " + BackupCommand.describe(contents));
     return 0;
   }

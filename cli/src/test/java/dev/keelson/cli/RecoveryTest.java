@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -99,7 +100,7 @@ class RecoveryTest {
               () ->
                   Restore.run(
                       fresh.clientOptions(),
-                      file,
+                      List.of(file),
                       contents,
                       (count, _) -> {
                         if (count == objects.size()) {

@@ -115,6 +115,9 @@ public interface Database extends AutoCloseable {
   /** Settles a commit that ended in {@link InDoubtException}, from this process or another. */
   Outcome resolve(String transactionId);
 
+  /** Who changed what, the database as it was, and undo. */
+  History history();
+
   /** Counters since this client connected. */
   ClientStats stats();
 

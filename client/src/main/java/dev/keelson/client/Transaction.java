@@ -40,4 +40,12 @@ public interface Transaction extends View {
 
   /** Removes a name, if it is there. The object stays. */
   void removeRoot(String name);
+
+  /**
+   * Says why, for the {@link History}. It replaces an earlier message, and is kept only if the
+   * transaction writes something.
+   *
+   * @throws LimitExceededException past 1,000 characters
+   */
+  void setMessage(String message);
 }

@@ -33,7 +33,8 @@ public final class PipeRouting {
   /** What one engineer did: the pipes left standing, and how often a transaction ran again. */
   record Work(int pipes, long reruns) {}
 
-  record Report(long pipes, List<Work> engineers, int checks, Set<String> clashes) {}
+  record Report(
+      long pipes, List<Work> engineers, int checks, Set<String> clashes, String blunder) {}
 
   private PipeRouting() {}
 
@@ -49,6 +50,7 @@ public final class PipeRouting {
         report.engineers().stream().mapToLong(Work::reruns).sum(),
         report.checks(),
         report.clashes().size());
+    System.out.println(report.blunder());
     report.clashes().forEach(System.out::println);
     WorkingDay.run(options).forEach(System.out::println);
     System.exit(report.clashes().isEmpty() ? 0 : 1);
@@ -75,8 +77,13 @@ public final class PipeRouting {
       for (Future<Work> engineer : engineers) {
         work.add(engineer.get());
       }
+      String blunder;
+      try (Keelson apprentice = Keelson.connect(options.withName("apprentice"))) {
+        blunder = Blunder.makeAndMend(apprentice, checker, zone);
+      }
+      clashes.addAll(checker.read(zone::clashes));
       return new Report(
-          checker.read(tx -> zone.pipes().entries(tx).count()), work, checks, clashes);
+          checker.read(tx -> zone.pipes().entries(tx).count()), work, checks, clashes, blunder);
     }
   }
 

@@ -20,6 +20,7 @@ class PipeRoutingTest {
   void noTwoPipesEverOccupyTheSameSpace() throws Exception {
     PipeRouting.Report report = PipeRouting.run(DATABASE.options());
     assertThat(report.clashes()).isEmpty();
+    assertThat(report.blunder()).startsWith("apprentice removed pipe E");
     assertThat(report.pipes())
         .isGreaterThan(50)
         .isEqualTo(report.engineers().stream().mapToInt(PipeRouting.Work::pipes).sum());

@@ -188,6 +188,11 @@ public final class Keelson implements AutoCloseable {
     return database.resolve(transactionId);
   }
 
+  /** Who changed what, the database as it was, and undo. */
+  public ObjectHistory history() {
+    return new ObjectHistory(database.history());
+  }
+
   /** Counters since this client connected. */
   public ClientStats stats() {
     return database.stats();

@@ -164,6 +164,11 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
     view().removeRoot(root.name());
   }
 
+  /** Says why, in up to 1,000 characters, for the history. */
+  public final void setMessage(String message) {
+    raw().setMessage(message);
+  }
+
   @Override
   public Transaction raw() {
     return transaction;

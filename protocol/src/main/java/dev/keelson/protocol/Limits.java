@@ -27,6 +27,10 @@ public final class Limits {
   public static final int CLAIM_DAYS = 90;
   public static final int WATCHED_OBJECTS = 100_000;
   public static final int NAME_CHARS = 256;
+  public static final int MESSAGE_CHARS = 1000;
+
+  /** The most commits in one answer about the log. */
+  public static final int LOG_COMMITS = 4096;
 
   /** The most commits that one client has in flight or in doubt. */
   public static final int LANES = 1024;

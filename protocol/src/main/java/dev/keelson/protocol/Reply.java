@@ -96,8 +96,20 @@ public sealed interface Reply {
       boolean restoring,
       List<Integer> nodes,
       List<Long> nextPages,
-      List<String> revoked)
-      implements Reply {}
+      List<String> revoked,
+      List<Epoch> epochs)
+      implements Reply {
+    /** A leader's term, and the commit number that it started from. */
+    public record Epoch(long epoch, long startNumber) {}
+  }
+
+  /**
+   * The log holds every commit after this one.
+   *
+   * @param millis a time by which this commit had been made, or {@link Long#MAX_VALUE}
+   */
+  @Tag(80)
+  record Earliest(long number, long millis) implements Reply {}
 
   /** Sent unasked: the nodes' addresses, which have changed since the {@link Welcome}. */
   @Tag(29)

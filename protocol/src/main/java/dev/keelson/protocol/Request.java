@@ -98,9 +98,37 @@ public sealed interface Request {
   @Tag(6)
   record Watch(ObjectSet objects) implements Request {}
 
-  /** Lists live objects from an id upwards, across shards. Answered {@link Reply.Scanned}. */
+  /**
+   * Lists objects from an id upwards, across shards. Answered {@link Reply.Scanned}.
+   *
+   * @param since lists only what was written or deleted after this number
+   */
   @Tag(7)
-  record Scan(long snapshot, long fromId) implements Request {}
+  record Scan(long snapshot, long fromId, long since) implements Request {
+    /** As {@code since}, it asks for all objects that exist, and no deletions. */
+    public static final long LIVE_OBJECTS = -1;
+
+    public Scan(long snapshot, long fromId) {
+      this(snapshot, fromId, LIVE_OBJECTS);
+    }
+  }
+
+  /** Asks about the log of commits. */
+  sealed interface OfLog extends Request {}
+
+  /**
+   * Asks for the commits after a number, as far as the gateway has seen. Answered {@link
+   * Reply.Scanned}, with a {@link CommitRecord} as the value of each version.
+   */
+  @Tag(80)
+  record Log(long after, int most) implements OfLog {}
+
+  /**
+   * Asks where some node's unbroken log up to a number begins. Answered {@link Reply.Earliest}, or
+   * refused as too old if none begins at {@code atMost} or before.
+   */
+  @Tag(81)
+  record Earliest(long through, long atMost) implements OfLog {}
 
   /**
    * Commits, and ends the reservation whatever the outcome. Sent at most once for an id. Answered
@@ -126,11 +154,12 @@ public sealed interface Request {
       long reservation,
       long lockingClient,
       long[] locks,
-      List<Held> bases)
+      List<Held> bases,
+      String message)
       implements Request {
     public static final int MAX_DELTAS = 1024;
 
-    /** With whole values only. */
+    /** With whole values only, and no message. */
     public Commit(
         TxId id,
         long snapshot,
@@ -139,11 +168,12 @@ public sealed interface Request {
         long reservation,
         long lockingClient,
         long[] locks) {
-      this(id, snapshot, reads, writes, reservation, lockingClient, locks, List.of());
+      this(id, snapshot, reads, writes, reservation, lockingClient, locks, List.of(), "");
     }
 
     public Commit with(List<Write> writes, List<Held> bases) {
-      return new Commit(id, snapshot, reads, writes, reservation, lockingClient, locks, bases);
+      return new Commit(
+          id, snapshot, reads, writes, reservation, lockingClient, locks, bases, message);
     }
   }
 

@@ -20,16 +20,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a backup file, and throws at the first byte that is not as it was written. */
 public final class BackupReader implements AutoCloseable {
+  /** The first so many bytes of a file. */
+  record Part(Preamble preamble, Tally tally, long bytes) {}
+
   private final Path file;
   private final DataInputStream in;
   private final Meter meter;
-  private final Section.Header header;
-  private final List<String> revoked;
+  private final Preamble preamble;
+  private final Tally tally = new Tally();
   private Section.@Nullable End end;
   private long offset;
-  private long lastId;
-  private long objects;
-  private long bytes;
 
   public static BackupReader open(Path file, Meter meter) throws IOException {
     if (Files.isDirectory(file)) {
@@ -50,7 +50,7 @@ public final class BackupReader implements AutoCloseable {
       while (reader.end == null) {
         reader.next();
       }
-      return new Contents(reader.header, reader.revoked, reader.end);
+      return new Contents(reader.preamble, reader.end);
     }
   }
 
@@ -73,19 +73,38 @@ public final class BackupReader implements AutoCloseable {
     if (!(readSection() instanceof Section.Header first)) {
       throw damaged("it has no header");
     }
-    header = first;
     if (format == Section.RELEASED_FORMAT) {
-      revoked = List.of();
-    } else if (readSection() instanceof Section.Revocations(List<String> names)) {
-      revoked = names;
+      preamble = new Preamble(first, List.of(), Section.Origin.UNKNOWN);
+    } else if (readSection() instanceof Section.Revocations(List<String> names)
+        && readSection() instanceof Section.Origin origin) {
+      preamble = new Preamble(first, names, origin);
     } else {
-      throw damaged("its list of revoked names is missing");
+      throw damaged("its header is incomplete");
     }
   }
 
+  /** What can be kept of a file that was cut short, or null. It leaves the stream open. */
+  static @Nullable Part wholePart(Path file, InputStream in) {
+    Part part = null;
+    try {
+      BackupReader reader = new BackupReader(file, new DataInputStream(in), (_, _) -> {});
+      while (reader.end == null) {
+        part = new Part(reader.preamble, reader.tally, reader.offset);
+        reader.next();
+      }
+    } catch (IOException ignored) {
+      // The rest is written again.
+    }
+    return part;
+  }
+
+  Preamble preamble() {
+    return preamble;
+  }
+
   /** The objects, a batch at a time, read as they are asked for. */
-  public Stream<List<Section.Item>> batches() {
-    Supplier<List<Section.Item>> reading =
+  public Stream<Section.Changes> batches() {
+    Supplier<Section.Changes> reading =
         () -> {
           try {
             return next();
@@ -97,39 +116,40 @@ public final class BackupReader implements AutoCloseable {
   }
 
   /** Reads one section, and returns its objects. */
-  private List<Section.Item> next() throws IOException {
+  private Section.Changes next() throws IOException {
     return switch (readSection()) {
-      case Section.Header _, Section.Revocations _ -> throw damaged("it has a second header");
-      case Section.Batch(List<Section.Item> items) -> {
-        for (Section.Item item : items) {
-          count(item);
-        }
-        meter.passed(objects, bytes);
-        yield items;
-      }
+      case Section.Header _, Section.Revocations _, Section.Origin _ ->
+          throw damaged("it has a second header");
+      case Section.Batch batch -> count(new Section.Changes(batch.items(), new long[0]));
+      case Section.Changes changes -> count(changes);
       case Section.End last -> {
-        if (last.objects() != objects || last.bytes() != bytes) {
-          throw damaged("it holds %d objects of %d".formatted(objects, last.objects()));
+        if (last.objects() != tally.objects() || last.bytes() != tally.bytes()) {
+          throw damaged("it holds %d objects of %d".formatted(tally.objects(), last.objects()));
         } else if (in.read() != -1) {
           throw damaged("something follows its end");
         }
         end = last;
-        yield List.of();
+        yield new Section.Changes(List.of(), new long[0]);
       }
     };
   }
 
-  private void count(Section.Item item) throws IOException {
-    int shard = Ids.shard(item.id());
-    if (item.id() <= lastId) {
-      throw damaged("object " + item.id() + " is out of order");
-    } else if (shard >= header.nextPages().size()
-        || Ids.pageNumber(Ids.page(item.id())) >= header.nextPages().get(shard)) {
-      throw damaged("object " + item.id() + " lies on a page that was never handed out");
+  private Section.Changes count(Section.Changes changes) throws IOException {
+    List<Long> nextPages = preamble.header().nextPages();
+    long lastId = 0;
+    for (long id : changes.ids()) {
+      int shard = Ids.shard(id);
+      if (id <= lastId || (Ids.page(id) != Ids.page(lastId) && id < tally.nextId(shard))) {
+        throw damaged("object " + id + " is out of order");
+      } else if (shard >= nextPages.size()
+          || Ids.pageNumber(Ids.page(id)) >= nextPages.get(shard)) {
+        throw damaged("object " + id + " lies on a page that was never handed out");
+      }
+      lastId = id;
     }
-    lastId = item.id();
-    objects++;
-    bytes += item.value().length;
+    tally.add(changes);
+    meter.passed(tally.objects(), tally.bytes());
+    return changes;
   }
 
   private Section readSection() throws IOException {

@@ -2,76 +2,134 @@ package dev.keelson.cli.backup;
 
 import dev.keelson.cli.deploy.PrivateFiles;
 import dev.keelson.protocol.Output;
+import dev.keelson.protocol.Version;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
-/** Writes a backup file, which appears under its name only once it is whole and durable. */
+/**
+ * Writes a backup file, which appears under its name only once it is whole and durable. Until then
+ * its name ends in {@code .partial}.
+ */
 public final class BackupWriter implements AutoCloseable {
   private static final int BATCH_BYTES = 1 << 20;
 
   /** What an object counts for beside its value, so that a batch of empty ones is bounded too. */
   private static final int ITEM_BYTES = 16;
 
+  /** Tomorrow's nightly backup must not finish today's, and pass for fresh. */
+  private static final Duration RESUMABLE_FOR = Duration.ofHours(12);
+
+  private static final byte[] MAGIC = Section.MAGIC.getBytes(StandardCharsets.US_ASCII);
+
   private final Path file;
   private final Path partial;
   private final FileChannel channel;
-  private final Section.Header header;
-  private final List<String> revoked;
   private final Meter meter;
-  private final Output encoded = new Output();
+  private final boolean resumable;
   private final List<Section.Item> batch = new ArrayList<>();
   private long batchBytes;
-  private long objects;
-  private long bytes;
+  private @Nullable Preamble preamble;
+  private Tally tally = new Tally();
+  private boolean finished;
 
-  /** Starts a file that does not exist yet. */
+  /** Starts a full backup in a file that does not exist yet. Nothing is left if it fails. */
   public BackupWriter(Path file, Section.Header header, List<String> revoked, Meter meter)
       throws IOException {
+    this(file, meter, false);
+    begin(new Preamble(header, revoked, Section.Origin.UNKNOWN));
+  }
+
+  private BackupWriter(Path file, Meter meter, boolean resumable) throws IOException {
     if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
       throw new FileAlreadyExistsException(file.toString());
     }
     this.file = file;
-    this.header = header;
-    this.revoked = revoked;
     this.meter = meter;
-    String unique = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
+    this.resumable = resumable;
     Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent()).toRealPath();
-    partial = folder.resolve(file.getFileName() + "." + unique + ".partial");
-    channel = PrivateFiles.newFile(partial);
-    partial.toFile().deleteOnExit();
-    write(ByteBuffer.wrap(Section.MAGIC.getBytes(StandardCharsets.US_ASCII)));
-    write(ByteBuffer.allocate(Integer.BYTES).putInt(Section.FORMAT).flip());
-    write(header);
-    write(new Section.Revocations(revoked));
+    partial = folder.resolve(file.getFileName() + ".partial");
+    channel = claim(partial);
   }
 
-  /** Adds an object, whose id is above all before it. */
+  /**
+   * A writer whose partial file outlasts a failure. Call {@link #resume} or {@link #begin} next.
+   */
+  static BackupWriter resumable(Path file, Meter meter) throws IOException {
+    return new BackupWriter(file, meter, true);
+  }
+
+  /** Goes on after the last whole batch of an interrupted run, or returns null if there is none. */
+  @Nullable Preamble resume() throws IOException {
+    Instant written = Files.getLastModifiedTime(partial).toInstant();
+    BackupReader.Part part =
+        written.plus(RESUMABLE_FOR).isAfter(Instant.now())
+            ? BackupReader.wholePart(partial, Channels.newInputStream(channel.position(0)))
+            : null;
+    if (part != null) {
+      channel.truncate(part.bytes()).position(part.bytes());
+      preamble = part.preamble();
+      tally = part.tally();
+    }
+    return preamble;
+  }
+
+  /** Starts from nothing. */
+  void begin(Preamble first) throws IOException {
+    preamble = first;
+    tally = new Tally();
+    channel.truncate(0).position(0);
+    write(ByteBuffer.wrap(MAGIC));
+    write(ByteBuffer.allocate(Integer.BYTES).putInt(Section.FORMAT).flip());
+    write(framed(first.header()));
+    write(framed(new Section.Revocations(first.revoked())));
+    write(framed(first.origin()));
+  }
+
+  synchronized long nextId(int shard) {
+    return tally.nextId(shard);
+  }
+
+  /** Adds an object, whose id is above all before it. For one thread. */
   public void add(long id, byte[] value) {
     batch.add(new Section.Item(id, value));
     batchBytes += ITEM_BYTES + value.length;
-    objects++;
-    bytes += value.length;
     if (batchBytes >= BATCH_BYTES) {
-      try {
-        flush();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+      flush();
+    }
+  }
+
+  /** Adds the next versions of one shard. Threads may add to different shards at once. */
+  void add(List<Version> versions) {
+    List<Section.Item> items = new ArrayList<>(versions.size());
+    for (Version version : versions) {
+      if (version.kind() != Version.Kind.DELETED) {
+        items.add(new Section.Item(version.id(), version.bytes()));
       }
     }
+    long[] deleted =
+        versions.stream()
+            .filter(version -> version.kind() == Version.Kind.DELETED)
+            .mapToLong(Version::id)
+            .toArray();
+    append(new Section.Changes(items, deleted));
   }
 
   /** Ends the file and gives it its name. */
@@ -79,45 +137,91 @@ public final class BackupWriter implements AutoCloseable {
     flush();
     Section.End end =
         new Section.End(
-            objects,
-            bytes,
+            tally.objects(),
+            tally.bytes(),
             roots.entrySet().stream()
                 .map(root -> new Section.Root(root.getKey(), root.getValue()))
                 .toList());
-    write(end);
+    write(framed(end));
     channel.force(true);
     Files.move(partial, file);
+    finished = true;
     PrivateFiles.syncFolderOf(file);
-    return new Contents(header, revoked, end);
+    return new Contents(Objects.requireNonNull(preamble), end);
   }
 
-  /** Removes what was written, unless it was finished. */
+  /** Removes what was written, unless it was finished or is worth resuming. */
   @Override
   public void close() throws IOException {
-    channel.close();
-    Files.deleteIfExists(partial);
-  }
-
-  private void flush() throws IOException {
-    if (!batch.isEmpty()) {
-      write(new Section.Batch(batch));
-      batch.clear();
-      batchBytes = 0;
-      meter.passed(objects, bytes);
+    try (channel) {
+      if (!finished && !(resumable && (tally.objects() > 0 || (preamble == null && hasBytes())))) {
+        Files.deleteIfExists(partial);
+      }
     }
   }
 
-  private void write(Section section) throws IOException {
-    encoded.clear();
-    Section.CODEC.write(section, encoded);
+  private boolean hasBytes() throws IOException {
+    return Files.size(partial) > 0;
+  }
+
+  private static FileChannel claim(Path partial) throws IOException {
+    if (!Files.exists(partial, LinkOption.NOFOLLOW_LINKS)) {
+      PrivateFiles.newFile(partial).close();
+    }
+    FileChannel channel =
+        FileChannel.open(
+            partial, StandardOpenOption.READ, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS);
+    try {
+      ByteBuffer start = ByteBuffer.allocate(MAGIC.length);
+      if (channel.tryLock() == null) {
+        throw new OverlappingFileLockException();
+      } else if (channel.read(start) > 0
+          && !start.flip().equals(ByteBuffer.wrap(MAGIC, 0, start.limit()))) {
+        throw new IOException(partial + " is in the way, and is not part of a backup");
+      }
+      return channel;
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    } catch (OverlappingFileLockException e) {
+      channel.close();
+      throw new IOException("Another backup is writing " + partial, e);
+    }
+  }
+
+  private void flush() {
+    append(new Section.Changes(batch, new long[0]));
+    batch.clear();
+    batchBytes = 0;
+  }
+
+  private void append(Section.Changes changes) {
+    if (changes.items().isEmpty() && changes.deleted().length == 0) {
+      return;
+    }
+    ByteBuffer frame = framed(changes);
+    synchronized (this) {
+      try {
+        write(frame);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      tally.add(changes);
+      meter.passed(tally.objects(), tally.bytes());
+    }
+  }
+
+  private static ByteBuffer framed(Section section) {
+    Output out = new Output();
+    int length = out.reserveInt();
+    int crc = out.reserveInt();
+    int start = out.size();
+    Section.CODEC.write(section, out);
     CRC32C checksum = new CRC32C();
-    checksum.update(encoded.array(), 0, encoded.size());
-    write(
-        ByteBuffer.allocate(2 * Integer.BYTES)
-            .putInt(encoded.size())
-            .putInt((int) checksum.getValue())
-            .flip());
-    write(ByteBuffer.wrap(encoded.array(), 0, encoded.size()));
+    checksum.update(out.array(), start, out.size() - start);
+    out.setInt(length, out.size() - start);
+    out.setInt(crc, (int) checksum.getValue());
+    return ByteBuffer.wrap(out.array(), 0, out.size());
   }
 
   private void write(ByteBuffer buffer) throws IOException {

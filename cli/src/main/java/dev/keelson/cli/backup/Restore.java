@@ -1,12 +1,12 @@
 package dev.keelson.cli.backup;
 
 import dev.keelson.cli.deploy.ClusterFolder;
-import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Write;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -15,11 +15,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a backup into a cluster in which nothing has been committed, keeping every id.
@@ -32,48 +30,84 @@ public final class Restore {
   /** The only root while a restore is under way, or after it was interrupted. */
   public static final String UNFINISHED = "keelson.unfinished-restore";
 
+  private static final int CONNECTIONS_PER_NODE = 2;
+
+  private final ClientOptions cluster;
   private final AdminClient admin;
   private final Database database;
+
+  /** Of the last backup. */
   private final Contents contents;
 
-  private Restore(AdminClient admin, Contents contents) {
+  private Restore(ClientOptions cluster, AdminClient admin, Contents contents) {
+    this.cluster = cluster;
     this.admin = admin;
     this.database = admin.database();
     this.contents = contents;
   }
 
-  /** Restores a file, given what {@link BackupReader#verify} found in it. */
-  public static void run(ClientOptions cluster, Path file, Contents contents, Meter meter)
+  /** Checks every byte of a full backup and the incremental ones after it. Returns the last. */
+  public static Contents verify(List<Path> files, Meter meter) throws IOException {
+    Contents last = null;
+    for (Path file : files) {
+      Contents next = BackupReader.verify(file, meter);
+      Section.Origin origin = next.preamble().origin();
+      if (last == null && origin.isIncremental()) {
+        throw new IOException(
+            "%s holds only the changes since commit %d. Name the backups that it builds on first."
+                .formatted(file, origin.since()));
+      } else if (last != null
+          && (next.header().database() != last.header().database()
+              || origin.since() != last.header().commitNumber())) {
+        throw new IOException(
+            "%s does not build on the backup named before it, which is of commit %d."
+                .formatted(file, last.header().commitNumber()));
+      }
+      last = next;
+    }
+    return Objects.requireNonNull(last);
+  }
+
+  /** Restores files, given what {@link #verify} found in them. */
+  public static void run(ClientOptions cluster, List<Path> files, Contents contents, Meter meter)
       throws IOException {
-    try (AdminClient admin = AdminClient.connect(cluster);
-        BackupReader reader = BackupReader.open(file, meter)) {
-      new Restore(admin, contents).from(reader);
+    try (AdminClient admin = AdminClient.connect(cluster)) {
+      new Restore(cluster, admin, contents).from(files, meter);
     }
   }
 
-  private void from(BackupReader reader) {
+  private void from(List<Path> files, Meter meter) throws IOException {
     Reply.Described target = admin.describe();
     // An earlier run may have been killed just after its last commit.
     if (!(target.restoring() && database.read(this::isLoaded))) {
-      load(reader, revocationsFor(target));
+      List<String> revocations = revocationsFor(target);
+      admin.beginRestore(database.read(this::checkTarget));
+      revocations.forEach(admin::revoke);
+      if (!database.read(this::isResuming)) {
+        begin();
+      }
+      for (Path file : files) {
+        try (BackupReader reader = BackupReader.open(file, meter)) {
+          Workers.run(
+              cluster,
+              target.identity(),
+              CONNECTIONS_PER_NODE * target.nodes().size(),
+              reader.batches().iterator(),
+              Restore::load);
+        }
+      }
+      finish();
     }
     admin.endRestore();
   }
 
-  private void load(BackupReader reader, List<String> revocations) {
-    admin.beginRestore(database.read(this::checkTarget));
-    revocations.forEach(admin::revoke);
-    boolean resuming = database.read(this::isResuming);
-    if (!resuming) {
-      begin();
-    }
-    admin.restore(
-        reader
-            .batches()
-            .flatMap(batch -> resuming ? missing(batch) : batch.stream())
-            .map(item -> new Admin.Entry(item.id(), item.value()))
-            .iterator());
-    finish();
+  /** Does nothing if a run beside this one has finished, since the objects may be in use by now. */
+  private static void load(AdminClient worker, Section.Changes changes) {
+    List<Write> writes = new ArrayList<>();
+    changes.items().forEach(item -> writes.add(new Write(item.id(), Write.Kind.PUT, item.value())));
+    Arrays.stream(changes.deleted())
+        .forEach(id -> writes.add(new Write(id, Write.Kind.DELETE, new byte[0])));
+    worker.loadWhile(UNFINISHED, writes);
   }
 
   /** Only a new authority starts with node 1, and the old one's revocations mean nothing to it. */
@@ -127,12 +161,6 @@ public final class Restore {
             transaction.setRoot(UNFINISHED, transaction.create(mark()));
           }
         });
-  }
-
-  private Stream<Section.Item> missing(List<Section.Item> batch) {
-    long[] ids = batch.stream().mapToLong(Section.Item::id).toArray();
-    List<byte @Nullable []> present = database.read(view -> view.getMany(ids));
-    return IntStream.range(0, ids.length).filter(i -> present.get(i) == null).mapToObj(batch::get);
   }
 
   /** Does nothing if a run beside this one has finished, since the roots may be in use by now. */

@@ -2,19 +2,21 @@ package dev.keelson.cli.backup;
 
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Tag;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * A part of a backup file. The file is {@link #MAGIC}, four bytes of {@link #FORMAT}, one {@link
- * Header}, one {@link Revocations}, any number of {@link Batch} sections and one {@link End}. Each
- * section is its length, the CRC-32C of its bytes, and those bytes. Numbers outside sections are
- * big-endian.
+ * Header}, one {@link Revocations}, one {@link Origin}, any number of {@link Changes} and one
+ * {@link End}. Each section is its length, the CRC-32C of its bytes, and those bytes. Numbers
+ * outside sections are big-endian.
  */
 public sealed interface Section {
   String MAGIC = "Keelson backup\n";
   int FORMAT = 2;
 
-  /** The first release's format, which lacks the revocations. */
+  /** The first release's format, which has {@link Batch} sections, and no revocations or origin. */
   int RELEASED_FORMAT = 1;
 
   Codec<Section> CODEC = Codec.of(Section.class);
@@ -33,7 +35,35 @@ public sealed interface Section {
   @Tag(4)
   record Revocations(List<String> names) implements Section {}
 
-  /** Objects, whose ids ascend through the whole file. */
+  /**
+   * Where the picture lies in its database's history.
+   *
+   * @param epoch a leader's term in which its commit had been made, or 0 if that is not known
+   * @param since for an incremental backup, the commit of the backup that it builds on; else -1
+   */
+  @Tag(5)
+  record Origin(long epoch, long since) implements Section {
+    static final Origin UNKNOWN = new Origin(0, -1);
+
+    public boolean isIncremental() {
+      return since >= 0;
+    }
+  }
+
+  /** Objects and, in an incremental backup, deletions. Each shard's ids ascend through the file. */
+  @Tag(6)
+  record Changes(List<Item> items, long[] deleted) implements Section {
+    /** All its ids. Those of its items are in their own order unless there are deletions. */
+    long[] ids() {
+      LongStream written = items.stream().mapToLong(Item::id);
+      return (deleted.length == 0
+              ? written
+              : LongStream.concat(written, Arrays.stream(deleted)).sorted())
+          .toArray();
+    }
+  }
+
+  /** Objects, as the first release wrote them. */
   @Tag(2)
   record Batch(List<Item> items) implements Section {}
 

@@ -40,7 +40,7 @@ class BackupFileTest {
 
     List<Section.Item> read = new ArrayList<>();
     try (BackupReader reader = BackupReader.open(file, SILENT)) {
-      reader.batches().iterator().forEachRemaining(read::addAll);
+      reader.batches().iterator().forEachRemaining(batch -> read.addAll(batch.items()));
     }
     assertThat(read).map(Section.Item::id).containsExactlyElementsOf(objects.keySet());
     assertThat(read).allMatch(item -> Arrays.equals(item.value(), objects.get(item.id())));
@@ -107,7 +107,7 @@ class BackupFileTest {
   void theLayoutChangesOnlyWithTheFormat() {
     assertThat(Section.FORMAT + " " + Section.CODEC.layout())
         .isEqualTo(
-            "2 {1=(long long long long*), 2=((long bytes)*), 3=(long long (string long)*), 4=(string*)}");
+            "2 {1=(long long long long*), 2=((long bytes)*), 3=(long long (string long)*), 4=(string*), 5=(long long), 6=((long bytes)* longs)}");
   }
 
   private static int after(byte[] file, int section) {

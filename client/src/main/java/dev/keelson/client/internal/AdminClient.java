@@ -9,6 +9,7 @@ import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.view.Scan;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;
@@ -16,6 +17,8 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Version;
+import dev.keelson.protocol.Write;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -23,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** {@link Admin} on top of an ordinary client, which connects when it is first needed. */
 public final class AdminClient implements Admin {
@@ -128,6 +132,37 @@ public final class AdminClient implements Admin {
   /** What the ledger holds, at least as new as any view that {@link #database} has opened. */
   public Reply.Described describe() {
     return call(new Request.Describe(), Reply.Described.class);
+  }
+
+  /**
+   * Visits one shard's objects from an id upwards, at a commit that somebody has pinned.
+   *
+   * @param since as in {@link Request.Scan}
+   */
+  public void scan(long snapshot, long fromId, long since, Consumer<List<Version>> visitor) {
+    new Scan(client.session, client.fetcher, client.session.cache(), snapshot)
+        .visit(fromId, Ids.firstOf(Ids.shard(fromId) + 1), since, visitor);
+  }
+
+  /**
+   * Makes objects as these writes leave them, under their own ids, unless the root has gone. It may
+   * be repeated. Their pages must have been provisioned.
+   */
+  public void loadWhile(String root, List<Write> writes) {
+    for (int from = 0; from < writes.size(); from += BATCH_OBJECTS) {
+      List<Write> batch = writes.subList(from, Math.min(writes.size(), from + BATCH_OBJECTS));
+      client.runner.update(
+          client.session.cache(),
+          tx -> {
+            if (tx.root(root).isPresent()) {
+              tx.prefetch(batch.stream().mapToLong(Write::id).toArray());
+              for (Write write : batch) {
+                tx.restore(write.id(), write.kind() == Write.Kind.DELETE ? null : write.value());
+              }
+            }
+            return true;
+          });
+    }
   }
 
   /** Shuts out all but operators, provided that nothing has been committed after this number. */

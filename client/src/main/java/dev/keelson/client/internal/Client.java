@@ -7,6 +7,7 @@ import dev.keelson.client.ClientStats;
 import dev.keelson.client.Database;
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.EditingSession;
+import dev.keelson.client.History;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.OpenTransaction;
@@ -78,7 +79,7 @@ public final class Client implements Database {
     fetcher = new Fetcher(session, timeoutNanos);
     transactions = new Transactions(session, fetcher, timeoutNanos);
     locks = transactions.locks;
-    watches = new Watches(session, fetcher, timeoutNanos);
+    watches = new Watches(session, fetcher);
     revalidator = new Revalidator(session, fetcher);
     bodies = transactions.bodies;
     runner = new Runner(transactions);
@@ -167,7 +168,7 @@ public final class Client implements Database {
     return inOneHistory(
         cache -> {
           fetcher.readIndex(cache, fetcher.newDeadline());
-          PinnedView view = new PinnedView(session, fetcher, cache, timeoutNanos);
+          PinnedView view = new PinnedView(session, fetcher, cache);
           view.announcePin();
           return view;
         });
@@ -244,6 +245,11 @@ public final class Client implements Database {
   public Outcome resolve(String transactionId) {
     Doubt doubt = Doubt.parse(transactionId);
     return inOneHistory(cache -> transactions.committer.resolve(cache, doubt));
+  }
+
+  @Override
+  public History history() {
+    return new ClientHistory(this);
   }
 
   @Override

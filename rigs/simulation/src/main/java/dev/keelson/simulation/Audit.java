@@ -74,6 +74,8 @@ final class Audit {
     resolveDoubts();
     Seat visitor = workload.newVisitor();
     demand(visitor, visitor::scan);
+    oracle.check();
+    demand(visitor, new Historian(workload, visitor)::audit);
     visitor.workstation().crash();
     oracle.check();
     askAfterAnOldCommit();

@@ -100,6 +100,9 @@ final class Body {
   Run finish(View view) {
     run.claim(view.commitNumber());
     run.end();
+    if (view instanceof Transaction tx) {
+      tx.setMessage(run.newMessage());
+    }
     if (world.chance(0.03)) {
       throw new GaveUp();
     }

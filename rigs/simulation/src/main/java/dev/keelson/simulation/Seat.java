@@ -41,6 +41,7 @@ final class Seat {
     OFFLINE(1),
     LOCK(1),
     WATCH(1),
+    PAST(1),
     RESOLVE(1);
 
     final int weight;
@@ -227,6 +228,7 @@ final class Seat {
       }
       case OFFLINE -> transact(Kind.OFFLINE, this::offline);
       case LOCK -> tolerate(this::lock);
+      case PAST -> new Historian(workload, this).browse();
       case WATCH -> tolerate(this::watch);
       case RESOLVE -> tolerate(this::resolve);
     }

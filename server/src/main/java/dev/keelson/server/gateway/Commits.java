@@ -437,6 +437,7 @@ final class Commits {
               request.reservation(),
               request.lockingClient(),
               request.locks(),
+              request.message(),
               parts.isEmpty() ? request.writes() : List.of()));
     }
 

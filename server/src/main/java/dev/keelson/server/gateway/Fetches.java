@@ -97,7 +97,10 @@ final class Fetches {
       sessions.answer(session, call, new Reply.Scanned(List.of(), 0));
     } else {
       PeerMessage.RangeAt range =
-          new PeerMessage.RangeAt(request.snapshot(), request.fromId(), ShardReader.LIVE_OBJECTS);
+          new PeerMessage.RangeAt(
+              request.snapshot(),
+              request.fromId(),
+              Math.max(request.since(), ShardReader.LIVE_OBJECTS));
       ReadCredits.Read credit = credits.new Read(session, call);
       credit.start(SCAN_BYTES, () -> scan(shard, range, credit));
     }

@@ -51,6 +51,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
   private final Forwarder forwarder;
   private final RemotePages remotePages;
   private final Fetches fetches;
+  private final LogReads logReads;
   private final Affinity affinity;
   private final Evacuation evacuation;
   private final Admission admission;
@@ -82,6 +83,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     this.forwarder = new Forwarder(context, core);
     this.remotePages = new RemotePages(feed, context.node(), context.tuning().valueCacheBytes());
     this.fetches = new Fetches(context, feed, sessions, values, reader, remotePages);
+    this.logReads = new LogReads(feed, sessions, reader);
     this.affinity = new Affinity(context, core, feed, sessions);
     this.evacuation = new Evacuation(context, core, feed, sessions);
     this.admission = new Admission(context);
@@ -318,6 +320,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
       case Request.Reserve reserve when session.open ->
           admit(session, call, reserve.startsUpdate(), () -> reserve(session, call, reserve));
       case Request.Fetch fetch when session.open -> fetches.fetch(session, call, fetch);
+      case Request.OfLog ofLog when session.open -> logReads.serve(session, call, ofLog);
       case Request.Scan scan when session.open -> fetches.scan(session, call, scan);
       case Request.Commit commit when session.open -> commit(session, call, commit);
       case Request.Watch watch when session.open -> watch(session, call, watch.objects());
@@ -345,7 +348,10 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
         ledger.isRestoring(),
         feed.members(),
         ledger.nextPages(),
-        List.copyOf(ledger.revoked()));
+        List.copyOf(ledger.revoked()),
+        ledger.epochs().stream()
+            .map(epoch -> new Reply.Described.Epoch(epoch.epoch(), epoch.startNumber()))
+            .toList());
   }
 
   private void forward(Session session, long call, Request.Sequenced request) {

@@ -119,6 +119,10 @@ public final class Ledger {
     return commitNumber;
   }
 
+  public List<Epoch> epochs() {
+    return Collections.unmodifiableList(epochs);
+  }
+
   public long epoch() {
     return epochs.getLast().epoch;
   }

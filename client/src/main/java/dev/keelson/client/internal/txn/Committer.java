@@ -79,7 +79,15 @@ public final class Committer {
       long held = reservation == null ? 0 : reservation.id();
       Request.Commit commit =
           new Request.Commit(
-              id, tx.snapshot(), reads, writes, held, credentials.owner(), credentials.locks());
+              id,
+              tx.snapshot(),
+              reads,
+              writes,
+              held,
+              credentials.owner(),
+              credentials.locks(),
+              List.of(),
+              tx.message);
       Reply outcome = send(incarnation, commit, credit, onReply, caller);
       if (reservation != null && !(outcome instanceof Reply.Fenced)) {
         reservation.onCommitAnswered();

@@ -15,6 +15,8 @@ import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -47,6 +49,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   private @Nullable Placement placement;
   private @Nullable Reserver reserver;
   private int readCount;
+  String message = "";
   private boolean over;
 
   /** Null unless conflicts are explained, and once the transaction is closed. */
@@ -152,6 +155,35 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   @Override
   public void removeRoot(String name) {
     changeRoots(name, roots -> roots.remove(name));
+  }
+
+  @Override
+  public void setMessage(String text) {
+    if (text.length() > Limits.MESSAGE_CHARS) {
+      throw new LimitExceededException(
+          "A commit's message has at most %d characters, not %d"
+              .formatted(Limits.MESSAGE_CHARS, text.length()));
+    } else if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+      throw new IllegalArgumentException("A commit's message must be text");
+    }
+    try (var guard = viewLock.acquire()) {
+      checkOpen();
+      message = text;
+    }
+  }
+
+  /** Makes an object hold this value or, given null, not exist, whatever it is now. */
+  public void restore(long id, byte @Nullable [] value) {
+    try (var guard = viewLock.acquire()) {
+      if (!isObject(id)) {
+        throw new NoSuchObjectException(id + " is not an object's id");
+      } else if (!Arrays.equals(get(id), value)) {
+        writes.put(
+            id,
+            value == null ? Write.Kind.DELETE : Write.Kind.PUT,
+            value == null ? NO_VALUE : value);
+      }
+    }
   }
 
   @Override

@@ -37,7 +37,6 @@ final class Watcher {
 
   private final Session session;
   private final Fetcher fetcher;
-  private final long timeoutNanos;
   private final Consumer<List<Change>> listener;
 
   // Guarded by the client's lock.
@@ -58,14 +57,12 @@ final class Watcher {
   Watcher(
       Session session,
       Fetcher fetcher,
-      long timeoutNanos,
       ObjectSet objects,
       Consumer<List<Change>> listener,
       Cache cache,
       long since) {
     this.session = session;
     this.fetcher = fetcher;
-    this.timeoutNanos = timeoutNanos;
     this.objects = objects;
     this.listener = listener;
     this.cache = cache;
@@ -143,7 +140,7 @@ final class Watcher {
         session.callInOrder(
             () -> {
               taken.addAll(takeSuspects());
-              return new PinnedView(session, fetcher, cache, timeoutNanos);
+              return new PinnedView(session, fetcher, cache);
             });
     try (view) {
       ObjectSet wanted = afresh ? objects : taken.toSet();

@@ -25,7 +25,6 @@ import java.util.function.Consumer;
 public final class Watches implements Session.Tenant {
   private final Session session;
   private final Fetcher fetcher;
-  private final long timeoutNanos;
   private final Set<Watcher> watchers = new LinkedHashSet<>();
   private final Map<Long, Set<Watcher>> byPage = new HashMap<>();
   private int watchedObjects;
@@ -34,15 +33,14 @@ public final class Watches implements Session.Tenant {
   /** The whole set is sent each time, so a burst of new watches shares one message a tick. */
   private boolean toldSinceTick;
 
-  public Watches(Session session, Fetcher fetcher, long timeoutNanos) {
+  public Watches(Session session, Fetcher fetcher) {
     this.session = session;
     this.fetcher = fetcher;
-    this.timeoutNanos = timeoutNanos;
   }
 
   public Watch watch(Cache cache, ObjectSet objects, Consumer<List<Watch.Change>> listener) {
     long since = fetcher.readIndex(cache, fetcher.newDeadline());
-    Watcher watcher = new Watcher(session, fetcher, timeoutNanos, objects, listener, cache, since);
+    Watcher watcher = new Watcher(session, fetcher, objects, listener, cache, since);
     session.runInOrder(() -> add(watcher));
     session.flush();
     return () -> {

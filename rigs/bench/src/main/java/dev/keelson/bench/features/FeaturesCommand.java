@@ -25,6 +25,7 @@ public final class FeaturesCommand implements Callable<Integer> {
     WATCH(1, 250),
     WALK(1_000, 50_000),
     CACHE(1_000, 50_000),
+    HISTORY(1_000, 2_000_000),
     TRANSFER(1_000, 2_000_000);
 
     private final int small;
@@ -71,6 +72,7 @@ public final class FeaturesCommand implements Callable<Integer> {
         case WATCH -> WatchTimings.run(trial);
         case WALK -> WalkTimings.run(trial);
         case CACHE -> CacheTimings.run(trial);
+        case HISTORY -> HistoryTimings.run(trial, cluster);
         case TRANSFER -> TransferTimings.run(trial);
       }
     } finally {

@@ -95,6 +95,15 @@ public final class Oracle implements Tap {
     return commits.stream().map(fate -> fate.id).toList();
   }
 
+  /** What the commit with this number said of itself, as of the last check. */
+  public String messageOf(long number) {
+    return commits.get((int) number - 1).run.message;
+  }
+
+  public boolean wasRewound() {
+    return rewoundAt != 0;
+  }
+
   /** The history as of the last check. */
   public History history() {
     return history;

@@ -25,6 +25,8 @@ public final class Run {
   /** When the body last did anything. */
   long activeAt;
 
+  String message = "";
+
   private final int number;
   private final List<Sight> sights = new ArrayList<>();
   private final Set<Long> overwritten = new TreeSet<>();
@@ -48,6 +50,12 @@ public final class Run {
     value[number * 31 % value.length] ^= 1;
     ByteBuffer.wrap(value).putInt(number).putInt(sights.size() << 16 | writes.size());
     return value;
+  }
+
+  /** Chooses what its commit says of itself. Most say nothing. */
+  public String newMessage() {
+    message = number % 4 == 0 ? "run " + number : "";
+    return message;
   }
 
   public void read(long id, byte @Nullable [] value) {

@@ -77,7 +77,7 @@ public final class RestoreDrill {
     awaitCommits();
     Path file = folder.resolve("backup");
     long backupBegan = register.tick();
-    Contents contents = Backup.take(original.clientOptions(), file, SILENT);
+    Contents contents = Backup.take(original.clientOptions(), file, null, SILENT, _ -> {});
     long backupEnded = register.tick();
     awaitCommits();
 
@@ -92,7 +92,7 @@ public final class RestoreDrill {
     restoreHalf(successor, file, contents);
     Thread.sleep(EXPOSURE);
     long lostAt = register.tick();
-    Restore.run(successor.clientOptions(), file, contents, SILENT);
+    Restore.run(successor.clientOptions(), List.of(file), contents, SILENT);
     register.onRestored(backupBegan, backupEnded, lostAt);
     awaitCommits();
     awaitCommits();
@@ -109,7 +109,7 @@ public final class RestoreDrill {
     log.printf("restore: rehearsed at node %d's address%n", nodes.get(0));
     original.stop(nodes.get(0));
     try (LocalCluster rehearsal = successor(original, List.of(original.address(nodes.get(0))))) {
-      Restore.run(rehearsal.clientOptions(), file, contents, SILENT);
+      Restore.run(rehearsal.clientOptions(), List.of(file), contents, SILENT);
       try (Database database = Database.connect(rehearsal.clientOptions())) {
         long restored = database.read(View::commitNumber);
         original.kill(nodes.get(1));
@@ -133,7 +133,7 @@ public final class RestoreDrill {
           }
         };
     try {
-      Restore.run(target.clientOptions(), file, contents, interrupting);
+      Restore.run(target.clientOptions(), List.of(file), contents, interrupting);
       throw new IllegalStateException("The restore was not interrupted");
     } catch (CancellationException intended) {
       // Its last batch and the roots are missing.

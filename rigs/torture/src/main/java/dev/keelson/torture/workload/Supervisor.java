@@ -75,11 +75,11 @@ public final class Supervisor implements AutoCloseable {
             attempt -> {
               Map<Long, Value> image = new HashMap<>();
               try {
-                Backup.take(optionsFor("backup", addresses), file, silent);
+                Backup.take(optionsFor("backup", addresses), file, null, silent, _ -> {});
                 try (BackupReader reader = BackupReader.open(file, silent)) {
                   reader
                       .batches()
-                      .flatMap(List::stream)
+                      .flatMap(batch -> batch.items().stream())
                       .forEach(item -> image.put(item.id(), new Value(item.value())));
                 }
               } catch (IOException e) {

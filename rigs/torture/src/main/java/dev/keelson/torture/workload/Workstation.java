@@ -86,6 +86,7 @@ public final class Workstation {
     Claimer claimer = new Claimer(recorder, admin, data, mix.get(), settings.name);
     repeat("claimer", claimer::round);
     repeat("editor", new Editor(recorder, data, mix.get())::round);
+    repeat("historian", new Historian(recorder, data, seeds.split())::round);
     repeat("reporter", this::report);
     System.in.transferTo(OutputStream.nullOutputStream());
     stopping = true;

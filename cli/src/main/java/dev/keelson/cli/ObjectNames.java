@@ -1,0 +1,21 @@
+package dev.keelson.cli;
+
+import dev.keelson.client.View;
+import dev.keelson.protocol.Ids;
+
+/** How a command line names an object: by a root, or by its id. */
+final class ObjectNames {
+  private ObjectNames() {}
+
+  static long idOf(View view, String name) {
+    return view.root(name).orElseGet(() -> parseId(name));
+  }
+
+  private static long parseId(String name) {
+    if (!name.matches("[0-9]{1,18}") || !Ids.isValid(Long.parseLong(name))) {
+      throw new CommandException(
+          "\"" + name + "\" is neither a root nor an object id. `keelson roots` lists the roots.");
+    }
+    return Long.parseLong(name);
+  }
+}

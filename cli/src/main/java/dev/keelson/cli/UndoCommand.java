@@ -1,0 +1,25 @@
+package dev.keelson.cli;
+
+import dev.keelson.client.Database;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "undo",
+    description = "Put back what a commit changed, in a new commit.",
+    footer = "%nIt changes nothing if any of the commit's objects has changed since.")
+final class UndoCommand extends Subcommand {
+  @Mixin ConnectionOptions connection;
+
+  @Parameters(paramLabel = "COMMIT", description = "Its number, as `keelson log` shows it.")
+  long commit;
+
+  @Override
+  public Integer call() {
+    try (Database database = connection.connect()) {
+      out().printf("Commit %d undid commit %d.%n", database.history().undo(commit), commit);
+    }
+    return 0;
+  }
+}

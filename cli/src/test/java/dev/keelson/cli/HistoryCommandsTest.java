@@ -1,0 +1,166 @@
+package dev.keelson.cli;
+
+import static dev.keelson.cli.Run.keelson;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.cli.backup.Backup;
+import dev.keelson.client.Database;
+import dev.keelson.client.Snapshot;
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.Ref;
+import dev.keelson.testkit.TestDatabase;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The log, the past, undo, and the backups that build on an earlier one. */
+class HistoryCommandsTest {
+  record Pipe(int bore) {}
+
+  @TempDir Path folder;
+  @AutoClose final TestDatabase source = TestDatabase.start();
+  final Database database = source.connect(source.options().withName("ann"));
+  final String cluster = at(source);
+
+  @Test
+  void aMistakeIsFoundLookedAtAndUndone() throws InterruptedException {
+    Keelson db = Keelson.of(database);
+    Ref<Pipe> pipe = db.update(tx -> tx.create(new Pipe(80)));
+    Thread.sleep(5);
+    Instant then = Instant.now();
+    Thread.sleep(5);
+    db.write(tx -> tx.put(pipe, new Pipe(100)));
+    db.write(
+        tx -> {
+          tx.delete(pipe);
+          tx.setMessage("Tidy\n9  up\u001b[2J");
+        });
+
+    assertThat(keelson("log", cluster).succeeds().lines())
+        .hasSize(3)
+        .last()
+        .asString()
+        .matches("3  \\S+Z  ann  deleted " + pipe.id() + "  \"Tidy 9  up \\[2J\"");
+    assertThat(keelson("log", pipe.id(), cluster).succeeds())
+        .containsSubsequence("created", "changed", "deleted");
+    assertThat(keelson("log", "--json", "--since", then, "-n", 1, cluster).succeeds())
+        .startsWith("{\"commit\":3,")
+        .contains("\"deleted\":[" + pipe.id() + "]", "Tidy\\n9");
+    assertThat(keelson("get", pipe.id(), "--at", 2, cluster).succeeds()).contains("100");
+    assertThat(keelson("get", pipe.id(), "--at", then, cluster).succeeds()).contains("\": 80");
+    keelson("get", pipe.id(), "--at", "9d", cluster).failsWith("does not reach back");
+    keelson("get", pipe.id(), "--at", 4, cluster).failsWith("no commit 4");
+    keelson("get", pipe.id(), "--at", "yesterday", cluster).failsWith("a commit number");
+
+    keelson("undo", 2, cluster).failsWith("object " + pipe.id());
+    assertThat(keelson("undo", 3, cluster).succeeds()).contains("Commit 4 undid commit 3");
+    assertThat(db.history().versions(pipe).map(version -> version.value().map(Pipe::bore)))
+        .map(bore -> bore.orElse(0))
+        .containsExactly(100, 0, 100, 80);
+  }
+
+  @Test
+  void incrementalBackupsRestoreWhatWasThereAtTheLast() {
+    Path full = folder.resolve("full");
+    Path first = folder.resolve("first");
+    Path second = folder.resolve("second");
+    long[] ids = load(300, 100);
+    long early = database.write(tx -> tx.delete(ids[0]));
+    keelson("backup", full, cluster).succeeds();
+    database.write(tx -> tx.put(ids[1], new byte[] {1}));
+    long deletion = database.write(tx -> tx.delete(ids[2]));
+    database.write(tx -> tx.delete(ids[3]));
+    assertThat(keelson("backup", first, "--since", full, cluster).succeeds())
+        .contains(" 3 changes");
+    database.history().undo(deletion);
+    database.history().undo(early);
+    database.write(tx -> tx.setRoot("new", tx.createApart(new byte[5])));
+    keelson("backup", second, "--since", first, cluster).succeeds();
+
+    try (TestDatabase target = TestDatabase.start()) {
+      keelson("backup", folder.resolve("x"), "--since", full, at(target))
+          .failsWith("this database");
+      keelson("restore", first, at(target)).failsWith("builds on");
+      keelson("restore", full, second, at(target)).failsWith("does not build on");
+      keelson("restore", full, first, second, at(target)).succeeds();
+      Database restored = target.connect();
+      assertThat(everything(restored)).isEqualTo(everything(database));
+      assertThat(restored.<Map<String, Long>>read(view -> view.roots())).containsOnlyKeys("new");
+    }
+  }
+
+  @Test
+  void anInterruptedBackupIsFinishedAtItsOwnCommit() throws IOException {
+    Path file = folder.resolve("backup");
+    long[] ids = load(60, 100_000);
+    Map<Long, ByteBuffer> before = everything(database);
+    assertThatThrownBy(
+            () ->
+                Backup.take(
+                    source.options(),
+                    file,
+                    null,
+                    (objects, _) -> {
+                      throw new CommandException("interrupted");
+                    },
+                    _ -> {}))
+        .hasMessage("interrupted");
+    Files.write(folder.resolve("backup.partial"), new byte[99], StandardOpenOption.APPEND);
+    database.write(tx -> LongStream.of(ids).forEach(tx::delete));
+    source.stopNode(1);
+    source.startNode(1);
+
+    Run resumed = keelson("backup", file, cluster);
+    resumed.succeeds();
+    assertThat(resumed.err()).contains("Resuming");
+    assertThat(folder.toFile().list()).containsExactly("backup");
+    try (TestDatabase target = TestDatabase.start()) {
+      keelson("restore", file, at(target)).succeeds();
+      assertThat(everything(target.connect())).isEqualTo(before);
+    }
+  }
+
+  @Test
+  void aStrangersFileIsNotTakenForAPartialBackup() throws IOException {
+    Path other = Files.writeString(folder.resolve("backup.partial"), "precious");
+    keelson("backup", folder.resolve("backup"), cluster).failsWith("in the way");
+    assertThat(other).hasContent("precious");
+  }
+
+  private long[] load(int count, int bytes) {
+    Random random = new Random(1);
+    byte[] value = new byte[bytes];
+    return database.update(
+        tx ->
+            LongStream.range(0, count)
+                .map(
+                    _ -> {
+                      random.nextBytes(value);
+                      return tx.createApart(value);
+                    })
+                .toArray());
+  }
+
+  private static String at(TestDatabase database) {
+    return "--cluster=" + database.addresses().getFirst();
+  }
+
+  private static Map<Long, ByteBuffer> everything(Database database) {
+    Map<Long, ByteBuffer> objects = new TreeMap<>();
+    try (Snapshot snapshot = database.snapshot()) {
+      snapshot.scan((id, value) -> objects.put(id, ByteBuffer.wrap(value)));
+    }
+    return objects;
+  }
+}

@@ -1,0 +1,84 @@
+package dev.keelson.client;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The database's past. The servers keep it for a set time and share of their disks. Asking for more
+ * throws {@link SnapshotTooOldException}, and never gives a newer value. Asking for a commit that
+ * has not happened throws {@link IllegalArgumentException}.
+ */
+public interface History {
+  /**
+   * What a commit did to one object.
+   *
+   * @param before null if it did not exist
+   * @param after null if it was deleted
+   */
+  record Change(long id, byte @Nullable [] before, byte @Nullable [] after) {}
+
+  /**
+   * One version of an object.
+   *
+   * @param value null for a deletion
+   * @param commit empty if it is older than the history
+   * @param first whether the object is known to have begun with this version
+   */
+  record Revision(long number, byte @Nullable [] value, Optional<Commit> commit, boolean first) {}
+
+  /** Gives every commit once, in order, also across reconnections. For one thread. */
+  interface Follower {
+    /** The next commit, or empty if there is none within this time. */
+    Optional<Commit> next(Duration wait);
+
+    /** The number of the last commit given. {@link #follow} goes on from it. */
+    long position();
+  }
+
+  /** The number of the last commit, at least that of every one acknowledged so far. */
+  long newest();
+
+  /** The commit after which the log of commits begins. It is 0 if nothing has been dropped. */
+  long oldest();
+
+  /** The last commit made by this time, on the servers' clock. */
+  long commitAt(Instant time);
+
+  /** Pins the whole database as a commit left it, until closed. */
+  Snapshot asOf(long commit);
+
+  /** Pins the whole database as it was at this time, until closed. */
+  default Snapshot asOf(Instant time) {
+    return asOf(commitAt(time));
+  }
+
+  /** Who made a commit, when, and to which objects. */
+  Commit commit(long number);
+
+  /** The commits after this one and up to the present, in order, fetched as they are consumed. */
+  Stream<Commit> commitsAfter(long number);
+
+  /** Follows the commits after this one, those still to come included. */
+  Follower follow(long after);
+
+  /** The values of a commit's objects before and after it, in order of id. */
+  List<Change> changes(long commit);
+
+  /**
+   * An object's versions, newest first, fetched as they are consumed. They end with the {@link
+   * Revision#first} one, or with the oldest that is kept.
+   */
+  Stream<Revision> versions(long id);
+
+  /**
+   * Puts back what a commit changed, in an ordinary transaction, and returns that one's number.
+   * Deleted objects return under their own ids, and created ones are deleted.
+   *
+   * @throws UndoRefusedException if any of its objects or roots is no longer as it left it
+   */
+  long undo(long commit);
+}

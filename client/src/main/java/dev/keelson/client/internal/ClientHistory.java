@@ -1,0 +1,110 @@
+package dev.keelson.client.internal;
+
+import dev.keelson.client.Commit;
+import dev.keelson.client.History;
+import dev.keelson.client.Snapshot;
+import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.client.internal.txn.Undo;
+import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.view.CommitLog;
+import dev.keelson.client.internal.view.PastReads;
+import dev.keelson.client.internal.view.PastView;
+import dev.keelson.client.internal.view.Revisions;
+import dev.keelson.protocol.CommitRecord;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * A client's {@link History}. A commit number means nothing in another database, so no call starts
+ * afresh if the database is replaced.
+ */
+final class ClientHistory implements History {
+  private final Client client;
+
+  ClientHistory(Client client) {
+    this.client = client;
+  }
+
+  @Override
+  public long newest() {
+    return reads().newest();
+  }
+
+  @Override
+  public long oldest() {
+    PastReads reads = reads();
+    return new CommitLog(reads).earliest(reads.newest()).number();
+  }
+
+  @Override
+  public long commitAt(Instant time) {
+    return new CommitLog(reads()).commitAt(time);
+  }
+
+  @Override
+  public Snapshot asOf(long commit) {
+    return PastView.open(reads(), commit);
+  }
+
+  @Override
+  public Commit commit(long number) {
+    return new CommitLog(reads()).commit(number);
+  }
+
+  @Override
+  public Stream<Commit> commitsAfter(long number) {
+    return new CommitLog(reads()).after(number);
+  }
+
+  @Override
+  public Follower follow(long after) {
+    return new CommitLog(reads()).follow(after);
+  }
+
+  @Override
+  public List<Change> changes(long commit) {
+    return changes(reads(), commit).stream().filter(each -> BaseView.isObject(each.id())).toList();
+  }
+
+  @Override
+  public Stream<Revision> versions(long id) {
+    return Revisions.of(reads(), id);
+  }
+
+  @Override
+  public long undo(long commit) {
+    client.bodies.checkOutside("undo");
+    PastReads reads = reads();
+    List<Change> changes = changes(reads, commit);
+    return client
+        .runner
+        .update(reads.cache(), tx -> Undo.apply(tx, commit, changes))
+        .commitNumber();
+  }
+
+  private static List<Change> changes(PastReads reads, long commit) {
+    CommitRecord record = new CommitLog(reads).record(commit);
+    long[] ids =
+        LongStream.concat(Arrays.stream(record.written()), Arrays.stream(record.deleted()))
+            .sorted()
+            .toArray();
+    Map<Long, Copy> before = reads.objects(commit - 1, ids);
+    Map<Long, Copy> after = reads.objects(commit, ids);
+    return Arrays.stream(ids)
+        .mapToObj(
+            id ->
+                new Change(
+                    id,
+                    before.getOrDefault(id, Copy.NEVER_USED).value(),
+                    after.getOrDefault(id, Copy.NEVER_USED).value()))
+        .toList();
+  }
+
+  private PastReads reads() {
+    return new PastReads(client.session, client.fetcher, client.session.cache());
+  }
+}

@@ -1,0 +1,142 @@
+package dev.keelson.client.internal.view;
+
+import dev.keelson.client.Commit;
+import dev.keelson.client.History;
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.internal.platform.Platform;
+import dev.keelson.client.internal.session.Caller;
+import dev.keelson.protocol.CommitRecord;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Version;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Reads the servers' record of who committed what, and when. */
+public record CommitLog(PastReads reads) {
+  private static final long POLL_NANOS = 50_000_000;
+  private static final Duration LONGEST_WAIT = Duration.ofDays(36_500);
+
+  public CommitRecord record(long number) {
+    reads.checkHappened(number);
+    if (number == 0) {
+      throw new IllegalArgumentException("Commits are numbered from 1");
+    }
+    return CommitRecord.CODEC.decode(fetch(number - 1, 1).getFirst().bytes());
+  }
+
+  public Commit commit(long number) {
+    return commitOf(number, record(number));
+  }
+
+  public Stream<Commit> after(long number) {
+    reads.checkHappened(number);
+    Follower follower = new Follower(this, number);
+    long end = reads.newest();
+    return Streams.until(
+        () -> follower.position < end ? follower.next(Duration.ZERO) : Optional.empty());
+  }
+
+  public History.Follower follow(long after) {
+    reads.checkHappened(after);
+    return new Follower(this, after);
+  }
+
+  /** Each node may have a different part, so it asks until none has more. */
+  public Reply.Earliest earliest(long newest) {
+    Reply.Earliest earliest = new Reply.Earliest(newest, Long.MAX_VALUE);
+    for (long atMost = newest; atMost >= 0; atMost = earliest.number() - 1) {
+      Reply reply =
+          new Caller(reads.session(), reads.fetcher().newDeadline())
+              .call(reads.cache(), new Request.Earliest(earliest.number(), atMost));
+      if (reply instanceof Reply.Refused refused
+          && (refused.reason() == Reply.Reason.TOO_OLD
+              || refused.reason() == Reply.Reason.OUT_OF_REACH)) {
+        break;
+      }
+      earliest = Caller.expect(reply, Reply.Earliest.class);
+    }
+    return earliest;
+  }
+
+  public long commitAt(Instant time) {
+    long high = reads.newest();
+    Reply.Earliest earliest = earliest(high);
+    long low = earliest.number();
+    while (low < high) {
+      long middle = (low + high + 1) >>> 1;
+      if (commit(middle).time().isAfter(time)) {
+        high = middle - 1;
+      } else {
+        low = middle;
+      }
+    }
+    if (low == earliest.number() && time.isBefore(Instant.ofEpochMilli(earliest.millis()))) {
+      throw new SnapshotTooOldException("The history does not reach back to " + time);
+    }
+    return low;
+  }
+
+  /** The next records, or none if the gateway has seen no later commit. */
+  private List<Version> fetch(long after, int most) {
+    return reads.call(after + 1, new Request.Log(after, most), Reply.Scanned.class).versions();
+  }
+
+  private static Commit commitOf(long number, CommitRecord record) {
+    List<Long> written = objectsOf(record.written());
+    return new Commit(
+        number,
+        Instant.ofEpochMilli(record.millis()),
+        record.author(),
+        record.message(),
+        written,
+        objectsOf(record.deleted()),
+        written.size() < record.written().length);
+  }
+
+  private static List<Long> objectsOf(long[] ids) {
+    return Arrays.stream(ids).filter(BaseView::isObject).boxed().toList();
+  }
+
+  private static final class Follower implements History.Follower {
+    private final CommitLog log;
+    private final ArrayDeque<Version> fetched = new ArrayDeque<>();
+    private long position;
+
+    Follower(CommitLog log, long position) {
+      this.log = log;
+      this.position = position;
+    }
+
+    @Override
+    public Optional<Commit> next(Duration wait) {
+      Platform platform = log.reads.session().platform;
+      long endNanos =
+          platform.nanoTime() + (wait.compareTo(LONGEST_WAIT) < 0 ? wait : LONGEST_WAIT).toNanos();
+      while (fetched.isEmpty() && !fetched.addAll(log.fetch(position, Limits.LOG_COMMITS))) {
+        long leftNanos = endNanos - platform.nanoTime();
+        // Only a quorum read shows that there is none, and that the gateway is not cut off.
+        if (log.reads.newest() <= position) {
+          if (leftNanos <= 0) {
+            return Optional.empty();
+          }
+          platform.newSignal().await(platform.nanoTime() + Math.min(leftNanos, POLL_NANOS));
+        }
+      }
+      Version next = fetched.removeFirst();
+      position = next.number();
+      return Optional.of(commitOf(position, CommitRecord.CODEC.decode(next.bytes())));
+    }
+
+    @Override
+    public long position() {
+      return position;
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package dev.keelson.client.internal.view;
+
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.client.internal.session.Caller;
+import dev.keelson.client.internal.session.Session;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.PageImage;
+import dev.keelson.protocol.PageQuery;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Version;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Asks about the past of one database. The cache, which follows the present, is left alone. */
+public record PastReads(Session session, Fetcher fetcher, Cache cache) {
+  /** The present, which the gateway has then reached too. */
+  public long newest() {
+    return fetcher.readIndex(cache, fetcher.newDeadline());
+  }
+
+  /** Refuses a number that no commit has yet. */
+  public void checkHappened(long commit) {
+    if (commit < 0 || (commit > cache.through() && commit > newest())) {
+      throw new IllegalArgumentException(
+          "There is no commit " + commit + ". The newest is " + cache.through() + ".");
+    }
+  }
+
+  /** These objects with their values, by id. One that was never made by then is left out. */
+  public Map<Long, Copy> objects(long commit, long... ids) {
+    ObjectSet set = ObjectSet.of(ids);
+    List<PageQuery> queries = new ArrayList<>();
+    for (int i = 0; i < set.pageCount(); i++) {
+      queries.add(new PageQuery(set.page(i), set.mask(i), 0, false));
+    }
+    Map<Long, Copy> found = new HashMap<>();
+    while (!queries.isEmpty()) {
+      List<Version> versions = fetch(commit, queries);
+      queries = new ArrayList<>();
+      for (Version version : versions) {
+        if (version.kind() == Version.Kind.WITHHELD) {
+          queries.add(new PageQuery(Ids.page(version.id()), Ids.bit(version.id()), 0, false));
+        } else {
+          found.put(version.id(), Copy.of(version, null));
+        }
+      }
+    }
+    return found;
+  }
+
+  /** The versions that these queries find, of which some may be withheld. */
+  List<Version> fetch(long commit, List<PageQuery> queries) {
+    List<Version> versions = new ArrayList<>();
+    for (int from = 0; from < queries.size(); from += Limits.FETCH_PAGES) {
+      List<PageQuery> part =
+          queries.subList(from, Math.min(queries.size(), from + Limits.FETCH_PAGES));
+      for (PageImage page :
+          call(commit, new Request.Fetch(commit, part), Reply.Pages.class).pages()) {
+        versions.addAll(page.versions());
+      }
+    }
+    return versions;
+  }
+
+  /** Makes a call about this commit, also while the nodes that have its history are silent. */
+  public <R extends Reply> R call(long commit, Request request, Class<R> expected) {
+    List<R> reply = new ArrayList<>(1);
+    try {
+      fetcher.persist(
+          () ->
+              reply.add(new Caller(session, fetcher.newDeadline()).call(cache, request, expected)),
+          fetcher::newDeadline,
+          () -> false);
+    } catch (SnapshotTooOldException e) {
+      throw new SnapshotTooOldException("The history no longer reaches back to commit " + commit);
+    }
+    return reply.getFirst();
+  }
+}

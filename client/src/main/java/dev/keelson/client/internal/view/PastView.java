@@ -1,0 +1,173 @@
+package dev.keelson.client.internal.view;
+
+import dev.keelson.client.Snapshot;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.PageQuery;
+import dev.keelson.protocol.Version;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A pinned snapshot of an earlier commit. It keeps the pages that it last read to itself. */
+public final class PastView extends BaseView implements Snapshot, Cache.Reader {
+  /** Of the size of the client's cache. */
+  private static final int KEPT_SHARE = 4;
+
+  private static final int PAGE_OVERHEAD_BYTES = 512;
+
+  private final PastReads reads;
+  private final long commit;
+  private final LinkedHashMap<Long, Copy[]> pages = new LinkedHashMap<>(16, 0.75f, true);
+  private long bytes;
+  private boolean closed;
+
+  /** Throws at once if the first shard's history does not reach that commit. */
+  public static PastView open(PastReads reads, long commit) {
+    reads.checkHappened(commit);
+    PastView view = new PastView(reads, commit);
+    reads.session().openReader(reads.cache(), view);
+    try {
+      reads.session().announcePins();
+      view.load(List.of(Ids.ROOT_PAGE));
+      return view;
+    } catch (RuntimeException e) {
+      view.close();
+      throw e;
+    }
+  }
+
+  private PastView(PastReads reads, long commit) {
+    super(reads.session(), reads.cache());
+    this.reads = reads;
+    this.commit = commit;
+  }
+
+  @Override
+  public void locate(long id, Need need) {
+    checkOpen();
+    if (!pages.containsKey(Ids.page(id))) {
+      load(List.of(Ids.page(id)));
+    }
+    Copy copy = Objects.requireNonNull(pages.get(Ids.page(id)))[Ids.slot(id)];
+    if (copy.isWithheld() && need == Need.VALUE) {
+      copy = Objects.requireNonNull(reads.objects(commit, id).get(id));
+    }
+    at.pointAt(copy);
+  }
+
+  @Override
+  public List<byte @Nullable []> getMany(long... ids) {
+    try (var guard = viewLock.acquire()) {
+      List<byte @Nullable []> values = new ArrayList<>(ids.length);
+      while (values.size() < ids.length) {
+        long[] rest = Arrays.copyOfRange(ids, values.size(), stretchEnd(ids, values.size()));
+        prefetch(rest);
+        values.addAll(super.getMany(rest));
+      }
+      return values;
+    }
+  }
+
+  @Override
+  public void prefetch(long... ids) {
+    try (var guard = viewLock.acquire()) {
+      checkOpen();
+      load(
+          Arrays.stream(ids)
+              .filter(BaseView::isObject)
+              .map(Ids::page)
+              .distinct()
+              .limit(mostPages())
+              .filter(page -> pages.get(page) == null)
+              .boxed()
+              .toList());
+    }
+  }
+
+  @Override
+  public void scan(Visitor visitor) {
+    checkOpen();
+    new Scan(reads.session(), reads.fetcher(), cache, commit).visitAll(visitor);
+  }
+
+  @Override
+  public long commitNumber() {
+    return commit;
+  }
+
+  @Override
+  public long snapshot() {
+    return commit;
+  }
+
+  @Override
+  public void moveTo(long present) {}
+
+  @Override
+  public boolean needsPin(long nowNanos) {
+    return true;
+  }
+
+  @Override
+  public void close() {
+    try (var guard = viewLock.acquire()) {
+      closed = true;
+      pages.clear();
+      session.closeReader(cache, this);
+    }
+  }
+
+  private long mostPages() {
+    return Math.max(1, cache.budgetBytes() / KEPT_SHARE / Limits.PAGE_FILL_BYTES);
+  }
+
+  /** Where the ids from one place on have turned to as many pages as can be kept. */
+  private int stretchEnd(long[] ids, int from) {
+    int end = from + 1;
+    for (long turns = 1; end < ids.length && turns < mostPages(); end++) {
+      turns += Ids.page(ids[end]) == Ids.page(ids[end - 1]) ? 0 : 1;
+    }
+    return end;
+  }
+
+  private void load(List<Long> wanted) {
+    Map<Long, Copy[]> loaded = new HashMap<>();
+    List<PageQuery> queries = new ArrayList<>();
+    for (long page : wanted) {
+      Copy[] slots = new Copy[Ids.SLOTS];
+      Arrays.fill(slots, Copy.NEVER_USED);
+      loaded.put(page, slots);
+      queries.add(new PageQuery(page, Ids.ALL_SLOTS, 0, false));
+    }
+    for (Version version : reads.fetch(commit, queries)) {
+      Objects.requireNonNull(loaded.get(Ids.page(version.id())))[Ids.slot(version.id())] =
+          Copy.of(version, null);
+    }
+    bytes += loaded.values().stream().mapToLong(PastView::weight).sum();
+    for (Iterator<Copy[]> oldest = pages.values().iterator();
+        oldest.hasNext() && bytes > cache.budgetBytes() / KEPT_SHARE;
+        oldest.remove()) {
+      bytes -= weight(oldest.next());
+    }
+    pages.putAll(loaded);
+  }
+
+  private static long weight(Copy[] slots) {
+    return PAGE_OVERHEAD_BYTES + Arrays.stream(slots).mapToLong(Copy::weight).sum();
+  }
+
+  private void checkOpen() {
+    if (closed) {
+      throw new IllegalStateException("This transaction or snapshot has ended");
+    }
+  }
+}

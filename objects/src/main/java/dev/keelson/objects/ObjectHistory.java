@@ -1,0 +1,93 @@
+package dev.keelson.objects;
+
+import dev.keelson.client.Commit;
+import dev.keelson.client.History;
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.UndoRefusedException;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The database's past, as typed objects. Past its end, calls throw {@link SnapshotTooOldException}.
+ * {@link History} has the details.
+ */
+public final class ObjectHistory {
+  /**
+   * One version of an object.
+   *
+   * @param commit empty if it is older than the history
+   * @param first whether the object is known to have begun with this version
+   */
+  public record Revision<T>(Change<T> change, Optional<Commit> commit, boolean first) {
+    /** The number of the commit that made it. */
+    public long number() {
+      return change.version();
+    }
+
+    /** The value, or empty for a deletion. */
+    public Optional<T> value() {
+      return change.value();
+    }
+  }
+
+  private final History history;
+
+  ObjectHistory(History history) {
+    this.history = history;
+  }
+
+  /** Pins the whole database as a commit left it, until closed. */
+  public ObjectSnapshot asOf(long commit) {
+    return new ObjectSnapshot(history.asOf(commit));
+  }
+
+  /** Pins the whole database as it was at this time, until closed. */
+  public ObjectSnapshot asOf(Instant time) {
+    return new ObjectSnapshot(history.asOf(time));
+  }
+
+  /** An object's versions that are kept, newest first, fetched as they are consumed. */
+  public <T> Stream<Revision<T>> versions(Ref<T> ref) {
+    return history
+        .versions(ref.id())
+        .map(
+            raw ->
+                new Revision<>(
+                    new Change<>(ref, raw.number(), raw.value()), raw.commit(), raw.first()));
+  }
+
+  /** The number of the last commit. */
+  public long newest() {
+    return history.newest();
+  }
+
+  /** Who made a commit, when, and to which objects. */
+  public Commit commit(long number) {
+    return history.commit(number);
+  }
+
+  /** The commits after this one and up to the present, in order, fetched as they are consumed. */
+  public Stream<Commit> commitsAfter(long number) {
+    return history.commitsAfter(number);
+  }
+
+  /** Follows the commits after this one, those still to come included. */
+  public History.Follower follow(long after) {
+    return history.follow(after);
+  }
+
+  /**
+   * Puts back what a commit changed, in an ordinary transaction, and returns that one's number.
+   *
+   * @throws UndoRefusedException if any of its objects or roots is no longer as it left it
+   */
+  public long undo(long commit) {
+    return history.undo(commit);
+  }
+
+  /** The same history, as ids and bytes. */
+  public History raw() {
+    return history;
+  }
+}

@@ -1,0 +1,101 @@
+package dev.keelson.torture.workload;
+
+import dev.keelson.client.Commit;
+import dev.keelson.client.Database;
+import dev.keelson.client.History;
+import dev.keelson.client.Snapshot;
+import dev.keelson.client.SnapshotTooOldException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+
+/**
+ * Follows the log, reads commits of any age, and undoes its own. Each picture of the past goes to
+ * the checker like any other read. History may be gone, since a full disk drops it.
+ */
+final class Historian {
+  private static final long PAUSE_MILLIS = 200;
+  private static final int FOLLOWED_COMMITS = 2000;
+
+  private final Recorder recorder;
+  private final Database database;
+  private final Dataset data;
+  private final Set<Long> known;
+  private final RandomGenerator random;
+  private long position = -1;
+
+  Historian(Recorder recorder, Dataset data, RandomGenerator random) {
+    this.recorder = recorder;
+    this.database = recorder.database;
+    this.data = data;
+    this.known = Arrays.stream(data.all()).boxed().collect(Collectors.toSet());
+    this.random = random;
+  }
+
+  void round() throws InterruptedException {
+    Thread.sleep(PAUSE_MILLIS);
+    History history = database.history();
+    try {
+      follow(history);
+      read(history, history.commit(random.nextLong(position) + 1));
+      undo(history);
+    } catch (SnapshotTooOldException e) {
+      position = -1;
+    }
+  }
+
+  private void follow(History history) {
+    position = position < 0 ? history.newest() : position;
+    History.Follower follower = history.follow(position);
+    for (int i = 0;
+        i < FOLLOWED_COMMITS && follower.next(Duration.ZERO).orElse(null) instanceof Commit commit;
+        i++) {
+      require(commit.number() == ++position, "The log skips or repeats at " + commit);
+    }
+  }
+
+  /** What the commit wrote pins the picture to it, and the checker holds the rest against that. */
+  private void read(History history, Commit commit) {
+    long[] keys = commit.written().stream().filter(known::contains).mapToLong(id -> id).toArray();
+    try (Snapshot past = history.asOf(commit.number())) {
+      for (long key : keys) {
+        require(past.version(key) == commit.number(), key + " is not as of " + commit);
+      }
+      for (long key : data.hot()) {
+        require(past.version(key) <= commit.number(), key + " is newer than " + commit);
+      }
+      past.prefetch(keys);
+      recorder.observe(
+          attempt -> {
+            attempt.readMany(past, keys);
+            attempt.readMany(past, keys.length == 0 ? keys : data.hot());
+          });
+    }
+  }
+
+  /** On an object that nobody else knows of. */
+  private void undo(History history) {
+    byte[] value = Value.first(random.nextLong(), 100).bytes();
+    String message = "Delete " + random.nextLong();
+    long id = database.update(tx -> tx.create(value));
+    long deletion =
+        database.write(
+            tx -> {
+              tx.delete(id);
+              tx.setMessage(message);
+            });
+    require(history.commit(deletion).message().equals(message), "A message is lost: " + message);
+    long undone = history.undo(deletion);
+    require(Arrays.equals(database.read(view -> view.get(id)), value), "Undo lost " + id);
+    history.undo(undone);
+    require(database.read(view -> view.get(id) == null), "Undo did not delete " + id);
+  }
+
+  private static void require(boolean holds, String failure) {
+    if (!holds) {
+      throw new IllegalStateException(failure);
+    }
+  }
+}

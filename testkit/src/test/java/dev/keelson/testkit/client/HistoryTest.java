@@ -1,0 +1,155 @@
+package dev.keelson.testkit.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.Commit;
+import dev.keelson.client.Database;
+import dev.keelson.client.History;
+import dev.keelson.client.LimitExceededException;
+import dev.keelson.client.OpenTransaction;
+import dev.keelson.client.Snapshot;
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.UndoRefusedException;
+import dev.keelson.protocol.Limits;
+import dev.keelson.testkit.TestDatabase;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+
+class HistoryTest {
+  private static final TestDatabase CLUSTER = TestDatabase.start();
+  private static final Database ANN = Database.connect(CLUSTER.options().withName("ann"));
+  private static final Database BOB = Database.connect(CLUSTER.options().withName("bob"));
+
+  private final History history = BOB.history();
+  private final long id = ANN.update(tx -> tx.create(new byte[] {1}));
+  private final long created = history.newest();
+
+  @AfterAll
+  static void stop() {
+    ANN.close();
+    BOB.close();
+    CLUSTER.close();
+  }
+
+  @Test
+  void aCommitRecordsWhoWhenWhyAndWhat() {
+    Instant before = Instant.now().minusMillis(1);
+    long number =
+        ANN.write(
+            tx -> {
+              tx.put(id, new byte[] {2});
+              tx.setRoot("recorded", id);
+              tx.setMessage("Reroute 管 \"7\"\n");
+            });
+    Commit commit = history.commit(number);
+    assertThat(commit.time()).isBetween(before, Instant.now());
+    assertThat(commit)
+        .isEqualTo(
+            new Commit(
+                number, commit.time(), "ann", "Reroute 管 \"7\"\n", List.of(id), List.of(), true));
+    assertThat(history.commit(created).message()).isEmpty();
+  }
+
+  @Test
+  void thePastIsReadAsItWasAndLeavesThePresentAlone() {
+    byte[] large = new byte[100_000];
+    long changed = ANN.write(tx -> tx.put(id, large));
+    long deleted = ANN.write(tx -> tx.delete(id));
+    try (Snapshot first = history.asOf(created);
+        Snapshot second = history.asOf(changed);
+        Snapshot none = history.asOf(created - 1)) {
+      assertThat(first.getMany(id, 0).getFirst()).containsExactly(1);
+      assertThat(second.get(id)).isEqualTo(large);
+      assertThat(none.get(id)).isNull();
+      assertThat(BOB.<byte[]>read(view -> view.get(id))).isNull();
+    }
+    assertThat(history.versions(id))
+        .map(version -> version.number() + " " + (version.value() != null) + " " + version.first())
+        .containsExactly(deleted + " false false", changed + " true false", created + " true true");
+  }
+
+  @Test
+  void whatIsOutsideTheHistoryIsRefused() {
+    assertThatThrownBy(() -> history.asOf(created + 1))
+        .isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(() -> history.asOf(-1)).isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(() -> history.undo(0)).isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(() -> history.asOf(Instant.MIN)).isInstanceOf(SnapshotTooOldException.class);
+    assertThat(history.commitAt(Instant.MAX)).isEqualTo(created);
+    assertThat(history.versions(id + 1)).isEmpty();
+    assertThatThrownBy(() -> ANN.write(tx -> tx.setMessage("x".repeat(Limits.MESSAGE_CHARS + 1))))
+        .isInstanceOf(LimitExceededException.class);
+  }
+
+  @Test
+  void aFollowerGivesEachCommitOnceAndResumesFromItsPosition() {
+    History.Follower follower = history.follow(created);
+    assertThat(follower.next(Duration.ofMillis(20))).isEmpty();
+    long first = put(2);
+    long second = put(3);
+    assertThat(follower.next(Duration.ZERO).orElseThrow().number()).isEqualTo(first);
+    assertThat(ANN.history().commitsAfter(follower.position()))
+        .map(Commit::number)
+        .containsExactly(second);
+  }
+
+  @Test
+  void undoBringsBackDeletedObjectsAndRootsAndRemovesCreatedOnes() {
+    ANN.write(tx -> tx.setRoot("pipe", id));
+    long[] made = {0};
+    long mistake =
+        ANN.write(
+            tx -> {
+              tx.delete(id);
+              made[0] = tx.create(new byte[] {9});
+              tx.setRoot("pipe", made[0]);
+            });
+    // Some of these share the object that holds the root.
+    ANN.write(tx -> LongStream.range(0, 300).forEach(i -> tx.setRoot("other" + i, made[0])));
+    assertThat(ANN.<byte[]>read(view -> view.get(id))).isNull();
+
+    long undone = history.undo(mistake);
+    assertThat(ANN.<byte[]>read(view -> view.get(id))).containsExactly(1);
+    assertThat(ANN.<byte[]>read(view -> view.get(made[0]))).isNull();
+    assertThat(ANN.<Map<String, Long>>read(view -> view.roots()))
+        .containsEntry("pipe", id)
+        .hasSizeGreaterThan(300);
+    assertThat(history.commit(undone).message()).isEqualTo("Undo commit " + mistake);
+    assertThat(history.commit(undone).author()).isEqualTo("bob");
+    put(2);
+  }
+
+  @Test
+  void undoRefusesToDiscardLaterWorkUntilThatIsUndoneToo() {
+    long first = put(2);
+    long second = put(3);
+    assertThatThrownBy(() -> history.undo(first))
+        .isInstanceOfSatisfying(
+            UndoRefusedException.class, e -> assertThat(e.objects()).containsExactly(id))
+        .hasMessageContaining("object " + id);
+    assertThat(history.newest()).isEqualTo(second);
+    history.undo(second);
+    history.undo(first);
+    assertThat(ANN.<byte[]>read(view -> view.get(id))).containsExactly(1);
+  }
+
+  @Test
+  void aTransactionThatSawAnObjectDeletedConflictsWithItsReturn() {
+    long deletion = ANN.write(tx -> tx.delete(id));
+    try (OpenTransaction tx = ANN.begin()) {
+      assertThat(tx.get(id)).isNull();
+      history.undo(deletion);
+      assertThat(tx.isDoomed()).isTrue();
+    }
+  }
+
+  private long put(int value) {
+    return ANN.write(tx -> tx.put(id, new byte[] {(byte) value}));
+  }
+}
