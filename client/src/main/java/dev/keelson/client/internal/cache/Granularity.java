@@ -137,6 +137,11 @@ public final class Granularity {
     return whole ? ~known(page) : wanted;
   }
 
+  /** Has the next miss on this page fetch all of it. */
+  public void expectWhole(long id) {
+    noteMissed(id, Ids.ALL_SLOTS);
+  }
+
   void onArrival(Page page) {
     lastArrived = page;
   }

@@ -103,6 +103,7 @@ final class Placement {
     if (takenSlots != null) {
       target = new Target(page, false);
       target.takenSlots = takenSlots;
+      tx.session.runInOrder(() -> tx.cache.granularity.expectWhole(page));
       for (int slot = 0; slot < Ids.SLOTS; slot++) {
         target.bytes += shipped(tx.inspect(Ids.of(page, slot)).length);
       }

@@ -10,6 +10,7 @@ import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.internal.ScriptedCluster;
 import dev.keelson.client.internal.ScriptedTest;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Request;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -38,9 +39,15 @@ class ScatteredObjectsTest extends ScriptedTest {
     long[] ids = fill(PAGES);
     Database db = connect(1 << 20);
     readAtRandom(db, ids, 500);
-    long bytes = db.stats().bytesReceived();
+    cluster.requests.clear();
     readAtRandom(db, ids, 500);
-    assertThat(db.stats().bytesReceived() - bytes).isLessThan(2 * 400 * 500);
+    int objectsMissed =
+        cluster.seen(Request.Fetch.class).stream()
+            .filter(fetch -> !fetch.guess())
+            .flatMap(fetch -> fetch.queries().stream())
+            .mapToInt(PageQuery::likelyObjects)
+            .sum();
+    assertThat(objectsMissed).isBetween(400, 2 * 500);
 
     long waits = db.stats().fetchWaits();
     db.read(view -> Arrays.stream(ids).map(id -> value(view, id)).sum());
@@ -99,6 +106,17 @@ class ScatteredObjectsTest extends ScriptedTest {
       assertThat(cluster.seen(Request.Fetch.class)).hasSize(fetches);
     }
     assertThat(read(db, ids[9])).isEqualTo(1);
+  }
+
+  @Test
+  void addingToAnEvictedPageOfItsOwnFetchesThatPageAtOnce() {
+    long[] ids = fill(PAGES);
+    Database db = connect(1 << 18);
+    long first = db.update(tx -> tx.createApart(bytes(1)));
+    readAtRandom(db, ids, 3000);
+    long waits = db.stats().fetchWaits();
+    assertThat(Ids.page(db.update(tx -> tx.create(bytes(2), first)))).isEqualTo(Ids.page(first));
+    assertThat(db.stats().fetchWaits() - waits).isEqualTo(1);
   }
 
   @Test
