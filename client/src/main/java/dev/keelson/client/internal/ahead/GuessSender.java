@@ -92,12 +92,12 @@ final class GuessSender {
 
   void addUrgent(List<Guess> batch) {
     batch.reversed().forEach(urgent::addFirst);
-    onAdded(batch);
+    onAdded(urgent, batch);
   }
 
   void addLater(List<Guess> batch) {
     later.addAll(batch);
-    onAdded(batch);
+    onAdded(later, batch);
   }
 
   /** Posts as much of the queues as may go now, and tells whether that was anything. */
@@ -111,10 +111,6 @@ final class GuessSender {
       return false;
     }
     freeOldRoom(now);
-    // A backlog would take all room as it comes free, and leave none for what is read now.
-    while (!urgent.isEmpty() && now - urgent.getLast().sinceNanos > distance.promptNanos()) {
-      later.addFirst(urgent.removeLast());
-    }
     Cache cache = session.cache();
     double urgentPages = allowedPages(cache, URGENT_SHARE);
     double laterPages = allowedPages(cache, LATER_SHARE);
@@ -138,10 +134,10 @@ final class GuessSender {
     List.copyOf(inFlight).forEach(call -> end(call).forEach(guesses::drop));
   }
 
-  private void onAdded(List<Guess> batch) {
+  private void onAdded(ArrayDeque<Guess> queue, List<Guess> batch) {
     batch.forEach(guess -> guess.sinceNanos = session.platform.nanoTime());
-    while (queued() > MAX_QUEUED) {
-      dropIfQueued((later.isEmpty() ? urgent : later).removeLast());
+    while (queue.size() > MAX_QUEUED) {
+      dropIfQueued(queue.removeLast());
     }
   }
 
