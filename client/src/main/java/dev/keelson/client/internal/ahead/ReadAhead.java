@@ -201,11 +201,7 @@ public final class ReadAhead implements Session.Tenant {
         return new Arrival(call.waiting.getLast(), deadlineNanos);
       }
     }
-    if (missed.state == State.QUEUED) {
-      guesses.confirm(missed); // It was right, though there was no room for it.
-    } else {
-      guesses.drop(missed);
-    }
+    guesses.drop(missed);
     return null;
   }
 

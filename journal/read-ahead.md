@@ -1,0 +1,77 @@
+# Reading ahead
+
+A tool that follows references waited for one fetch after another. All figures are single runs on a shared 32-core machine with a load average of 25 to 95.
+Counts can be trusted, but a late answer narrows the window for guesses, so some depend on the load. Times are upper bounds.
+
+## Where `drift` waited
+
+    ./keelson bench --workload drift --workstations 40 --seconds 10 --server-cores 0 --server-heap-mb 1536 --processes 2
+
+Each miss was classed by what the cache held, over 5 s. We had expected new pages and late parts to lead.
+
+| cause | waits a transaction | remedy |
+|---|---|---|
+| A changed value of 1 to 8 KB was withheld | 0.62 | Send it, unless the object is hot |
+| A new page that nothing leads to: under review, or a stray | 0.56 | Popular pages |
+| A late part, on an overflow page | 0.24 | Follow references, also in changes |
+| A page that had gone cold | 0.24 | Track it through 8 unread changes, not 3 |
+| A new page beside the home | 0.10 | Runs |
+| The deck plan, and the rest | 0.03 | |
+
+These 5 s came to 1.8 waits, and the run's measured window to 1.52. With `--typed`, 1.2 more went to pages that decoded values had evicted.
+
+| `drift`, each row adding to the one before | fetch waits | KB shipped |
+|---|---|---|
+| `2506db9` | 1.58 | 24 |
+| Larger values sent, and pages tracked for longer | 0.82 | 26.5 |
+| References | 0.71 | 28.8 |
+| Runs | 0.63 | 28.6 |
+| Popular pages, and runs that are under way judged apart | 0.45 | 35.5 |
+
+A page is popular once a share of a gateway's sessions miss it within a window. That trades bytes for waits, since each page under review also brings its changes.
+
+| share and window | 40 workstations: waits, KB | 120 |
+|---|---|---|
+| 1/16 in 4 s, overflow pages included | 0.55, 38.6 | 0.67, 36.3 |
+| 1/8 in 3 s | 0.46, 36.3 | 0.62, 37.2 |
+| 1/4 in 3 s | 0.57, 30.1 | 0.66, 30.7 |
+| **1/6 in 3 s,** with the last change to runs | 0.45, 35.5 | 0.51, 35.2 |
+
+## References, runs, and what others fetched next
+
+`./keelson bench features walk --size 50000` walks a tree from 30 ms away. Seconds, and fetch waits:
+
+| ids, and order of creation | pages alone | references alone | runs alone | both (kept) |
+|---|---|---|---|---|
+| typed, parts first | 26.3, 782 | 3.0, 80 | | 1.2, 25 |
+| typed, by level | 26.2, 782 | 7.5, 156 | | 1.4, 30 |
+| typed, shuffled | 25.6, 782 | 1.2, 12 | | 1.0, 15 |
+| scrambled, parts first | 25.1, 782 | | 0.8, 22 | |
+| scrambled, by level | 25.3, 782 | | 0.9, 32 | |
+| scrambled, shuffled | not run | | 5.1, 153 | |
+
+Scrambled ids cannot be recognised, which leaves only runs. On OO7's cold T1, runs alone took 6,427 waits to 1,158, and both to 331. On T6, runs saved none of 511, and both left 42.
+
+- **The client follows references.** Its guesses are ordinary fetches, so tracking needs no new rule, and no server looks into values. A gateway could save the
+  round trips of a deep chain whose pages lie far apart. But pages that the client did not name would race with its `Forget`, and every miss would cost the server a search. That was not built.
+- **Ids are found by their looks,** in typed and plain values alike, so no format changed and no writer declares anything. Page numbers start at random, which makes eight bytes that name a nearby page almost surely an id.
+- **What others fetched next** was built in `4f6c66f` and removed. It helped only the second client on scrambled ids in shuffled order, from 153 waits to 76, and cost every miss a lookup and often a message.
+
+## Judging guesses
+
+Each reason for guessing has an account. A guess costs 1, and earns 3 if it is read, or up to 16 far from the cluster. In debt, guesses are only noted, and a later miss on one
+still earns. So a rule that does not fit a workload costs it no bytes, and one that begins to fit comes back.
+
+What went wrong on the way:
+
+- References gave a walk by levels one page of lookahead, and hid the misses that start runs: 192 waits. A guess that a reader all but waits for now starts a run, which gave 21.
+- Guesses also hid the misses from which the cache learns whether pages pay. `aged` then shipped 25 MB a transaction. A guess that comes true now counts as a miss there, which gave 0.6 MB,
+  and 66 waits against 585 with no guesses (4 workstations, 500,000 objects).
+- OO7 with a cache of a fifth gains little: 13,000 to 19,000 waits from run to run against 22,000, for half as many bytes again. We blamed a backlog that took the cache's room for guesses.
+  Demoting old guesses (`c0c95c1`) and freeing the room sooner both changed nothing. Not rewarding a guess that found no room gave 16,200, and was kept. The cause of the rest was not found.
+
+## Placement
+
+A late part stays on an overflow page, since [a reference must never lead to a stranger](references.md). Free slots in the neighbour's page would break that rule, and an assembly's page is full anyway.
+A reader that caches the assembly hears of the changed list, and fetches the part with its next request. One that gets the assembly as a guess fetches its late parts too.
+A reader that misses the assembly still waits once more, now for all late parts together. Only a gateway that follows references could save that wait.
