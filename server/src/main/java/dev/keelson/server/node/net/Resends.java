@@ -1,5 +1,6 @@
 package dev.keelson.server.node.net;
 
+import java.nio.file.Path;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import java.util.HashMap;
@@ -14,6 +15,7 @@ final class Resends {
   private record Totals(long writes, long bytes, long resends) {}
 
   private final EpollTcpInfo info = new EpollTcpInfo();
+  private final NeedlessResends needless = new NeedlessResends(Path.of("/proc/net"));
   private Map<Connection, Totals> before = new HashMap<>();
 
   /** Since the last call. */
@@ -43,6 +45,10 @@ final class Resends {
     }
     before = now;
     resends -= worstResends;
-    return (int) (1000 * resends / Math.max(1, Math.max(packets - worstPackets, resends)));
+    if (resends == 0) {
+      return 0;
+    }
+    double lost = resends * (1 - needless.share());
+    return (int) (1000 * lost / Math.max(packets - worstPackets, resends));
   }
 }
