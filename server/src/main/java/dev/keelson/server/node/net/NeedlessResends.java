@@ -29,7 +29,8 @@ final class NeedlessResends {
     } catch (IOException unknown) {
       return 1;
     }
-    return Math.min(1, (double) (duplicates - duplicatesBefore) / Math.max(1, resends - resendsBefore));
+    return Math.min(
+        1, (double) (duplicates - duplicatesBefore) / Math.max(1, resends - resendsBefore));
   }
 
   /** Each line of names is followed by a line of values. */

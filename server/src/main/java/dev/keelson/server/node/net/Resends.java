@@ -1,8 +1,8 @@
 package dev.keelson.server.node.net;
 
-import java.nio.file.Path;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
