@@ -53,6 +53,7 @@ first. For dense reads in a bare loop that was no faster (72 against 66 µs for 
 
 With a full 2 GiB cache in a 4 GiB heap under G1, 48,000 transactions that replaced 68,000 pages in 20 s saw 39 pauses:
 median 21 ms, longest 108 ms. That is over the 10 ms limit for the transactions that they hit. No other collector was tried.
+Arrays have [since been reused](pages-and-objects.md#the-collector).
 
 ## Scattered reads again
 

@@ -273,7 +273,7 @@ final class Fetches {
           copy = remotePages.answer(query, snapshot);
         } else {
           local++;
-          countIfHot(copy);
+          countIfHot(query, copy);
           for (Version version : copy) {
             localBytes += version.bytes().length;
           }
@@ -311,8 +311,10 @@ final class Fetches {
       }
     }
 
-    private void countIfHot(List<Version> read) {
-      if (read.size() == 1 && read.getFirst().bytes().length > Values.PUSHED_BYTES) {
+    /** An object that a batch fetches for the first time is merely scattered. */
+    private void countIfHot(PageQuery query, List<Version> read) {
+      boolean scattered = queries.size() > 1 && query.since() == 0;
+      if (!scattered && read.size() == 1 && read.getFirst().bytes().length > Values.PUSHED_BYTES) {
         context.count(Counter.HOT_READS);
       }
     }
@@ -331,7 +333,7 @@ final class Fetches {
           }
           slots &= -Ids.bit(version.id()) << 1;
         }
-        countIfHot(versions.subList(first, next));
+        countIfHot(query, versions.subList(first, next));
         results.set(place, versions.subList(first, next));
         remotePages.offer(query, snapshot, versions.subList(first, next));
       }
