@@ -22,8 +22,15 @@ final class FetchedPages {
   }
 
   void add(Page page) {
-    Kept kept = new Kept(page, page.weight());
-    Kept replaced = oldestFirst.putLast(page.id, kept);
+    add(new Kept(page, page.weight()));
+  }
+
+  void addAll(FetchedPages later) {
+    later.oldestFirst.values().forEach(this::add);
+  }
+
+  private void add(Kept kept) {
+    Kept replaced = oldestFirst.putLast(kept.page.id, kept);
     bytes += kept.bytes - (replaced == null ? 0 : replaced.bytes);
     while (bytes > MAX_BYTES) {
       bytes -= oldestFirst.pollFirstEntry().getValue().bytes;

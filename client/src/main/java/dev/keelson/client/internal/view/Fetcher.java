@@ -144,9 +144,10 @@ public final class Fetcher {
   /**
    * Caches these objects' values: first their versions, then what is stale, then what is large.
    *
+   * @param onArrival is given each page as it arrives, under the client's lock
    * @return those of them that were not cached
    */
-  PageMasks prefetch(Cache cache, long snapshot, PageMasks wanted) {
+  PageMasks prefetch(Cache cache, long snapshot, PageMasks wanted, Consumer<Page> onArrival) {
     PageMasks missed = new PageMasks();
     List<Ask> asks = new ArrayList<>();
     session.runInOrder(
@@ -169,10 +170,11 @@ public final class Fetcher {
     if (missed.pageCount() == 0) {
       return missed;
     }
-    fetchAll(cache, snapshot, asks, Batching.OBJECTS);
-    fetchAll(cache, snapshot, missingValues(cache, snapshot, wanted, false), Batching.PARTS);
+    fetchAll(cache, snapshot, asks, Batching.OBJECTS, onArrival);
+    List<Ask> together = missingValues(cache, snapshot, wanted, false);
+    fetchAll(cache, snapshot, together, Batching.PARTS, onArrival);
     List<Ask> alone = missingValues(cache, snapshot, wanted, true);
-    fetchAll(cache, snapshot, alone, Batching.LARGE_OBJECTS);
+    fetchAll(cache, snapshot, alone, Batching.LARGE_OBJECTS, onArrival);
     return missed;
   }
 
@@ -187,7 +189,7 @@ public final class Fetcher {
             Asks.addTracking(objects.page(i), page, unknown, snapshot, asks);
           }
         });
-    fetchAll(cache, snapshot, asks, Batching.OBJECTS);
+    fetchAll(cache, snapshot, asks, Batching.OBJECTS, page -> {});
   }
 
   /** Brings pages up to where the cache stands, without waiting. Like {@link Session#post}. */
@@ -224,7 +226,8 @@ public final class Fetcher {
     for (int from = 0; from < asks.size(); from += round) {
       List<Ask> some = asks.subList(from, Math.min(from + round, asks.size()));
       persist(
-          () -> fetchAll(cache, cache.through(), some, Batching.CHECKS, deadlines, tell),
+          () ->
+              fetchAll(cache, cache.through(), some, Batching.CHECKS, deadlines, page -> {}, tell),
           deadlines,
           () -> {
             readIndex(cache, deadlines.get());
@@ -358,8 +361,9 @@ public final class Fetcher {
         });
   }
 
-  private void fetchAll(Cache cache, long snapshot, List<Ask> asks, Batching batching) {
-    fetchAll(cache, snapshot, asks, batching, this::newDeadline, answer -> {});
+  private void fetchAll(
+      Cache cache, long snapshot, List<Ask> asks, Batching batching, Consumer<Page> onArrival) {
+    fetchAll(cache, snapshot, asks, batching, this::newDeadline, onArrival, answer -> {});
   }
 
   private void fetchAll(
@@ -368,16 +372,26 @@ public final class Fetcher {
       List<Ask> asks,
       Batching batching,
       Supplier<Deadline> deadlines,
+      Consumer<Page> onArrival,
       Consumer<PageImage> told) {
     List<List<Ask>> calls = batching.split(asks);
     session.counters.onFetchWaits(Math.ceilDiv(calls.size(), batching.calls));
     ArrayDeque<Exchange> ahead = new ArrayDeque<>();
     for (int next = 0; next < calls.size() || !ahead.isEmpty(); ) {
       for (; next < calls.size() && ahead.size() < batching.calls; next++) {
-        ahead.add(submit(cache, snapshot, calls.get(next), () -> {}));
+        List<Ask> call = calls.get(next);
+        ahead.add(submit(cache, snapshot, call, () -> forEachPage(cache, call, onArrival)));
       }
       Reply reply = new Caller(session, deadlines.get()).finish(ahead.removeFirst());
       Caller.expect(reply, Reply.Pages.class).pages().forEach(told);
+    }
+  }
+
+  private static void forEachPage(Cache cache, List<Ask> asks, Consumer<Page> action) {
+    for (Ask ask : asks) {
+      if (cache.page(ask.query().page()) instanceof Page page) {
+        action.accept(page);
+      }
     }
   }
 

@@ -108,7 +108,11 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
 
   /** Points the cursor at an object of the page at hand, the slow way. */
   public final void load(long id, Need need) {
-    persist(() -> tryToLoad(id, need));
+    if (isKept(id, need)) {
+      countHit(id);
+    } else {
+      persist(() -> tryToLoad(id, need));
+    }
   }
 
   /** Fetches at the snapshot, also while the replicas that have its versions are silent. */
@@ -132,6 +136,17 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     return null;
   }
 
+  /** The cache may have evicted the page that this view fetched, and now hold other slots of it. */
+  private boolean isKept(long id, Need need) {
+    page = fetched == null ? null : fetched.get(Ids.page(id));
+    return isCached(id, need);
+  }
+
+  private FetchedPages fetched() {
+    fetched = fetched == null ? new FetchedPages() : fetched;
+    return fetched;
+  }
+
   private void noteIfGuessed(Page holder, long id) {
     if ((holder.guessedSlots & Ids.bit(id)) != 0) {
       fetcher.readAhead.onRead(cache, holder, id);
@@ -145,8 +160,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
       noteIfGuessed(page, id);
     }
     if (page != null && found.waited()) {
-      fetched = fetched == null ? new FetchedPages() : fetched;
-      fetched.add(page);
+      fetched().add(page);
     }
     at.pointAt(found.copy());
     if (!found.waited()) {
@@ -201,8 +215,11 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   }
 
   private void tryToPrefetch(PageMasks wanted) {
-    PageMasks lacking = fetcher.prefetch(cache, snapshot, wanted);
+    // Not the view's own: if the prefetch fails, its answers may go on arriving on another thread.
+    FetchedPages arrived = new FetchedPages();
+    PageMasks lacking = fetcher.prefetch(cache, snapshot, wanted, arrived::add);
     if (lacking.pageCount() > 0) {
+      fetched().addAll(arrived);
       misses += lacking.size();
       prefetched = prefetched == null ? new PageMasks() : prefetched;
       prefetched.addAll(lacking);

@@ -7,6 +7,7 @@ import dev.keelson.client.ConflictException;
 import dev.keelson.client.Database;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.OpenTransaction;
+import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.ScriptedCluster;
 import dev.keelson.client.internal.ScriptedTest;
 import dev.keelson.protocol.Ids;
@@ -15,6 +16,7 @@ import dev.keelson.protocol.Request;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** When objects are shipped and kept alone, and when with their pages. */
@@ -117,6 +119,24 @@ class ScatteredObjectsTest extends ScriptedTest {
     long waits = db.stats().fetchWaits();
     assertThat(Ids.page(db.update(tx -> tx.create(bytes(2), first)))).isEqualTo(Ids.page(first));
     assertThat(db.stats().fetchWaits() - waits).isEqualTo(1);
+  }
+
+  @Test
+  void aViewReadsWhatItPrefetchedThoughOthersHaveFloodedTheCache() {
+    long[] ids = fill(PAGES);
+    Database db = connect(1 << 18);
+    readAtRandom(db, ids, 500);
+    long[] wanted = LongStream.range(0, 64).map(i -> ids[(int) (i / 8 * 640 + i % 8)]).toArray();
+    try (Snapshot view = db.snapshot()) {
+      view.prefetch(wanted);
+      for (int round = 0; round < 3; round++) {
+        db.read(other -> other.getMany(Arrays.copyOfRange(ids, ids.length / 2, ids.length)));
+      }
+      read(db, wanted[0] + 32); // The first page is cached again, with another object.
+      long waits = db.stats().fetchWaits();
+      assertThat(Arrays.stream(wanted).map(id -> value(view, id)).toArray()).isEqualTo(wanted);
+      assertThat(db.stats().fetchWaits()).isEqualTo(waits);
+    }
   }
 
   @Test
