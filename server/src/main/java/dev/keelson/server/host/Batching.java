@@ -5,13 +5,15 @@ package dev.keelson.server.host;
  * same however much it carries, and as much as several transactions.
  *
  * <p>A thread that has been idle never waits. A busy one starts its batches an interval apart, and
- * takes all that has gathered. The interval is what keeps the thread two fifths busy, within
+ * takes all that has gathered. The interval is what would keep the thread two fifths busy, within
  * bounds, so it grows just when CPU is worth more than latency. An fsync costs about three
- * wake-ups, so the log is written every three intervals.
+ * wake-ups, so the log's interval is three times as long. A read crosses four or five batches, and
+ * an update only one or two fsyncs, so the log's may grow much further.
  */
 public final class Batching {
   private static final long MIN_INTERVAL_MICROS = 400;
-  private static final long MAX_INTERVAL_MICROS = 1000;
+  private static final long MAX_BATCH_MICROS = 550;
+  private static final long MAX_SYNC_MICROS = 3000;
   private static final double BUSY_SHARE = 0.4;
   private static final int INTERVALS_PER_SYNC = 3;
 
@@ -22,12 +24,14 @@ public final class Batching {
   /** Spaces out one kind of batch. */
   public final class Pace {
     private final int intervals;
+    private final long maxMicros;
     private final int saved;
 
     /** When the last batch began, less the time that idleness has saved up. */
     private long lastMicros = Long.MIN_VALUE / 2;
 
-    private Pace(int intervals, int saved) {
+    private Pace(int intervals, long maxMicros, int saved) {
+      this.maxMicros = maxMicros;
       this.intervals = intervals;
       this.saved = saved;
     }
@@ -43,13 +47,13 @@ public final class Batching {
     }
 
     private long intervalMicros() {
-      return intervals
-          * Math.clamp((long) (workMicros / BUSY_SHARE), MIN_INTERVAL_MICROS, MAX_INTERVAL_MICROS);
+      long micros = Math.max((long) (workMicros / BUSY_SHARE), MIN_INTERVAL_MICROS);
+      return Math.min(intervals * micros, maxMicros);
     }
   }
 
-  private final Pace batches = new Pace(1, SAVED_BATCHES);
-  private final Pace syncs = new Pace(INTERVALS_PER_SYNC, SAVED_SYNCS);
+  private final Pace batches = new Pace(1, MAX_BATCH_MICROS, SAVED_BATCHES);
+  private final Pace syncs = new Pace(INTERVALS_PER_SYNC, MAX_SYNC_MICROS, SAVED_SYNCS);
 
   /** A moving average of what a batch takes. */
   private double workMicros;
@@ -66,6 +70,6 @@ public final class Batching {
 
   /** Learns how long a batch kept the thread busy. A stall counts as a long batch, no more. */
   public void onWorked(long micros) {
-    workMicros += (Math.min(micros, MAX_INTERVAL_MICROS) - workMicros) / 32;
+    workMicros += (Math.min(micros, 2 * MAX_BATCH_MICROS) - workMicros) / 32;
   }
 }
