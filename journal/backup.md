@@ -41,3 +41,16 @@ decisions are pooled from all logs, each only as far as its epochs lie in the ch
 After the runs above the nodes were killed. Salvage from one folder, and from a current folder together with a stale one, both gave
 the online backup's commit number, object count and checksum over the last 400 MB. A drained node's folder was refused, with the
 shards that it lacks.
+
+## Parallel, resumed and incremental
+
+One stream became a connection for each shard, up to 16, which all append to one file. So ids ascend only within a shard. A file for each shard would have spared a lock, and
+made a backup a folder to keep together. [performance.md](../docs/performance.md#history) has the rates.
+
+The partial file is its own record of progress: its last whole section tells where each shard goes on, and the [history](history.md) still shows its commit.
+
+An incremental backup does not use the history. Every stored version has its commit number, deletions too, so its base may be of any age. A backup notes the leader's epoch,
+because a cluster whose disks were all rolled back keeps its identity and uses commit numbers again.
+
+A restore now writes whatever differs, so that it can be repeated over a chain of files. Each of its transactions reads the root that marks it as unfinished.
+Otherwise a second run could overwrite what users wrote after the first had ended.

@@ -1,5 +1,7 @@
 # Where old versions live
 
+Generations now leave the heap after a few seconds, for the [history on disk](history.md). This page is about how they began.
+
 ## The problem
 
 Every read must return the version at its snapshot, and `peak-b` at 40,000 transactions a second writes 240,000 objects a second to each

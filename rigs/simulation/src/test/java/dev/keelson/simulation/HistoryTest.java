@@ -1,5 +1,13 @@
 package dev.keelson.simulation;
 
+import dev.keelson.simulation.world.Tap;
+
+import dev.keelson.server.wire.PeerMessage;
+
+import java.util.HashMap;
+
+import java.util.Map;
+
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -65,6 +73,7 @@ class HistoryTest {
   @Test
   void itSurvivesMovingEverythingToNewNodes() {
     work(30);
+    slowDownFetching();
     for (int i = 0; i < founders.size(); i++) {
       Machine added = scene.cluster.addMachine();
       added.start();
@@ -116,6 +125,21 @@ class HistoryTest {
     scene.world.run(60 * SECONDS);
     Instant idle = now().minusSeconds(15);
     assertThat(user.<Long>call(db -> db.history().commitAt(idle))).isEqualTo(states.size() - 1);
+  }
+
+  /** Loses each request for versions for its first two seconds, so that moves are the quicker. */
+  private void slowDownFetching() {
+    Map<Long, Long> firstAsked = new HashMap<>();
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            long now = scene.world.nowMicros();
+            return !(message instanceof PeerMessage.Read read
+                && read.query() instanceof PeerMessage.VersionsIn
+                && now < firstAsked.computeIfAbsent(read.call(), _ -> now) + 2 * SECONDS);
+          }
+        });
   }
 
   private Instant now() {

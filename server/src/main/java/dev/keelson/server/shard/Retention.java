@@ -33,7 +33,7 @@ final class Retention {
   private static final long STARTING_MICROS = 10_000_000;
 
   /** The budget shows what a drop has freed only after this long. */
-  private static final long SETTLING_MICROS = 1_000_000;
+  private static final long SETTLING_MICROS = 500_000;
 
   private final Context context;
   private final History history;
@@ -58,11 +58,13 @@ final class Retention {
     HistoryStore.Budget budget = context.host().history().budget();
     if (context.host().diskIsFull()) {
       makeRoom(budget);
-    } else if (context.now() - startedMicros > STARTING_MICROS) {
+    } else if (context.now() - startedMicros > STARTING_MICROS || budget.spareBytes() < 0) {
       dropClosedBy(context.host().wallMillis() - budget.keepMillis());
-      if (context.now() >= nextDropMicros && isOver(budget, 1)) {
+      while (((context.now() >= nextDropMicros && isOver(budget, 1))
+              || history.fileBytes() > budget.shareBytes())
+          && closingTimes().findAny().isPresent()) {
         nextDropMicros = context.now() + SETTLING_MICROS;
-        closingTimes().min().ifPresent(this::dropClosedBy);
+        dropClosedBy(closingTimes().min().orElseThrow());
       }
     }
     join(budget);

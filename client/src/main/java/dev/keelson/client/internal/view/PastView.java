@@ -30,7 +30,7 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
   private long bytes;
   private boolean closed;
 
-  /** Throws at once if the first shard's history does not reach that commit. */
+  /** Reads the roots, which most often shows at once if the history does not reach that far. */
   public static PastView open(PastReads reads, long commit) {
     reads.checkHappened(commit);
     PastView view = new PastView(reads, commit);
