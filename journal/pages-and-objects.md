@@ -26,6 +26,7 @@ The rest was mostly the deck plan and the reviewers. The workers, not the server
 Shenandoah's remembered set must then find. A higher rate on a quiet machine was not run.
 
 `drift` at 3,000 a second, at a load average near 100, carried 2,554 at 2,674 per server core, and `2506db9` 2,576 at 2,566. **Twice the release was not shown.**
+One pair of `peak-a` at 1,500 a second, with 8 s of warm-up, gave 0.027 fetch waits against 0.042, and 1,156 per server core against 1,465. That gap was not looked into.
 
 ## What to cache
 
