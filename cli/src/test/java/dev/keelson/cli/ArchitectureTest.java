@@ -2,6 +2,7 @@ package dev.keelson.cli;
 
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -45,6 +46,7 @@ class ArchitectureTest {
 
   @ParameterizedTest(name = "{0} uses only: {1}")
   @CsvSource({
+    "limits, limits",
     "flow, flow",
     "wire, host",
     "host, flow wire",
@@ -60,7 +62,9 @@ class ArchitectureTest {
   })
   void serverPackagesAreLayered(String part, String below) {
     assertUsesOnly(
-        "dev.keelson.server..", packages("server.", part)[0], packages("server.", below));
+        "dev.keelson.server..",
+        packages("server.", part)[0],
+        packages("server.", "limits " + below));
   }
 
   @ParameterizedTest(name = "{0} uses only: {1}")
@@ -77,6 +81,24 @@ class ArchitectureTest {
     String prefix = "client.internal.";
     assertUsesOnly(
         "dev.keelson.client.internal..", packages(prefix, part)[0], packages(prefix, below));
+  }
+
+  @Test
+  void otherModulesUseOnlyTheNodesEntryPoints() {
+    String entryPoints =
+        "node.(Node|NodeConfig|StartupException|health.*|net.Addresses)"
+            + "|node.disk.(Disk|DurableFiles|HistoryLimits)"
+            + "|core.(Genesis|Salvage)|host.(Tuning|DamagedBlockException)|wire.(Command|Topology)";
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("dev.keelson.server..")
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage("dev.keelson.server..")
+                .and(
+                    DescribedPredicate.not(
+                        nameMatching("(\\[L)?dev.keelson.server.(" + entryPoints + ")([$;].*)?"))))
+        .check(PRODUCT);
   }
 
   @Test

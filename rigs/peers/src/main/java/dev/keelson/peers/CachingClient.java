@@ -20,15 +20,15 @@ import org.jspecify.annotations.Nullable;
 public final class CachingClient implements Client {
   /** A peer's side of an attempt. Each method returns false after a conflict. */
   public interface Backend {
-    /** Makes the picture one consistent state with every acknowledged commit, and keeps it. */
-    boolean refresh(Picture picture);
+    /** Makes the snapshot one consistent state with every acknowledged commit, and keeps it. */
+    boolean refresh(CacheSnapshot snapshot);
 
     /**
-     * Brings the picture up to date, runs the body on it, and commits its writes.
+     * Brings the snapshot up to date, runs the body on it, and commits its writes.
      *
      * @param failed the attempt before this one, if there was one
      */
-    boolean update(Picture picture, Runnable body, @Nullable Picture failed);
+    boolean update(CacheSnapshot snapshot, Runnable body, @Nullable CacheSnapshot failed);
 
     /** See {@link Client#everyRunIsConsistent}. */
     boolean everyRunIsConsistent();
@@ -54,7 +54,7 @@ public final class CachingClient implements Client {
 
   @Override
   public void read(Footprint footprint, Consumer<Reader> body) {
-    body.accept(retry(cache, footprint, (picture, _) -> backend.refresh(picture)));
+    body.accept(retry(cache, footprint, (snapshot, _) -> backend.refresh(snapshot)));
   }
 
   @Override
@@ -62,7 +62,7 @@ public final class CachingClient implements Client {
     retry(
         cache,
         footprint,
-        (picture, failed) -> backend.update(picture, () -> body.accept(picture), failed));
+        (snapshot, failed) -> backend.update(snapshot, () -> body.accept(snapshot), failed));
   }
 
   @Override
@@ -77,7 +77,7 @@ public final class CachingClient implements Client {
 
   @Override
   public void warm(Footprint footprint) {
-    retry(common, footprint, (picture, _) -> backend.refresh(picture)).copyTo(cache);
+    retry(common, footprint, (snapshot, _) -> backend.refresh(snapshot)).copyTo(cache);
   }
 
   @Override
@@ -93,24 +93,26 @@ public final class CachingClient implements Client {
   @Override
   public void close() {}
 
-  private Picture retry(
-      AssemblyCache from, Footprint footprint, BiPredicate<Picture, @Nullable Picture> attempt) {
-    Picture failed = null;
+  private CacheSnapshot retry(
+      AssemblyCache from,
+      Footprint footprint,
+      BiPredicate<CacheSnapshot, @Nullable CacheSnapshot> attempt) {
+    CacheSnapshot failed = null;
     long deadline = System.nanoTime() + TIMEOUT.toNanos();
     for (int failures = 0; System.nanoTime() - deadline < 0; failures++) {
       if (failures > 1) {
         long most = BACK_OFF_NANOS << Math.min(failures, 7);
         LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(most));
       }
-      var picture = new Picture(from, footprint, ship);
-      boolean committed = attempt.test(picture, failed);
-      meter.read(footprint.objects(), picture.misses);
-      meter.refreshed(picture);
-      meter.wrote(picture);
+      var snapshot = new CacheSnapshot(from, footprint, ship);
+      boolean committed = attempt.test(snapshot, failed);
+      meter.read(footprint.objects(), snapshot.misses);
+      meter.refreshed(snapshot);
+      meter.wrote(snapshot);
       if (committed) {
-        return picture;
+        return snapshot;
       }
-      failed = picture;
+      failed = snapshot;
     }
     throw StoreException.refused(
         "A transaction still conflicted after " + TIMEOUT.toSeconds() + " s");

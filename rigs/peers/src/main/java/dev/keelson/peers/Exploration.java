@@ -24,8 +24,8 @@ public final class Exploration implements Navigator {
   public interface Backend extends CachingClient.Backend {
     byte[] fetchHead(int assembly);
 
-    /** Commits a picture's writes, or returns false if something that it read has changed. */
-    boolean commit(Picture picture);
+    /** Commits a snapshot's writes, or returns false if something that it read has changed. */
+    boolean commit(CacheSnapshot snapshot);
   }
 
   /** The value that deletes an object. */
@@ -67,12 +67,12 @@ public final class Exploration implements Navigator {
   void transact(Consumer<Navigator> body) {
     run(body);
     while (!current) {
-      Picture picture = picture();
-      backend.refresh(picture);
-      meter.refreshed(picture);
-      adopt(picture);
+      CacheSnapshot snapshot = snapshot();
+      backend.refresh(snapshot);
+      meter.refreshed(snapshot);
+      adopt(snapshot);
       current = true;
-      if (picture.misses > 0) {
+      if (snapshot.misses > 0) {
         run(body);
       }
     }
@@ -83,12 +83,12 @@ public final class Exploration implements Navigator {
   }
 
   private void commit(Consumer<Navigator> body) {
-    Picture attempt = picture();
+    CacheSnapshot attempt = snapshot();
     attempt.writes().putAll(writes);
     boolean committed = backend.commit(attempt);
     meter.wrote(attempt);
     while (!committed) {
-      Picture locked = picture();
+      CacheSnapshot locked = snapshot();
       Runnable rerun =
           () -> {
             adopt(locked);
@@ -110,20 +110,21 @@ public final class Exploration implements Navigator {
     body.accept(this);
   }
 
-  private Picture picture() {
+  private CacheSnapshot snapshot() {
     Assembly[] copies = visited.values().stream().map(it -> it.copy).toArray(Assembly[]::new);
-    var picture = new Picture(cache, ship, copies);
-    describeReads(picture);
-    return picture;
+    var snapshot = new CacheSnapshot(cache, ship, copies);
+    describeReads(snapshot);
+    return snapshot;
   }
 
-  /** Tells a picture, which must cover them, of the slots that the last run read. */
-  private void describeReads(Picture picture) {
-    visited.forEach((number, assembly) -> picture.masks()[picture.indexOf(number)] = assembly.mask);
+  /** Tells a snapshot, which must cover them, of the slots that the last run read. */
+  private void describeReads(CacheSnapshot snapshot) {
+    visited.forEach(
+        (number, assembly) -> snapshot.masks()[snapshot.indexOf(number)] = assembly.mask);
   }
 
-  private void adopt(Picture picture) {
-    for (Assembly copy : picture.assemblies()) {
+  private void adopt(CacheSnapshot snapshot) {
+    for (Assembly copy : snapshot.assemblies()) {
       visited.computeIfAbsent(copy.number(), _ -> new Visited(copy)).copy = copy;
     }
   }
@@ -211,11 +212,11 @@ public final class Exploration implements Navigator {
   private void fetchWhole(List<Integer> numbers) {
     var footprint = new Footprint();
     numbers.forEach(number -> footprint.add(number, -1L));
-    var picture = new Picture(cache, footprint, ship);
-    backend.refresh(picture);
-    meter.missed(picture.fetchedBytes);
-    misses += picture.misses;
-    adopt(picture);
+    var snapshot = new CacheSnapshot(cache, footprint, ship);
+    backend.refresh(snapshot);
+    meter.missed(snapshot.fetchedBytes);
+    misses += snapshot.misses;
+    adopt(snapshot);
     current = false;
   }
 }

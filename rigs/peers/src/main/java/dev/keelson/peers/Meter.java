@@ -20,12 +20,12 @@ final class Meter {
     misses.add(missed);
   }
 
-  /** Counts the request that brought a picture up to date. */
-  void refreshed(Picture picture) {
+  /** Counts the request that brought a snapshot up to date. */
+  void refreshed(CacheSnapshot snapshot) {
     requests.increment();
-    bytesSent.add(ID_AND_VERSION_BYTES * picture.numbers().length);
-    bytesReceived.add(picture.fetchedBytes);
-    planFetches.add(picture.planFetches);
+    bytesSent.add(ID_AND_VERSION_BYTES * snapshot.numbers().length);
+    bytesReceived.add(snapshot.fetchedBytes);
+    planFetches.add(snapshot.planFetches);
   }
 
   /** Counts a request that was made only because something was not cached. */
@@ -36,12 +36,12 @@ final class Meter {
     bytesReceived.add(bytes);
   }
 
-  /** Counts the request that commits a picture's writes, if it has any. */
-  void wrote(Picture picture) {
-    if (!picture.writes().isEmpty()) {
+  /** Counts the request that commits a snapshot's writes, if it has any. */
+  void wrote(CacheSnapshot snapshot) {
+    if (!snapshot.writes().isEmpty()) {
       requests.increment();
-      bytesSent.add(ID_AND_VERSION_BYTES * picture.numbers().length);
-      picture.writes().values().forEach(value -> bytesSent.add(Long.BYTES + value.length));
+      bytesSent.add(ID_AND_VERSION_BYTES * snapshot.numbers().length);
+      snapshot.writes().values().forEach(value -> bytesSent.add(Long.BYTES + value.length));
     }
   }
 

@@ -52,15 +52,15 @@ class ExplorationTest implements Exploration.Backend {
   }
 
   @Override
-  public boolean refresh(Picture picture) {
-    int known = picture.versions()[0];
+  public boolean refresh(CacheSnapshot snapshot) {
+    int known = snapshot.versions()[0];
     for (int slot = 0; slot < Graph.SLOTS; slot++) {
       if (changedSlots.lastIndexOf(slot) >= known) {
         byte changes = (byte) changedSlots.stream().filter(Integer.valueOf(slot)::equals).count();
-        picture.fetched(ASSEMBLY, changedSlots.size(), slot, new byte[] {changes});
+        snapshot.fetched(ASSEMBLY, changedSlots.size(), slot, new byte[] {changes});
       }
     }
-    picture.keep();
+    snapshot.keep();
     return true;
   }
 
@@ -70,12 +70,12 @@ class ExplorationTest implements Exploration.Backend {
   }
 
   @Override
-  public boolean commit(Picture picture) {
+  public boolean commit(CacheSnapshot snapshot) {
     throw new AssertionError("Nothing was written");
   }
 
   @Override
-  public boolean update(Picture picture, Runnable body, @Nullable Picture failed) {
+  public boolean update(CacheSnapshot snapshot, Runnable body, @Nullable CacheSnapshot failed) {
     throw new AssertionError("Nothing was written");
   }
 

@@ -7,6 +7,7 @@ import dev.keelson.server.host.Host;
 import dev.keelson.server.host.NodeLogic;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.Tuning;
+import dev.keelson.server.limits.NetworkLimits;
 import dev.keelson.server.node.disk.Disk;
 import dev.keelson.server.node.disk.UnusableFolderException;
 import dev.keelson.server.node.loop.Scheduler;
@@ -37,9 +38,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-
-  /** The longest that an orderly stop waits for the other nodes and the workstations. */
-  private static final long HANDOVER_NANOS = 4_000_000_000L;
 
   private final NodeConfig config;
   private final Thread thread;
@@ -125,7 +123,7 @@ public final class Node implements AutoCloseable {
 
   /** Hands over the leadership and sends the workstations away, and then does as {@link #close}. */
   public void stopInOrder() {
-    handoverEndNanos = System.nanoTime() + HANDOVER_NANOS;
+    handoverEndNanos = System.nanoTime() + NetworkLimits.HANDOVER_NANOS;
     stopped.join();
   }
 

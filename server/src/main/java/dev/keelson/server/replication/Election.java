@@ -11,15 +11,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The count of one campaign. It is won with a majority of voters that have caught up since they
  * started. Failing that it is won with every voter, which compares all logs and re-forms the group.
- * Those votes must come from the runs that granted the pre-vote, which were thus all alive at once.
- * Otherwise disks that were lost one after another could each vote while empty.
+ * Those votes must come from the incarnations that granted the pre-vote, which were thus all alive
+ * at once. Otherwise disks that were lost one after another could each vote while empty.
  */
 final class Election {
   private final long term;
   private final long ballot;
   private final List<Integer> voters;
 
-  /** The runs that granted the pre-vote, or null if this is the pre-vote. */
+  /** The incarnations that granted the pre-vote, or null if this is the pre-vote. */
   private final @Nullable Set<Long> preVoteBoots;
 
   private final Map<Integer, Vote> grants = new TreeMap<>();
@@ -35,14 +35,17 @@ final class Election {
     return new Election(term, ballot, voters, null);
   }
 
-  /** An election with no pre-vote. Only a majority can win it, since no runs were alive at once. */
+  /**
+   * An election with no pre-vote. Only a majority can win it, since no incarnations were alive at
+   * once.
+   */
   static Election invited(long term, long ballot, List<Integer> voters) {
     return new Election(term, ballot, voters, Set.of());
   }
 
   /** The election that follows this pre-vote. */
-  Election inEarnest(long newBallot) {
-    return new Election(term, newBallot, voters, runs());
+  Election afterPreVote(long newBallot) {
+    return new Election(term, newBallot, voters, boots());
   }
 
   long ballot() {
@@ -70,15 +73,15 @@ final class Election {
   boolean isWon(boolean candidateIsRejoining) {
     return hasMajority(candidateIsRejoining)
         || (grants.size() == voters.size()
-            && (preVoteBoots == null || preVoteBoots.equals(runs())));
+            && (preVoteBoots == null || preVoteBoots.equals(boots())));
   }
 
-  /** The runs whose acknowledgements count in this term although they are rejoining. */
+  /** The incarnations whose acknowledgements count in this term although they are rejoining. */
   Set<Long> reformers(boolean candidateIsRejoining) {
-    return hasMajority(candidateIsRejoining) ? Set.of() : runs();
+    return hasMajority(candidateIsRejoining) ? Set.of() : boots();
   }
 
-  private Set<Long> runs() {
+  private Set<Long> boots() {
     return grants.values().stream().map(Vote::boot).collect(Collectors.toSet());
   }
 

@@ -2,6 +2,7 @@ package dev.keelson.server.replication;
 
 import static dev.keelson.server.support.AgentContext.check;
 
+import dev.keelson.server.limits.RaftLimits;
 import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.PeerMessage.Append;
 import dev.keelson.server.wire.SnapshotAssembler;
@@ -12,7 +13,7 @@ final class Follower {
   static final String DIVERGED =
       "This node has applied commits that the rest of the cluster has lost, so the voters' disks were rolled back. Keep a copy of its data folder, then empty the folder and start the node again.";
 
-  private static final long IDLE_ACK_MICROS = Leader.HEARTBEAT_MICROS / 2;
+  private static final long IDLE_ACK_MICROS = RaftLimits.HEARTBEAT_MICROS / 2;
 
   private final int leader;
   private final RaftLog log;
@@ -74,7 +75,10 @@ final class Follower {
     owesAck |= now >= acknowledgedMicros + IDLE_ACK_MICROS;
   }
 
-  /** Whether this run holds an entry that was appended after its start and committed without it. */
+  /**
+   * Whether this incarnation holds an entry that was appended after its start and committed without
+   * it.
+   */
   boolean isAdmitted(long commitIndex) {
     return Math.min(commitIndex, heldIndex()) >= admitIndex;
   }

@@ -1,5 +1,6 @@
 package dev.keelson.server.replication;
 
+import dev.keelson.server.limits.RaftLimits;
 import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.LogEntry;
@@ -20,8 +21,6 @@ import java.util.function.Supplier;
 
 /** A leader's term: sends the log to every member, and works out how far it is committed. */
 final class Leader {
-  static final long HEARTBEAT_MICROS = 50_000;
-  private static final long QUORUM_SILENCE_MICROS = 400_000;
 
   /** A follower that lags the others' answers by this much is said to be silent. */
   private static final long SILENT_MICROS = 300_000;
@@ -35,7 +34,7 @@ final class Leader {
   private static final long MESSAGE_WEIGHT = 256 << 10;
   private static final long WINDOW_WEIGHT = 4 << 20;
 
-  /** What the leader knows of one run of another node. */
+  /** What the leader knows of one incarnation of another node. */
   private static final class Progress {
     long boot;
     long next;
@@ -43,7 +42,7 @@ final class Leader {
     boolean probing;
     boolean rejoining = true;
 
-    /** The marker that this run must hold before it counts, or 0. */
+    /** The marker that this incarnation must hold before it counts, or 0. */
     long admitIndex;
 
     long sentCommit;
@@ -167,7 +166,7 @@ final class Leader {
   }
 
   boolean hasLostQuorum() {
-    long since = context.now() - QUORUM_SILENCE_MICROS;
+    long since = context.now() - RaftLimits.QUORUM_SILENCE_MICROS;
     long present =
         log.voters().stream()
             .filter(
@@ -216,13 +215,13 @@ final class Leader {
     return node == context.node()
         || (followers.get(node) instanceof Progress progress
             && !progress.rejoining
-            && progress.heardMicros > context.now() - QUORUM_SILENCE_MICROS
+            && progress.heardMicros > context.now() - RaftLimits.QUORUM_SILENCE_MICROS
             && progress.match >= Math.max(openingIndex, log.baseIndex()));
   }
 
   /**
    * A learner can do nothing with an entry until it is committed, so it is sent none before. That
-   * spares it a second message, and keeps short the turns in which the leader only proposes.
+   * spares it a second message, and keeps short the steps in which the leader only proposes.
    */
   void replicate(long commitIndex) {
     snapshots.flush();
@@ -276,7 +275,7 @@ final class Leader {
             admitBoot == 0 ? 0 : progress.admitIndex));
     progress.next += entries.size();
     progress.sentCommit = commitIndex;
-    progress.heartbeatMicros = context.now() + HEARTBEAT_MICROS;
+    progress.heartbeatMicros = context.now() + RaftLimits.HEARTBEAT_MICROS;
   }
 
   private boolean isFarBehind(Progress progress) {

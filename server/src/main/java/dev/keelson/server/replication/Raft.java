@@ -2,6 +2,7 @@ package dev.keelson.server.replication;
 
 import static dev.keelson.server.support.AgentContext.check;
 
+import dev.keelson.server.limits.RaftLimits;
 import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Waiters;
@@ -34,9 +35,10 @@ import org.jspecify.annotations.Nullable;
  * any --a leader's message--> follower       any --a higher term, or no quorum--> none
  * </pre>
  *
- * <p>Apart from its role, every run starts as <em>rejoining</em>, because it cannot tell whether
- * its disk is the one that it last wrote. It then counts in no majority, until it holds a marker
- * that was appended after its start and committed without it, wins an election, or is vouched for.
+ * <p>Apart from its role, every incarnation starts as <em>rejoining</em>, because it cannot tell
+ * whether its disk is the one that it last wrote. It then counts in no majority, until it holds a
+ * marker that was appended after its start and committed without it, wins an election, or is
+ * vouched for.
  *
  * <p>A vote is given only for a term above any that the node has seen, so the term is the only
  * thing that it must remember about its votes.
@@ -44,10 +46,7 @@ import org.jspecify.annotations.Nullable;
 public final class Raft {
   public static final String DIVERGED = Follower.DIVERGED;
 
-  private static final long LEADER_SILENCE_MICROS = 300_000;
-  private static final long CAMPAIGN_MICROS = 100_000;
   private static final long AFTER_LINK_DOWN_MICROS = 10_000;
-  private static final long ABDICATION_MICROS = 2_000_000;
 
   /** How long a slow node lets the others go first, when it hands over or the leader is lost. */
   private static final long DEFERENCE_MICROS = 400_000;
@@ -82,7 +81,7 @@ public final class Raft {
     this.log = new RaftLog(context);
     this.boot = context.randomId();
     this.reformingJump = context.host().random().nextInt(1 << 16);
-    campaignIn(CAMPAIGN_MICROS);
+    campaignIn(RaftLimits.CAMPAIGN_MICROS);
   }
 
   /** Takes one record found on disk at start-up. */
@@ -210,7 +209,7 @@ public final class Raft {
   /** Stops leading, and leaves the next election to the others. */
   public void abdicate() {
     dropRole();
-    campaignIn(ABDICATION_MICROS);
+    campaignIn(RaftLimits.ABDICATION_MICROS);
   }
 
   /**
@@ -260,7 +259,7 @@ public final class Raft {
 
   public void onLinkDown(int node) {
     if (following != null && following.leader() == node) {
-      // If the leader lives, the others are still loyal to it and the pre-vote fails.
+      // If the leader lives, leader stickiness makes the pre-vote fail.
       stickyUntilMicros = Long.MIN_VALUE;
       campaignIn(AFTER_LINK_DOWN_MICROS);
     }
@@ -402,8 +401,11 @@ public final class Raft {
       following = new Follower(leader, log);
     }
     failedCampaigns = 0;
-    stickyUntilMicros = context.now() + LEADER_SILENCE_MICROS - Leader.HEARTBEAT_MICROS;
-    campaignIn(LEADER_SILENCE_MICROS + (context.avoids(context.node()) ? DEFERENCE_MICROS : 0));
+    stickyUntilMicros =
+        context.now() + RaftLimits.ELECTION_TIMEOUT_MICROS - RaftLimits.HEARTBEAT_MICROS;
+    campaignIn(
+        RaftLimits.ELECTION_TIMEOUT_MICROS
+            + (context.avoids(context.node()) ? DEFERENCE_MICROS : 0));
     return following;
   }
 
@@ -424,7 +426,7 @@ public final class Raft {
         ask.lastTerm() != log.lastTerm()
             ? Long.compare(ask.lastTerm(), log.lastTerm())
             : Long.compare(ask.lastIndex(), log.lastIndex());
-    boolean loyal = leading != null || (context.now() < stickyUntilMicros && !ask.invited());
+    boolean sticky = leading != null || (context.now() < stickyUntilMicros && !ask.invited());
     // Two equal candidates would split the vote, so the higher-numbered one gives way.
     boolean rival =
         ask.preVote()
@@ -433,13 +435,13 @@ public final class Raft {
             && !rejoining
             && logOrder == 0
             && from > context.node();
-    if (loyal || rival || logOrder < 0 || ask.term() <= log.term()) {
+    if (sticky || rival || logOrder < 0 || ask.term() <= log.term()) {
       context.send(from, vote(ask, false));
     } else if (ask.preVote()) {
       context.send(from, vote(ask, true));
     } else {
       observe(ask.term());
-      campaignIn(LEADER_SILENCE_MICROS << Math.min(failedCampaigns++, 3));
+      campaignIn(RaftLimits.ELECTION_TIMEOUT_MICROS << Math.min(failedCampaigns++, 3));
       Vote vote = vote(ask, true);
       context.whenDurable(() -> context.send(from, vote));
     }
@@ -458,7 +460,7 @@ public final class Raft {
       return;
     }
     if (current.isPreVote()) {
-      campaign(current.inEarnest(context.randomId()));
+      campaign(current.afterPreVote(context.randomId()));
     } else {
       election = null;
       failedCampaigns = 0;
@@ -481,7 +483,7 @@ public final class Raft {
     if (!started.isPreVote()) {
       context.count(Counter.CAMPAIGNS);
       log.writeTerm(started.term());
-      campaignIn(CAMPAIGN_MICROS << Math.min(++failedCampaigns, 5));
+      campaignIn(RaftLimits.CAMPAIGN_MICROS << Math.min(++failedCampaigns, 5));
     }
     // A node whose disk is stuck does not stand.
     context.whenDurable(
@@ -517,7 +519,7 @@ public final class Raft {
     following = null;
     election = null;
     stickyUntilMicros = Long.MIN_VALUE;
-    campaignIn(CAMPAIGN_MICROS);
+    campaignIn(RaftLimits.CAMPAIGN_MICROS);
   }
 
   private void campaignIn(long micros) {

@@ -1,5 +1,6 @@
 package dev.keelson.server.sequencer;
 
+import dev.keelson.server.limits.RaftLimits;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.Topology.Node;
 import dev.keelson.server.wire.Topology.Placement;
@@ -14,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses nodes for replicas and voters: apart by zone first, then evenly by count. */
 public final class Layout {
-  private static final int MAX_VOTERS = 5;
 
   private final Topology topology;
 
@@ -48,7 +48,10 @@ public final class Layout {
   /** An odd number where possible, and no fewer than any shard has replicas. */
   public static int votersFor(Topology topology) {
     int nodes = (int) topology.nodes().stream().filter(node -> !node.draining()).count();
-    return Math.min(nodes, Math.max(topology.replication(), nodes >= MAX_VOTERS ? MAX_VOTERS : 3));
+    return Math.min(
+        nodes,
+        Math.max(
+            topology.replication(), nodes >= RaftLimits.MAX_VOTERS ? RaftLimits.MAX_VOTERS : 3));
   }
 
   /** A placement for one more shard, or null if too few nodes are usable. */

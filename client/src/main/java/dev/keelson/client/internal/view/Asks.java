@@ -13,7 +13,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Works out the queries for what the cache lacks. Every method needs the client's lock. */
-public final class Asks {
+final class Asks {
   private Asks() {}
 
   /**

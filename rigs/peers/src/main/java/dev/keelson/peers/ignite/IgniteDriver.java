@@ -8,9 +8,9 @@ import dev.keelson.bench.store.Client;
 import dev.keelson.bench.store.Driver;
 import dev.keelson.bench.store.Endpoint;
 import dev.keelson.bench.store.StoreException;
+import dev.keelson.peers.CacheSnapshot;
 import dev.keelson.peers.CachingClient;
 import dev.keelson.peers.CachingClients;
-import dev.keelson.peers.Picture;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -93,30 +93,30 @@ final class IgniteDriver implements Driver, CachingClient.Backend {
   }
 
   @Override
-  public boolean refresh(Picture picture) {
-    return attempt(picture, () -> {});
+  public boolean refresh(CacheSnapshot snapshot) {
+    return attempt(snapshot, () -> {});
   }
 
   @Override
-  public boolean update(Picture picture, Runnable body, @Nullable Picture failed) {
-    if (!picture.readsOnlyPlans()) {
-      return attempt(picture, body);
+  public boolean update(CacheSnapshot snapshot, Runnable body, @Nullable CacheSnapshot failed) {
+    if (!snapshot.readsOnlyPlans()) {
+      return attempt(snapshot, body);
     }
     synchronized (planWriter) {
-      return attempt(picture, body);
+      return attempt(snapshot, body);
     }
   }
 
-  private boolean attempt(Picture picture, Runnable body) {
+  private boolean attempt(CacheSnapshot snapshot, Runnable body) {
     Map<Integer, Header> raised = new HashMap<>();
     try (Transaction transaction = ignite.transactions().txStart(OPTIMISTIC, SERIALIZABLE)) {
-      Map<Integer, Header> headers = fetch(picture);
+      Map<Integer, Header> headers = fetch(snapshot);
       body.run();
-      Map<Long, byte[]> writes = new TreeMap<>(picture.writes());
-      for (long object : picture.writes().keySet()) {
+      Map<Long, byte[]> writes = new TreeMap<>(snapshot.writes());
+      for (long object : snapshot.writes().keySet()) {
         int assembly = Ship.assemblyOf(object);
         Header before = Objects.requireNonNull(headers.get(assembly));
-        raised.put(assembly, before.afterWriting(picture.writesIn(assembly).keySet()));
+        raised.put(assembly, before.afterWriting(snapshot.writesIn(assembly).keySet()));
       }
       raised.forEach(
           (assembly, header) -> writes.put(ZoneAffinity.headerKey(assembly), header.bytes()));
@@ -129,8 +129,8 @@ final class IgniteDriver implements Driver, CachingClient.Backend {
     } catch (IgniteException | CacheException e) {
       throw raised.isEmpty() ? StoreException.refused(e) : StoreException.inDoubt(e);
     }
-    raised.forEach((assembly, header) -> picture.committed(assembly, header.version()));
-    picture.keep();
+    raised.forEach((assembly, header) -> snapshot.committed(assembly, header.version()));
+    snapshot.keep();
     return true;
   }
 
@@ -144,10 +144,10 @@ final class IgniteDriver implements Driver, CachingClient.Backend {
     ignite.close();
   }
 
-  /** Brings the picture up to the headers that it reads, and returns those. */
-  private Map<Integer, Header> fetch(Picture picture) {
-    int[] numbers = picture.numbers();
-    int[] known = picture.versions();
+  /** Brings the snapshot up to the headers that it reads, and returns those. */
+  private Map<Integer, Header> fetch(CacheSnapshot snapshot) {
+    int[] numbers = snapshot.numbers();
+    int[] known = snapshot.versions();
     Set<Long> keys = new TreeSet<>();
     IntStream.of(numbers).forEach(assembly -> keys.add(ZoneAffinity.headerKey(assembly)));
     Map<Long, byte[]> read = entries.getAll(keys);
@@ -168,7 +168,7 @@ final class IgniteDriver implements Driver, CachingClient.Backend {
     BiConsumer<Long, byte[]> take =
         (object, value) -> {
           int assembly = Ship.assemblyOf(object);
-          picture.fetched(
+          snapshot.fetched(
               assembly,
               Objects.requireNonNull(headers.get(assembly)).version(),
               Ship.slotOf(object),

@@ -10,9 +10,9 @@ import dev.keelson.bench.store.Driver;
 import dev.keelson.bench.store.Endpoint;
 import dev.keelson.bench.store.Parallel;
 import dev.keelson.bench.store.StoreException;
+import dev.keelson.peers.CacheSnapshot;
 import dev.keelson.peers.CachingClients;
 import dev.keelson.peers.Exploration;
-import dev.keelson.peers.Picture;
 import dev.keelson.peers.ServerProcesses;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
@@ -90,25 +90,25 @@ final class PostgresDriver implements Driver, Exploration.Backend {
   }
 
   @Override
-  public boolean refresh(Picture picture) {
-    withSession(session -> session.refresh(picture), false);
-    picture.keep();
+  public boolean refresh(CacheSnapshot snapshot) {
+    withSession(session -> session.refresh(snapshot), false);
+    snapshot.keep();
     return true;
   }
 
   @Override
-  public boolean update(Picture picture, Runnable body, @Nullable Picture failed) {
+  public boolean update(CacheSnapshot snapshot, Runnable body, @Nullable CacheSnapshot failed) {
     Work<Boolean> work;
     if (failed != null) {
-      work = session -> session.updateLocked(picture, body, failed::writesTo);
-    } else if (picture.readsOnlyPlans()) {
-      work = session -> session.updateLocked(picture, body, _ -> true);
+      work = session -> session.updateLocked(snapshot, body, failed::writesTo);
+    } else if (snapshot.readsOnlyPlans()) {
+      work = session -> session.updateLocked(snapshot, body, _ -> true);
     } else {
-      refresh(picture);
+      refresh(snapshot);
       body.run();
-      return commit(picture);
+      return commit(snapshot);
     }
-    return write(picture, work);
+    return write(snapshot, work);
   }
 
   @Override
@@ -117,13 +117,13 @@ final class PostgresDriver implements Driver, Exploration.Backend {
   }
 
   @Override
-  public boolean commit(Picture picture) {
-    return write(picture, session -> session.commit(picture));
+  public boolean commit(CacheSnapshot snapshot) {
+    return write(snapshot, session -> session.commit(snapshot));
   }
 
-  private boolean write(Picture picture, Work<Boolean> work) {
+  private boolean write(CacheSnapshot snapshot, Work<Boolean> work) {
     boolean committed = withSession(work, true);
-    picture.keep();
+    snapshot.keep();
     return committed;
   }
 

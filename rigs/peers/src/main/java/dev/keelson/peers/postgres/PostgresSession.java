@@ -1,6 +1,6 @@
 package dev.keelson.peers.postgres;
 
-import dev.keelson.peers.Picture;
+import dev.keelson.peers.CacheSnapshot;
 import java.sql.Array;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -49,21 +49,22 @@ final class PostgresSession {
     }
   }
 
-  boolean refresh(Picture picture) throws SQLException {
-    refresh(picture, refresh, List.of());
+  boolean refresh(CacheSnapshot snapshot) throws SQLException {
+    refresh(snapshot, refresh, List.of());
     return true;
   }
 
-  /** Returns false if something that the picture read has changed. */
-  boolean commit(Picture picture) throws SQLException {
-    return commit(picture, commit);
+  /** Returns false if something that the snapshot read has changed. */
+  boolean commit(CacheSnapshot snapshot) throws SQLException {
+    return commit(snapshot, commit);
   }
 
   /** Takes the locks before it reads, and so cannot conflict. */
-  boolean updateLocked(Picture picture, Runnable body, IntPredicate writes) throws SQLException {
-    refresh(picture, beginLocked, List.of(picture.numbers(), writing(picture, writes)));
+  boolean updateLocked(CacheSnapshot snapshot, Runnable body, IntPredicate writes)
+      throws SQLException {
+    refresh(snapshot, beginLocked, List.of(snapshot.numbers(), writing(snapshot, writes)));
     body.run();
-    return commit(picture, commitLocked);
+    return commit(snapshot, commitLocked);
   }
 
   void close() {
@@ -74,35 +75,36 @@ final class PostgresSession {
     }
   }
 
-  private static void refresh(Picture picture, PreparedStatement statement, List<Object> locks)
-      throws SQLException {
-    int[] ids = picture.numbers();
-    int[] versions = picture.versions();
+  private static void refresh(
+      CacheSnapshot snapshot, PreparedStatement statement, List<Object> locks) throws SQLException {
+    int[] ids = snapshot.numbers();
+    int[] versions = snapshot.versions();
     List<Object> parameters = new ArrayList<>(locks);
     parameters.addAll(List.of(ids, versions));
     // With locks, the results of BEGIN and of locking come first.
     try (ResultSet rows = query(statement, locks.isEmpty() ? 0 : 2, parameters)) {
       while (rows.next()) {
-        picture.fetched(rows.getInt(1), rows.getInt(2), rows.getShort(3), rows.getBytes(4));
+        snapshot.fetched(rows.getInt(1), rows.getInt(2), rows.getShort(3), rows.getBytes(4));
       }
     }
   }
 
-  private static boolean commit(Picture picture, PreparedStatement statement) throws SQLException {
-    int[] assemblies = new int[picture.writes().size()];
+  private static boolean commit(CacheSnapshot snapshot, PreparedStatement statement)
+      throws SQLException {
+    int[] assemblies = new int[snapshot.writes().size()];
     short[] slots = new short[assemblies.length];
     int next = 0;
-    for (long object : picture.writes().keySet()) {
-      assemblies[next] = picture.graph().assemblyOf(object);
-      slots[next++] = (short) picture.graph().slotOf(object);
+    for (long object : snapshot.writes().keySet()) {
+      assemblies[next] = snapshot.graph().assemblyOf(object);
+      slots[next++] = (short) snapshot.graph().slotOf(object);
     }
-    byte[][] values = picture.writes().values().toArray(byte[][]::new);
-    boolean[] writing = writing(picture, picture::writesTo);
+    byte[][] values = snapshot.writes().values().toArray(byte[][]::new);
+    boolean[] writing = writing(snapshot, snapshot::writesTo);
     List<Object> parameters =
         List.of(
-            picture.numbers(),
-            picture.versions(),
-            picture.masks(),
+            snapshot.numbers(),
+            snapshot.versions(),
+            snapshot.masks(),
             writing,
             assemblies,
             slots,
@@ -113,16 +115,16 @@ final class PostgresSession {
         return false;
       }
       for (Integer[] raised : (Integer[][]) versions.getArray()) {
-        picture.committed(raised[0], raised[1]);
+        snapshot.committed(raised[0], raised[1]);
       }
       return true;
     }
   }
 
-  private static boolean[] writing(Picture picture, IntPredicate writes) {
-    boolean[] writing = new boolean[picture.numbers().length];
+  private static boolean[] writing(CacheSnapshot snapshot, IntPredicate writes) {
+    boolean[] writing = new boolean[snapshot.numbers().length];
     for (int i = 0; i < writing.length; i++) {
-      writing[i] = writes.test(picture.numbers()[i]);
+      writing[i] = writes.test(snapshot.numbers()[i]);
     }
     return writing;
   }

@@ -3,6 +3,7 @@ package dev.keelson.server.node.net;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.flow.Credits;
 import dev.keelson.server.host.GatewayLogic;
+import dev.keelson.server.limits.NetworkLimits;
 import dev.keelson.server.wire.Principal;
 import io.netty.channel.Channel;
 import java.util.Collections;
@@ -14,10 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** One gateway's clients, and the bounds on the memory that they can tie up. */
 final class Clients {
-  /** Room for several of the largest answers. */
-  private static final long BACKLOG_BYTES = 96 << 20;
 
-  private static final int SILENCE_SECONDS = 30;
   private static final long SWEEP_NANOS = 1_000_000_000;
 
   private final Traffic traffic;
@@ -38,7 +36,7 @@ final class Clients {
     this.traffic = traffic;
     this.logic = logic;
     calls = Intake.creditsFor(heapBytes);
-    maxTotalBacklogBytes = Math.max(BACKLOG_BYTES, heapBytes / 4);
+    maxTotalBacklogBytes = Math.max(NetworkLimits.CLIENT_BACKLOG_BYTES, heapBytes / 4);
     sweep();
   }
 
@@ -59,7 +57,7 @@ final class Clients {
   }
 
   private Connection add(Channel channel, Principal principal) {
-    Transport.breakAfterSilence(channel, SILENCE_SECONDS);
+    Transport.breakAfterSilence(channel, NetworkLimits.CLIENT_SILENCE_SECONDS);
     ClientConnection client = new ClientConnection(channel, traffic, this, principal);
     connections.add(client);
     traffic.runner.post(() -> client.introduceTo(logic));
@@ -111,7 +109,7 @@ final class Clients {
 
   /** Drops the client that was just sent something if it is too far behind, or else the worst. */
   void boundBacklog(ClientConnection latest) {
-    if (latest.backlogBytes() > BACKLOG_BYTES) {
+    if (latest.backlogBytes() > NetworkLimits.CLIENT_BACKLOG_BYTES) {
       latest.drop("the client does not read its answers");
     }
     while (totalBacklogBytes > maxTotalBacklogBytes) {

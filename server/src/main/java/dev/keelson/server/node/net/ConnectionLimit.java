@@ -1,6 +1,7 @@
 package dev.keelson.server.node.net;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.keelson.server.limits.NetworkLimits;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -15,7 +16,6 @@ import java.util.SequencedSet;
  * and nodes can always get in.
  */
 final class ConnectionLimit extends ChannelInboundHandlerAdapter {
-  private static final int MAX_CONNECTIONS = 30_000;
 
   /** Several times what an idle connection takes. */
   private static final int HEAP_BYTES_EACH = 32 << 10;
@@ -35,7 +35,10 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     // For the store, the log, the jars and the connections that this node dials.
     long keptFiles = Math.min(files / 2, Math.clamp(files / 4, 512, 4096));
     limit =
-        Math.clamp(Math.min(files - keptFiles, heapBytes / HEAP_BYTES_EACH), 2, MAX_CONNECTIONS);
+        Math.clamp(
+            Math.min(files - keptFiles, heapBytes / HEAP_BYTES_EACH),
+            2,
+            NetworkLimits.MAX_CONNECTIONS);
   }
 
   int maxClients() {

@@ -2,6 +2,7 @@ package dev.keelson.server.node.net;
 
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Output;
+import dev.keelson.server.limits.NetworkLimits;
 import dev.keelson.server.wire.PeerMessage;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
@@ -20,11 +21,6 @@ final class PeerLane {
   }
 
   private static final long REDIAL_NANOS = 100_000_000;
-
-  /** Past these, messages are dropped. Below them, a message of any size is taken. */
-  private static final long CONTROL_BACKLOG_BYTES = 32 << 20;
-
-  private static final long BULK_BACKLOG_BYTES = 96 << 20;
 
   final int node;
   final boolean bulk;
@@ -52,7 +48,8 @@ final class PeerLane {
 
   /** Returns false if the message was dropped because the other node is too far behind. */
   boolean send(PeerMessage message) {
-    if (backlogBytes() >= (bulk ? BULK_BACKLOG_BYTES : CONTROL_BACKLOG_BYTES)) {
+    if (backlogBytes()
+        >= (bulk ? NetworkLimits.PEER_BULK_BACKLOG_BYTES : NetworkLimits.PEER_BACKLOG_BYTES)) {
       return false;
     }
     Output frame = traffic.encode(PeerMessage.CODEC, message);

@@ -2,6 +2,7 @@ package dev.keelson.server.node.net;
 
 import dev.keelson.protocol.Hello;
 import dev.keelson.server.host.NodeLogic;
+import dev.keelson.server.limits.NetworkLimits;
 import dev.keelson.server.wire.PeerMessage;
 import io.netty.channel.Channel;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -18,7 +19,6 @@ import org.slf4j.LoggerFactory;
 /** The links to and from the other nodes. */
 final class Peers {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
-  private static final int SILENCE_SECONDS = 2;
 
   private final Traffic traffic;
   private final Supplier<NodeLogic> logic;
@@ -48,7 +48,7 @@ final class Peers {
 
   /** Takes a node's connection in place of its last, from which nothing more is heard. */
   Connection add(Channel channel, Hello.Peer hello) {
-    Transport.breakAfterSilence(channel, SILENCE_SECONDS);
+    Transport.breakAfterSilence(channel, NetworkLimits.PEER_SILENCE_SECONDS);
     Peer peer = peer(hello.node());
     if (!peer.located) {
       peer.moveTo(hello.address());
@@ -118,7 +118,7 @@ final class Peers {
     void dial(PeerLane lane) {
       Function<Channel, Connection> onConnected =
           channel -> {
-            Transport.breakAfterSilence(channel, SILENCE_SECONDS);
+            Transport.breakAfterSilence(channel, NetworkLimits.PEER_SILENCE_SECONDS);
             if (unreachable) {
               LOG.info("Node {} can be reached", node);
             }

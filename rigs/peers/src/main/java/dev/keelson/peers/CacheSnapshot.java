@@ -14,7 +14,7 @@ import java.util.TreeMap;
  * One attempt's copies of the assemblies that it reads, in ascending order, and its writes. It
  * starts from the cache, is brought up to date by the store, and only then goes back to the cache.
  */
-public final class Picture implements Client.Writer {
+public final class CacheSnapshot implements Client.Writer {
   private final AssemblyCache cache;
   private final int[] numbers;
   private final long[] masks;
@@ -31,7 +31,7 @@ public final class Picture implements Client.Writer {
   long fetchedBytes;
   private final int plans;
 
-  Picture(AssemblyCache cache, Footprint footprint, Ship ship) {
+  CacheSnapshot(AssemblyCache cache, Footprint footprint, Ship ship) {
     this(cache, ship, cache.get(distinctAssemblies(footprint)));
     for (int visit = 0; visit < footprint.visits(); visit++) {
       masks[indexOf(footprint.assembly(visit))] |= footprint.mask(visit);
@@ -39,7 +39,7 @@ public final class Picture implements Client.Writer {
   }
 
   /** Starts from these copies, in ascending order, of which no slots have been read yet. */
-  Picture(AssemblyCache cache, Ship ship, Assembly[] copies) {
+  CacheSnapshot(AssemblyCache cache, Ship ship, Assembly[] copies) {
     this.cache = cache;
     plans = ship.plans();
     graph = new Graph(ship);

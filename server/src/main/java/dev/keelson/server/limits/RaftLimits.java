@@ -1,0 +1,39 @@
+package dev.keelson.server.limits;
+
+/**
+ * The size and timeouts of the sequencer's Raft group. Every transaction waits for an election, so
+ * they are short. No answer depends on them.
+ */
+public final class RaftLimits {
+  /** Five survive two failures. More would only slow each commit and quorum read. */
+  public static final int MAX_VOTERS = 5;
+
+  /** How often an idle leader sends. Several in a row may be lost before an election. */
+  public static final long HEARTBEAT_MICROS = 50_000;
+
+  /**
+   * A voter that has not heard the leader for this long, and up to half as long again, stands for
+   * election. It outlasts a resent TCP segment.
+   */
+  public static final long ELECTION_TIMEOUT_MICROS = 300_000;
+
+  /**
+   * The base of the wait before a node stands again. It doubles with each failure, so slow disks
+   * can still elect a leader.
+   */
+  public static final long CAMPAIGN_MICROS = 100_000;
+
+  /**
+   * A leader that has not heard a majority for this long steps down, since another has probably
+   * been elected.
+   */
+  public static final long QUORUM_SILENCE_MICROS = 400_000;
+
+  /**
+   * A leader that has stepped down on purpose waits this long before it stands, so that another
+   * wins.
+   */
+  public static final long ABDICATION_MICROS = 2_000_000;
+
+  private RaftLimits() {}
+}
