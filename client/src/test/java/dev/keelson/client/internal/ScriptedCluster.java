@@ -303,6 +303,7 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
         nextPage += allocate.pages();
         yield new Reply.Allocated(nextPage - allocate.pages(), allocate.pages());
       }
+      case Request.Commit commit when !commit.bases().isEmpty() -> tooOld();
       case Request.Commit commit -> decide(from, commit);
       case Request.Resolve resolve ->
           outcomes.computeIfAbsent(resolve.id(), _ -> new Reply.Fenced());

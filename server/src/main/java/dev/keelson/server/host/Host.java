@@ -39,9 +39,6 @@ public interface Host {
    */
   long append(WalRecord record);
 
-  /** For the next few milliseconds, latency matters more than letting work gather. */
-  default void hurry() {}
-
   /** Bytes appended and not yet durable. */
   long logBacklogBytes();
 

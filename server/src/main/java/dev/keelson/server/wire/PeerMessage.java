@@ -144,10 +144,6 @@ public sealed interface PeerMessage {
       long identity, long round, long term, boolean counts, long commitIndex, List<Integer> voters)
       implements ToQuorumRead {}
 
-  /** Others are waiting for a commit that is about to pass through the receiver. */
-  @Tag(8)
-  record Hurry() implements PeerMessage {}
-
   /** For the sequencer's leader. */
   sealed interface ToSequencer extends PeerMessage {}
 

@@ -59,6 +59,7 @@ public final class Committer {
       UploadCredit credit,
       @Nullable Reservation reservation,
       Caller caller) {
+    Upload upload = Upload.shortened(session, tx, writes);
     Consumer<Reply> onReply =
         reply -> {
           if (reply instanceof Reply.Committed(long number)) {
@@ -82,11 +83,11 @@ public final class Committer {
               id,
               tx.snapshot(),
               reads,
-              writes,
+              upload.writes(),
               held,
               credentials.owner(),
               credentials.locks(),
-              List.of(),
+              upload.bases(),
               tx.message);
       Reply outcome = send(incarnation, commit, credit, onReply, caller);
       if (reservation != null && !(outcome instanceof Reply.Fenced)) {
@@ -111,6 +112,7 @@ public final class Committer {
             throw Caller.exceptionFor(refused);
         default -> {
           // Fenced, too old, or a conflict that names nothing: find out where the reads stand.
+          upload = Upload.whole(writes); // What was too old may be the base of a delta.
           caller.checkTime();
           if (!tx.catchUp()) {
             return Tx.CONFLICT;

@@ -1,6 +1,7 @@
 package dev.keelson.simulation.oracle;
 
 import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Delta;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
@@ -13,6 +14,7 @@ import dev.keelson.simulation.world.Violation;
 import dev.keelson.simulation.world.Workstation;
 import dev.keelson.simulation.world.World;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -76,8 +78,21 @@ public final class Oracle implements Tap {
               .filter(w -> w.kind() != Write.Kind.DELETE && Ids.page(w.id()) != Ids.ROOT_PAGE)
               .findFirst()
               .orElseThrow();
-      fates.sent(commit.id(), runs.get(Run.writerOf(tagged.value())), tick());
+      boolean isDelta = commit.bases().stream().anyMatch(base -> base.id() == tagged.id());
+      fates.sent(commit.id(), isDelta ? writerOfDelta(tagged) : runs.get(Run.writerOf(tagged.value())), tick());
     }
+  }
+
+  /** A delta changes nothing in the value that it was made for. */
+  private Run writerOfDelta(Write write) {
+    return runs.reversed().stream()
+        .filter(
+            run ->
+                run.writes.get(write.id()) instanceof byte[] value
+                    && value.length == Delta.lengthOf(write.value())
+                    && Arrays.equals(value, Delta.apply(value, write.value())))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Override
