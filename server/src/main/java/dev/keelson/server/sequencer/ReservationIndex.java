@@ -112,13 +112,20 @@ final class ReservationIndex {
     }
   }
 
+  /** Visits those that read an object which this one reads, and write nothing on its page. */
+  void forEachFellow(Reservation reader, Consumer<Reservation> visitor) {
+    reader.entries.forEach(entry -> forEachSharing(entry, entry.page.reading, visitor));
+  }
+
   /** Visits the leaders that read an object which this one reads. */
   void forEachLeader(Reservation reader, Consumer<Reservation> visitor) {
-    for (Entry entry : reader.entries) {
-      for (Entry other : entry.page.leading) {
-        if ((entry.shared & other.shared) != 0) {
-          visitor.accept(other.reservation);
-        }
+    reader.entries.forEach(entry -> forEachSharing(entry, entry.page.leading, visitor));
+  }
+
+  private static void forEachSharing(Entry entry, ArrayDeque<Entry> others, Consumer<Reservation> visitor) {
+    for (Entry other : others) {
+      if ((entry.shared & other.shared) != 0) {
+        visitor.accept(other.reservation);
       }
     }
   }

@@ -260,7 +260,7 @@ final class Reservations {
             other.timesPassed++;
           }
         });
-    long ownPlace = now + patienceMicros(reader.holdMicros);
+    long ownPlace = endOfLongReaders(reader, now) + patienceMicros(reader.holdMicros);
     reader.state = State.QUEUED;
     reader.placeMicros = ownPlace;
     index.forEachLeader(
@@ -275,6 +275,23 @@ final class Reservations {
       index.addLeader(reader);
     }
     unexamined.add(reader);
+  }
+
+  /**
+   * When the long readers that hold this one's objects should be done, or now. Writers that queue
+   * until then have waited for one group already.
+   */
+  private long endOfLongReaders(Reservation reader, long now) {
+    long[] end = {now};
+    index.forEachFellow(
+        reader,
+        other -> {
+          if (other.state == State.HELD && other.holdMicros > 2 * SHORT_HOLD_MICROS) {
+            long span = Math.min(other.holdMicros * 3 / 2, other.limitMicros);
+            end[0] = Math.max(end[0], other.grantedMicros + span);
+          }
+        });
+    return end[0];
   }
 
   /**

@@ -111,6 +111,19 @@ class ReservationsTest {
   }
 
   @Test
+  void writersThatQueuedBehindALongReaderWaitForNoLaterOne() {
+    reserve(1, ObjectSet.of(PLAN), ObjectSet.EMPTY, 500, 750);
+    write(2, PLAN);
+    commit(2, PLAN);
+    pass(400_000);
+    reserve(3, ObjectSet.of(PLAN), ObjectSet.EMPTY, 55, 80);
+    pass(200_000);
+    write(4, PLAN);
+    release(1);
+    assertThat(granted).containsExactly(1L, 2L, 4L);
+  }
+
+  @Test
   void aLongReaderDoesNotJoinShortOnesAheadOfWriters() {
     write(1, PLAN);
     read(2, PLAN);
