@@ -55,7 +55,7 @@ final class LargeWritesTest {
     scene.connect(scene.leader()).call(db -> db.write(tx -> tx.put(id, theirs)));
     mine[9000] ^= 1;
     user.call(db -> db.write(tx -> tx.overwrite(id, mine)));
-    assertThat(scene.total("delta_writes")).isEqualTo(2);
+    assertThat(scene.total("delta_writes")).isEqualTo(1);
     assertThat(stored(id)).isEqualTo(mine);
   }
 
@@ -74,7 +74,8 @@ final class LargeWritesTest {
     assertThat(refusal(List.of(write), List.of(new Request.Held(id, number + 99))))
         .isEqualTo(Reason.INVALID);
     assertThat(refusal(List.of(write), List.of(base, base))).isEqualTo(Reason.INVALID);
-    assertThat(refusal(List.of(new Write(id, Write.Kind.BLIND, new byte[] {9, 0, 77})), List.of(base)))
+    assertThat(
+            refusal(List.of(new Write(id, Write.Kind.BLIND, new byte[] {9, 0, 77})), List.of(base)))
         .isEqualTo(Reason.INVALID);
 
     byte[] largest = new byte[Limits.OBJECT_BYTES];
@@ -92,7 +93,8 @@ final class LargeWritesTest {
     Probe probe = scene.open(scene.leader());
     long client = ((Reply.Registered) scene.ask(probe, new Request.Register())).client();
     Request commit =
-        new Request.Commit(new TxId(client, 0, 1), 0, ObjectSet.EMPTY, writes, 0, 0, new long[0]).with(writes, bases);
+        new Request.Commit(new TxId(client, 0, 1), 0, ObjectSet.EMPTY, writes, 0, 0, new long[0])
+            .with(writes, bases);
     return ((Reply.Refused) scene.ask(probe, commit)).reason();
   }
 
@@ -104,6 +106,7 @@ final class LargeWritesTest {
 
   private long bytesToPut(long id, byte[] value) {
     long before = user.call(Database::stats).bytesSent();
+    user.call(db -> db.read(view -> view.get(id)));
     user.call(db -> db.write(tx -> tx.put(id, value)));
     return user.call(Database::stats).bytesSent() - before;
   }

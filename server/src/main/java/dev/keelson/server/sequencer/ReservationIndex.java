@@ -122,7 +122,8 @@ final class ReservationIndex {
     reader.entries.forEach(entry -> forEachSharing(entry, entry.page.leading, visitor));
   }
 
-  private static void forEachSharing(Entry entry, ArrayDeque<Entry> others, Consumer<Reservation> visitor) {
+  private static void forEachSharing(
+      Entry entry, ArrayDeque<Entry> others, Consumer<Reservation> visitor) {
     for (Entry other : others) {
       if ((entry.shared & other.shared) != 0) {
         visitor.accept(other.reservation);

@@ -79,7 +79,10 @@ public final class Oracle implements Tap {
               .findFirst()
               .orElseThrow();
       boolean isDelta = commit.bases().stream().anyMatch(base -> base.id() == tagged.id());
-      fates.sent(commit.id(), isDelta ? writerOfDelta(tagged) : runs.get(Run.writerOf(tagged.value())), tick());
+      fates.sent(
+          commit.id(),
+          isDelta ? writerOfDelta(tagged) : runs.get(Run.writerOf(tagged.value())),
+          tick());
     }
   }
 
