@@ -73,6 +73,8 @@ Found and fixed:
 
 - A record that was moved to another object and edited lost its unknown fields.
 - A read or a merge that met a damaged page before the scrub halted the node.
+- A full disk refused a deletion that also updated the parent. The client now says whether a commit shrinks the data, since only it knows the old sizes.
+- A new client took a rehearsed restore if no real node answered. A restored database now says so, and needs a majority of the given addresses.
 - `credentials revoke` took a misspelled name, and a node that left while no command waited kept its certificate.
 - The client's idle threads never ended, and `LauncherTest` had not followed the move of the rigs.
 - Three changed tests had lost a check: the voter column in `WebTest`, a rewrite that does not fit a full disk, and the bytes that `BenchTest` ships.
@@ -83,8 +85,6 @@ Left as they are:
   neighbours' heights. Refusing that would refuse every removal by a tool that rebuilds its list.
 - **A write that a body hands to another thread** commits once for each run: four times in 30 s when it changes what the body read. It looks like any other
   thread's write. An inherited thread-local would miss pools, and would refuse the unrelated work of a thread that a body happened to start.
-- **A full disk** refuses a deletion that also updates the parent.
-- **A new client takes a rehearsed restore** if no real node answers.
 - **A damaged index or log** still stops the node.
 - **A program that gives only the rehearsal's address** gets the rehearsal.
 

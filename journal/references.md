@@ -47,7 +47,7 @@ nodes that the client knew, after all have been tried. Two first guesses fell sh
 - A new client took the only database that opened a session, which is the rehearsal while the real nodes lack a quorum. It now asks those for their identity.
 
 Refusing a database that has fewer than a majority of a new client's addresses would close the last gap, in which no real node answers at all.
-It would also shut out every program with an outdated address list, so only clients with a cache file hold to that.
+It would also shut out every program with an outdated address list, so it holds only for clients with a cache file, and for databases that came from a restore.
 
 ## The target
 

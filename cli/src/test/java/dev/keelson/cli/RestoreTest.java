@@ -122,6 +122,9 @@ class RestoreTest {
     real.stop();
     assertThatThrownBy(() -> clients.getFirst().write(tx -> tx.create(VALUE)))
         .isInstanceOf(KeelsonException.class);
+    assertThatThrownBy(() -> connect(real.options().withTimeout(Duration.ofSeconds(8))))
+        .as("a new client, while no real node answers")
+        .isInstanceOf(UnavailableException.class);
     assertThat(observer.<Long>read(View::commitNumber)).isEqualTo(restored);
   }
 

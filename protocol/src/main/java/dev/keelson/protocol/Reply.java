@@ -16,9 +16,11 @@ public sealed interface Reply {
    * @param trusted whether the cache's place lies in this database's history. If not, the cache,
    *     open transactions, the incarnation and allocated pages are all void.
    * @param gateways every node's address
+   * @param restored whether the database came from a restore
    */
   @Tag(2)
-  record Welcome(long identity, boolean trusted, List<String> gateways) implements Reply {}
+  record Welcome(long identity, boolean trusted, List<String> gateways, boolean restored)
+      implements Reply {}
 
   /** The answer's changes are what was asked for. */
   sealed interface Moved extends Reply {

@@ -144,6 +144,7 @@ public sealed interface Request {
    * @param locks the client's locks that cover something read or written, which must still stand
    * @param bases in the order of the writes, those whose values are a {@link Delta} from the
    *     version named. If the gateway lacks one, it refuses the commit as too old.
+   * @param makesRoom whether it deletes objects and shrinks the data, so that a full disk takes it
    */
   @Tag(8)
   record Commit(
@@ -155,7 +156,8 @@ public sealed interface Request {
       long lockingClient,
       long[] locks,
       List<Held> bases,
-      String message)
+      String message,
+      boolean makesRoom)
       implements Request {
     public static final int MAX_DELTAS = 1024;
 
@@ -168,12 +170,21 @@ public sealed interface Request {
         long reservation,
         long lockingClient,
         long[] locks) {
-      this(id, snapshot, reads, writes, reservation, lockingClient, locks, List.of(), "");
+      this(id, snapshot, reads, writes, reservation, lockingClient, locks, List.of(), "", false);
     }
 
     public Commit with(List<Write> writes, List<Held> bases) {
       return new Commit(
-          id, snapshot, reads, writes, reservation, lockingClient, locks, bases, message);
+          id,
+          snapshot,
+          reads,
+          writes,
+          reservation,
+          lockingClient,
+          locks,
+          bases,
+          message,
+          makesRoom);
     }
   }
 

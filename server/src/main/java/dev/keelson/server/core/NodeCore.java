@@ -301,6 +301,9 @@ public final class NodeCore implements NodeLogic {
       waiting.add("is out of disk space, and refuses writes");
     }
     waiting.addAll(outliers.waiting());
+    if (shards.hasDamagedPages()) {
+      waiting.add("has damaged pages on its disk, and waits for another replica's copies");
+    }
     waiting.addAll(shards.waiting());
     return waiting;
   }

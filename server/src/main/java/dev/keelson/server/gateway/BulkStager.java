@@ -202,7 +202,8 @@ final class BulkStager {
     }
 
     private void sendPiece(Unsent next, List<Target> ready) {
-      PeerMessage message = new PeerMessage.Piece(feed.identity(), call, next.piece);
+      PeerMessage message =
+          new PeerMessage.Piece(feed.identity(), call, next.piece, next.part.makesRoom());
       for (Target target : ready) {
         if (target.unansweredBytes == 0) {
           target.progressMicros = context.now();

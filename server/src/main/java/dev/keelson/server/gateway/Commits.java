@@ -286,7 +286,7 @@ final class Commits {
     }
 
     private void stageInPieces() {
-      parts = stager.split(key, expiryMillis, request.writes(), feed.ledger());
+      parts = stager.split(key, expiryMillis, request.writes(), request.makesRoom(), feed.ledger());
       if (upload == null) {
         deadlineMicros = arrivedMicros + BULK_QUEUED_MICROS;
         upload = bulkStager.new Upload(key, parts, this::proceed);
@@ -297,7 +297,7 @@ final class Commits {
     }
 
     private void stage() {
-      parts = stager.split(key, expiryMillis, request.writes(), feed.ledger());
+      parts = stager.split(key, expiryMillis, request.writes(), request.makesRoom(), feed.ledger());
       if (!tryToStage()) {
         queued.add(this);
       }

@@ -429,7 +429,10 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
           boolean trusted =
               request.identity() == ledger.identity()
                   && ledger.descendsFrom(request.epoch(), request.number());
-          sessions.answer(session, call, new Reply.Welcome(ledger.identity(), trusted, gateways()));
+          sessions.answer(
+              session,
+              call,
+              new Reply.Welcome(ledger.identity(), trusted, gateways(), ledger.isRestored()));
         });
   }
 

@@ -48,6 +48,10 @@ final class Stager {
       return message.staged().shard();
     }
 
+    boolean makesRoom() {
+      return message.makesRoom();
+    }
+
     Staged staged() {
       return message.staged();
     }
@@ -178,12 +182,13 @@ final class Stager {
   }
 
   /** Cuts writes, which ascend by id, into one part for each shard. */
-  List<Part> split(long key, long expiryMillis, List<Write> writes, Ledger ledger) {
+  List<Part> split(
+      long key, long expiryMillis, List<Write> writes, boolean makesRoom, Ledger ledger) {
     List<Part> parts = new ArrayList<>(2);
     for (Staged staged : Staged.split(key, expiryMillis, writes)) {
       parts.add(
           new Part(
-              new PeerMessage.Stage(ledger.identity(), staged),
+              new PeerMessage.Stage(ledger.identity(), staged, makesRoom),
               ledger.topology().shards().get(staged.shard())));
     }
     return parts;
@@ -194,7 +199,7 @@ final class Stager {
     if (ledger.topology().nodes().size() <= ledger.topology().replication()) {
       return List.of();
     }
-    List<Part> parts = split(0, 0, writes, ledger);
+    List<Part> parts = split(0, 0, writes, false, ledger);
     parts.forEach(part -> Arrays.fill(part.statuses, Status.OK));
     return parts;
   }

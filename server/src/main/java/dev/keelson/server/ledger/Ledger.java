@@ -10,7 +10,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /**
  * What the sequencer has decided so far. Each node has one as of the entry that it last applied,
@@ -24,6 +23,9 @@ public final class Ledger {
    * to be a name, and leaves the image with the layout that the first release stored.
    */
   private static final String EVERYONE = "*".repeat(Limits.NAME_CHARS + 1);
+
+  /** In the same way, this says that the database came from a restore. */
+  private static final String RESTORED = "+".repeat(Limits.NAME_CHARS + 1);
 
   /** A leader's term, and the commit number that it started from. */
   public record Epoch(long epoch, long startNumber) {}
@@ -75,6 +77,7 @@ public final class Ledger {
   private Locks locks;
   private Claims claims;
   private boolean restoring;
+  private boolean restored;
   private Topology topology;
   private long timeMillis;
   private long commitNumber;
@@ -91,6 +94,7 @@ public final class Ledger {
     claims = new Claims(image.claims);
     revoked = new TreeSet<>(image.revoked);
     restoring = revoked.remove(EVERYONE);
+    restored = revoked.remove(RESTORED);
   }
 
   public Image image() {
@@ -103,8 +107,19 @@ public final class Ledger {
         List.copyOf(shards),
         clients.image(),
         locks.image(),
-        Stream.concat(revoked.stream(), restoring ? Stream.of(EVERYONE) : Stream.empty()).toList(),
+        revokedAndMarks(),
         claims.image());
+  }
+
+  private List<String> revokedAndMarks() {
+    List<String> names = new ArrayList<>(revoked);
+    if (restoring) {
+      names.add(EVERYONE);
+    }
+    if (restored) {
+      names.add(RESTORED);
+    }
+    return List.copyOf(names);
   }
 
   public long identity() {
@@ -169,6 +184,11 @@ public final class Ledger {
     return restoring;
   }
 
+  /** Whether this is a restored copy, whose original may still be the one in use. */
+  public boolean isRestored() {
+    return restored;
+  }
+
   /** Whether the page has been handed out, so that objects may live there. */
   public boolean isInUse(long page) {
     int shard = Ids.shardOfPage(page);
@@ -227,6 +247,7 @@ public final class Ledger {
       }
       case Command.Restoring(boolean begins) -> {
         restoring = begins;
+        restored |= begins;
         if (begins) {
           // A commit that is still on its way now comes from an unknown client, and is refused.
           clients = new Clients(List.of());

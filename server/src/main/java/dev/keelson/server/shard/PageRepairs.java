@@ -35,6 +35,7 @@ final class PageRepairs {
   private long nextId;
 
   private boolean asking;
+  private boolean unsaved;
   private long retryMicros = Long.MIN_VALUE;
 
   PageRepairs(
@@ -52,6 +53,15 @@ final class PageRepairs {
 
   int waiting() {
     return damaged.size();
+  }
+
+  /** Whether all is repaired, but only in memory. Merges of those pages wait for a checkpoint. */
+  boolean needsCheckpoint() {
+    return unsaved && damaged.isEmpty();
+  }
+
+  void onCut() {
+    unsaved = false;
   }
 
   void tick() {
@@ -106,6 +116,7 @@ final class PageRepairs {
     Set<Long> repaired = damaged.subSet(Ids.page(range.fromId()), Ids.page(nextId));
     context.count(Counter.PAGES_REPAIRED, repaired.size());
     if (!repaired.isEmpty()) {
+      unsaved = true;
       history.onRepaired();
     }
     repaired.clear();

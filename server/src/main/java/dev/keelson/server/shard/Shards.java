@@ -277,7 +277,10 @@ public final class Shards implements LedgerView.Listener {
 
   /** Whether something waits for a checkpoint. */
   public boolean needsCheckpoint() {
-    if (!leaving.isEmpty() || !abandoned.isEmpty() || backfill.needsCheckpoint()) {
+    if (!leaving.isEmpty()
+        || !abandoned.isEmpty()
+        || backfill.needsCheckpoint()
+        || repairs.needsCheckpoint()) {
       return true;
     } else if (history.unsavedBytes() > 0
         && context.now() - cutMicros > FULL_DISK_CHECKPOINT_MICROS
@@ -304,6 +307,7 @@ public final class Shards implements LedgerView.Listener {
   /** Ends the current generation for a checkpoint. */
   public Cut cut() {
     cutMicros = context.now();
+    repairs.onCut();
     List<ReplicaImage> images = replicas.values().stream().map(Replica::image).toList();
     List<Runnable> afterwards = replicas.values().stream().map(Replica::afterCheckpoint).toList();
     Map<Integer, Long> applied =
@@ -369,6 +373,10 @@ public final class Shards implements LedgerView.Listener {
         .toList();
   }
 
+  public boolean hasDamagedPages() {
+    return repairs.waiting() > 0;
+  }
+
   public List<NodeStatus.Measure> gauges() {
     return List.of(
         new NodeStatus.Measure("staged_bytes", staging.bytes()),
@@ -432,7 +440,7 @@ public final class Shards implements LedgerView.Listener {
   }
 
   private void stage(int from, PeerMessage.Stage stage) {
-    Status status = admit(stage.identity(), stage.staged());
+    Status status = admit(stage.identity(), stage.staged(), stage.makesRoom());
     if (status == Status.OK) {
       staging.write(stage.staged());
     }
@@ -442,7 +450,7 @@ public final class Shards implements LedgerView.Listener {
   private void stage(int from, PeerMessage.Piece message) {
     StagePiece piece = message.piece();
     Staged staged = piece.staged();
-    Status status = admit(message.identity(), staged);
+    Status status = admit(message.identity(), staged, message.makesRoom());
     if (status == Status.OK && !(credits.isLeased(staged.key()) && staging.write(piece))) {
       status = Status.NOT_READY;
     }
@@ -453,10 +461,10 @@ public final class Shards implements LedgerView.Listener {
     context.whenDurable(() -> context.send(from, result));
   }
 
-  private Status admit(long identity, Staged staged) {
+  private Status admit(long identity, Staged staged, boolean makesRoom) {
     if (!hosts(staged.shard()) || identity != feed.identity()) {
       return Status.NOT_READY;
-    } else if (context.host().diskIsFull() && !onlyDeletes(staged)) {
+    } else if (context.host().diskIsFull() && !makesRoom && !onlyDeletes(staged)) {
       return Status.DISK_FULL;
     }
     return isBusy() ? Status.BUSY : Status.OK;
@@ -475,9 +483,7 @@ public final class Shards implements LedgerView.Listener {
     }
   }
 
-  /**
-   * Such writes pass on a full disk, so that users can make room. Roots may go with their objects.
-   */
+  /** Such writes pass on a full disk, whatever the rest of their commit does. */
   private static boolean onlyDeletes(Staged staged) {
     return staged.writes().stream()
         .allMatch(

@@ -209,7 +209,7 @@ final class Cluster extends ScriptedNetwork<NodeCore> {
 
   Status stage(int node, long identity) {
     Staged staged = new Staged(-1, 0, Long.MAX_VALUE, List.of(put(a, "never decided")));
-    deliver(STRANGER, node, new Stage(identity, staged));
+    deliver(STRANGER, node, new Stage(identity, staged, false));
     return sent(StageResult.class, node, STRANGER).getLast().status();
   }
 

@@ -16,6 +16,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,13 +31,15 @@ class MakingRoomTest {
   @Test
   void deletingIsAllowedOnAFullDiskAndMakesRoomForNewWrites() throws IOException {
     NodeConfig config = NodeConfig.of(1, freeAddress(), folder).withDiskLimitBytes(32 << 20);
-    Node.found(config, List.of(new Topology.Node(1, config.advertise(), "", false)), 1, 1);
+    Node.found(config, List.of(new Topology.Node(1, config.advertise(), "", false)), 4, 1);
     ClientOptions options = ClientOptions.of(config.advertise()).withCacheBytes(0);
     try (Node _ = Node.start(config, Tuning.forHeap(64 << 20));
         Database db = Database.connect(options);
         Database impatient = Database.connect(options.withTimeout(Duration.ofSeconds(4)))) {
       long first = db.update(tx -> tx.create(VALUE));
       db.write(tx -> tx.setRoot("first", first));
+      long parent = db.update(tx -> tx.createApart(new byte[20_000]));
+      long largeParent = db.update(tx -> tx.createApart(new byte[500_000]));
       List<Long> ids = new ArrayList<>();
       assertThatThrownBy(
               () -> {
@@ -47,10 +50,25 @@ class MakingRoomTest {
           .isInstanceOf(OverloadedException.class)
           .hasMessageContaining("out of disk space");
 
+      assertThatThrownBy(
+              () ->
+                  impatient.write(
+                      tx -> {
+                        tx.delete(first);
+                        tx.put(parent, new byte[1 << 20]);
+                      }))
+          .isInstanceOf(OverloadedException.class);
+
       db.write(
           tx -> {
+            tx.put(parent, Arrays.copyOf(tx.get(parent), 19_000));
+            tx.create(new byte[100]);
             tx.removeRoot("first");
             tx.delete(first);
+          });
+      db.write(
+          tx -> {
+            tx.put(largeParent, Arrays.copyOf(tx.get(largeParent), 499_000));
             for (int i = 0; i < ids.size(); i += 2) {
               tx.delete(ids.get(i));
             }

@@ -434,7 +434,8 @@ public final class Session {
             from.address,
             welcome.identity(),
             welcome.gateways(),
-            changes.through());
+            changes.through(),
+            welcome.restored());
     if (objection != null) {
       drop(from, objection, false);
       return;

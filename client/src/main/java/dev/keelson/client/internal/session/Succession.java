@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Before its first session a client knows only the addresses that it was given. It takes the
  * database of its cache file, or one that lists or answers at a majority of those addresses. With
- * no cache file and no majority, it takes the only database that answers.
+ * no cache file and no majority, it takes the only database that answers, since its list may be
+ * outdated; but not a restored one, which may be a rehearsal while the real nodes are out of reach.
  */
 final class Succession {
   private final Set<String> given;
@@ -43,7 +44,12 @@ final class Succession {
    * @param listed the members of the database that has answered
    */
   @Nullable String objection(
-      long own, String address, long identity, List<String> listed, long commitNumber) {
+      long own,
+      String address,
+      long identity,
+      List<String> listed,
+      long commitNumber,
+      boolean restored) {
     if (identity == own) {
       return null;
     }
@@ -53,7 +59,7 @@ final class Succession {
     tried.add(address);
     answers.put(address, identity);
     return members.isEmpty()
-        ? objectionAtStart(own, identity, listed)
+        ? objectionAtStart(own, identity, listed, restored && couldBeRehearsal(address, listed))
         : objectionToMoving(identity, commitNumber);
   }
 
@@ -80,12 +86,24 @@ final class Succession {
     tried.clear();
   }
 
-  private @Nullable String objectionAtStart(long own, long identity, List<String> listed) {
+  /** If the nodes go by other names here, their number is all that can be compared. */
+  private boolean couldBeRehearsal(String address, List<String> listed) {
+    return listed.contains(address) || listed.size() < given.size();
+  }
+
+  private @Nullable String objectionAtStart(
+      long own, long identity, List<String> listed, boolean suspect) {
     boolean unrivalled =
         own == 0
             && tried.containsAll(given)
             && answers.values().stream().allMatch(one -> one == identity);
-    return isMajority(listed, given) || isMajority(answeredBy(identity), given) || unrivalled
+    if (isMajority(listed, given) || isMajority(answeredBy(identity), given)) {
+      return null;
+    } else if (unrivalled && suspect) {
+      return "it holds a restored database, which has no nodes at most of the given addresses."
+          + " To use it, give its own addresses";
+    }
+    return unrivalled
         ? null
         : "it holds another database than %s. Give the addresses of one cluster's nodes"
             .formatted(own == 0 ? "the other addresses do" : "the cache file does");

@@ -88,7 +88,8 @@ public final class Committer {
               credentials.owner(),
               credentials.locks(),
               upload.bases(),
-              tx.message);
+              tx.message,
+              tx.writes.makesRoom());
       Reply outcome = send(incarnation, commit, credit, onReply, caller);
       if (reservation != null && !(outcome instanceof Reply.Fenced)) {
         reservation.onCommitAnswered();

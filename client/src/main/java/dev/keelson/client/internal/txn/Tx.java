@@ -17,6 +17,7 @@ import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -43,6 +44,10 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
 
   private final Transactions shared;
   private final PageMasks overwritten = new PageMasks();
+
+  /** Of the large values that were read, which the cache may drop before they are replaced. */
+  private final Map<Long, Integer> largeLengths = new HashMap<>();
+
   private final Start start;
   private boolean refreshed;
   private long refreshedNanos;
@@ -75,6 +80,9 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     Write write = writes.get(id);
     if (write == null || (need == Need.VERSION && !created.contains(id))) {
       super.locate(id, need);
+      if (at.length > Limits.SMALL_OBJECT_BYTES) {
+        largeLengths.put(id, at.length);
+      }
       return;
     }
     checkOpen();
@@ -116,7 +124,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   public void put(long id, byte[] value) {
     try (var guard = viewLock.acquire()) {
       readExisting(id);
-      writes.put(id, Write.Kind.PUT, value);
+      replace(id, Write.Kind.PUT, value);
     }
   }
 
@@ -130,7 +138,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
       if (earlier == null) {
         remember(id);
       }
-      writes.put(id, earlier == null ? Write.Kind.BLIND : earlier.kind(), value);
+      replace(id, earlier == null ? Write.Kind.BLIND : earlier.kind(), value);
       overwritten.add(id);
     }
   }
@@ -139,7 +147,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   public void delete(long id) {
     try (var guard = viewLock.acquire()) {
       readExisting(id);
-      writes.put(id, Write.Kind.DELETE, NO_VALUE);
+      replace(id, Write.Kind.DELETE, NO_VALUE);
     }
   }
 
@@ -387,6 +395,18 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     throw new NoSuchObjectException("Object " + id + " was deleted or never existed");
   }
 
+  /** Writes the object that the cursor points at. A value that was not fetched is a large one. */
+  private void replace(long id, Write.Kind kind, byte[] value) {
+    boolean first = writes.get(id) == null;
+    writes.put(id, kind, value);
+    if (first) {
+      writes.replaces(
+          at.length == Cursor.WITHHELD
+              ? largeLengths.getOrDefault(id, Limits.SMALL_OBJECT_BYTES)
+              : at.length);
+    }
+  }
+
   private long add(long id, byte[] value) {
     writes.put(id, Write.Kind.PUT, value);
     created.add(id);
@@ -400,6 +420,9 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
       Map<String, Long> after = new TreeMap<>(before);
       change.accept(after);
       if (!after.equals(before)) {
+        if (writes.get(id) == null) {
+          writes.replaces(Roots.encode(before).length);
+        }
         writes.put(id, Write.Kind.PUT, Roots.encode(after));
       }
     }

@@ -17,6 +17,9 @@ final class WriteSet {
   private final PageMasks ids = new PageMasks();
   private long bytes;
 
+  /** What the written objects held before. */
+  private long replacedBytes;
+
   static void checkSize(byte[] value) {
     if (value.length > Limits.OBJECT_BYTES) {
       throw new LimitExceededException(
@@ -50,6 +53,17 @@ final class WriteSet {
     byId.put(id, new Write(id, kind, value.clone()));
     ids.add(id);
     bytes = total;
+  }
+
+  /** Notes that the first write to an object replaces a stored value of about this length. */
+  void replaces(int length) {
+    replacedBytes += length;
+  }
+
+  /** Whether it deletes something, and the data does not grow. */
+  boolean makesRoom() {
+    return bytes <= replacedBytes
+        && byId.values().stream().anyMatch(write -> write.kind() == Write.Kind.DELETE);
   }
 
   List<Write> inOrder() {

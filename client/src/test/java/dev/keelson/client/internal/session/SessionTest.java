@@ -104,7 +104,7 @@ class SessionTest {
   void aReferralIsFollowedOnlyOnceNoCallWouldBeLost() {
     session = new Session(new ManualPlatform(), ClientOptions.of("a:1", "b:1"), cache);
     submit(Request.Sync.PLAIN);
-    answer(Request.Open.class, new Reply.Welcome(IDENTITY, true, List.of("a:1", "b:1")));
+    answer(Request.Open.class, new Reply.Welcome(IDENTITY, true, List.of("a:1", "b:1"), false));
     links.getLast().listener.onAnswer(new Answer(0, changes(5), new Reply.Redirect("b:1")));
     assertThat(session.isOpen()).isTrue();
     answer(Request.Sync.class, new Reply.Synced(List.of()));
@@ -127,7 +127,7 @@ class SessionTest {
   }
 
   private void welcome(long identity, boolean trusted) {
-    answer(Request.Open.class, new Reply.Welcome(identity, trusted, NODES));
+    answer(Request.Open.class, new Reply.Welcome(identity, trusted, NODES, false));
   }
 
   private void answer(Class<? extends Request> kind, Reply reply) {

@@ -202,7 +202,7 @@ final class ObjectStore implements Closeable {
     damagedPages.add(damage.page());
     if (lastDamagedPage.getAndSet(damage.page()) != damage.page()) {
       damagedBlocks.incrementAndGet();
-      LOG.warn("Page {} will be fetched from a peer: {}", damage.page(), damage.getMessage());
+      LOG.warn("Page {} is damaged in {}, and will be fetched from a peer", damage.page(), folder);
     }
   }
 
