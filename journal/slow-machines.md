@@ -35,7 +35,7 @@ The election timeout stayed at 300 to 450 ms. Workstations notice a dead gateway
 | 12 servers | A node with a tenth of its CPU cost waits of 4 s, although it was named in 0.9 s | It sent a few workstations away at each tick, and had a tenth of the ticks | They go by the clock |
 | 12 servers | Gateways dropped 22,772 sessions in the run, and four nodes were convicted just after all restarted | By reading: cold gateways took the slow start for being cut off | For its first 10 s a gateway leaves that to the workstations, and a busy node under 30 s old needs 5 s of evidence |
 
-On that overloaded machine, 40 s of `peak-a` on five nodes and 40 s of saturated `peak-b` on three had no verdict and no election, with a second's read p99 of up to 294 ms.
+On that overloaded machine, after the change, loading a ship drew no verdict of `loss` and one of `cpu`, for 3 s. Before it, 40 s of `peak-a` on five nodes and 40 s of saturated `peak-b` on three had no verdict and no election, with a second's read p99 of up to 294 ms.
 
 ## What is left
 
