@@ -1,0 +1,39 @@
+package dev.keelson.server.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class BatchingTest {
+  private final Batching batching = new Batching();
+  private long now = 1_000_000;
+
+  @Test
+  void threadThatWasIdleTakesALoneCommitWithoutWaiting() {
+    for (int step = 0; step < 16; step++) {
+      assertThat(batching.batches().dueMicros()).isLessThanOrEqualTo(now);
+      batching.batches().begin(now);
+    }
+  }
+
+  @Test
+  void busyThreadLetsWorkGatherForLongerTheMoreItHas() {
+    assertThat(steadyInterval(batching.batches(), 20)).isEqualTo(400);
+    assertThat(steadyInterval(batching.batches(), 500)).isEqualTo(550);
+  }
+
+  @Test
+  void logIsWrittenLessOftenAndItsIntervalGrowsFurther() {
+    assertThat(steadyInterval(batching.syncs(), 20)).isEqualTo(1200);
+    assertThat(steadyInterval(batching.syncs(), 500)).isEqualTo(3000);
+  }
+
+  private long steadyInterval(Batching.Pace pace, long workMicros) {
+    for (int batch = 0; batch < 500; batch++) {
+      now = Math.max(now, pace.dueMicros());
+      pace.begin(now);
+      batching.onWorked(workMicros);
+    }
+    return pace.dueMicros() - now;
+  }
+}
