@@ -2,7 +2,9 @@ package dev.keelson.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.support.ManualHost;
@@ -49,6 +51,25 @@ class ReadCreditsTest {
   }
 
   @Test
+  void aStreamOfModestReadsDoesNotStarveFills() {
+    List<Session> fills = fill(30);
+    finish(200);
+    started.clear();
+    for (int number = 100; number < 190; number++) {
+      offer(TestSessions.unheard(number), 1, MB);
+    }
+    finish(80);
+    assertThat(started.stream().filter(fills::contains)).hasSizeBetween(20, 40);
+  }
+
+  @Test
+  void checksAndSingleObjectsNeedLessCreditThanWholePages() {
+    assertThat(isBulk(new PageQuery(7, Ids.ALL_SLOTS, 0, true))).isTrue();
+    assertThat(isBulk(new PageQuery(7, Ids.ALL_SLOTS, 5, true))).isFalse();
+    assertThat(isBulk(new PageQuery(7, 1, 0, true))).isFalse();
+  }
+
+  @Test
   void readsOfADeadShardLeaveTheWindow() {
     offer(filler, 1, 12 * MB);
     offer(worker, 1, MB);
@@ -71,9 +92,19 @@ class ReadCreditsTest {
   }
 
   @Test
-  void aSessionWithTooManyReadsWaitingIsRefused() {
+  void aSessionWithTooManyReadsWaitingIsRefusedOnlyItsBulkReads() {
     offer(filler, 300, MB);
     assertThat(replies).isNotEmpty().allMatch(Reply.Refused.class::isInstance);
+    started.clear();
+    offer(filler, 1, 64 << 10);
+    assertThat(started).containsExactly(filler);
+
+    while (!running.isEmpty()) {
+      finish(1);
+    }
+    replies.clear();
+    offer(filler, 200, MB);
+    assertThat(replies).isEmpty();
   }
 
   @Test
@@ -94,6 +125,10 @@ class ReadCreditsTest {
     assertThat(credits.holdsUpOthersThan(worker)).isTrue();
     finish(1500);
     assertThat(credits.holdsUpOthersThan(worker)).isFalse();
+  }
+
+  private static boolean isBulk(PageQuery ofSixteen) {
+    return Limits.isBulk(ReadCredits.likelyBytes(Collections.nCopies(16, ofSixteen)));
   }
 
   private List<Session> fill(int sessions) {

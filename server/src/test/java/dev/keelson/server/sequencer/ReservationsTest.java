@@ -41,6 +41,21 @@ class ReservationsTest {
   }
 
   @Test
+  void quickReadersDoNotFallBetweenEveryTwoQueuedWriters() {
+    write(1, PLAN);
+    for (long reader = 2; reader <= 6; reader += 2) {
+      pass(1_000);
+      reserve(reader, ObjectSet.of(PLAN), ObjectSet.EMPTY, 1, NO_LIMIT);
+      pass(1_500);
+      write(reader + 1, PLAN);
+    }
+    commit(1, PLAN);
+    assertThat(granted).containsExactly(1L, 2L, 4L, 6L, 3L);
+    List.of(2L, 4L, 6L, 3L, 5L).forEach(this::release);
+    assertThat(granted).endsWith(3L, 5L, 7L);
+  }
+
+  @Test
   void aWriterRunsBesideReadersAndItsCommitWaitsForThem() {
     read(1, PLAN);
     read(2, PLAN);
@@ -224,6 +239,12 @@ class ReservationsTest {
               request,
               ok -> {
                 assertThat(ok).isTrue();
+                request
+                    .exclusive()
+                    .forEach(
+                        object ->
+                            assertThat(holding.values())
+                                .noneMatch(other -> other.exclusive().contains(object)));
                 running.add(request.reservation());
                 holding.put(request.reservation(), request);
               });

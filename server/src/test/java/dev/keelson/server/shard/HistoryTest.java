@@ -105,6 +105,35 @@ class HistoryTest {
   }
 
   @Test
+  void aPictureInUseOutlastsItsCollectionAndIsThenReleased() {
+    writeGenerations(1);
+    Stored under = stored;
+    writeGenerations(2, 7);
+    History.Picture inUse = history.at(0, 7);
+    disk.budget = new HistoryStore.Budget(ROOMY, ROOMY, 0, -1);
+    writeGenerations(5);
+    assertThat(history.at(0, 7)).isNull();
+    assertThat(inUse.page(Ids.page(ID)).readOne(ID, 7).number()).isEqualTo(7);
+    assertThat(under.released).isFalse();
+    inUse.close();
+    assertThat(under.released).isTrue();
+  }
+
+  @Test
+  void pinsHoldNoMoreMemoryThanTheHistoryMayHave() {
+    long allowed = context.tuning().historyBytes();
+    for (long written = 0; written < 2 * allowed; written += 8 << 20) {
+      history.add(ID, ++number, false, new byte[8 << 20]);
+      checkpoint();
+      retention.collect(LongStream.rangeClosed(1, number).boxed().toList());
+      assertThat(history.memoryBytes()).isLessThanOrEqualTo(allowed);
+    }
+    for (long pin = 1; pin <= number; pin++) {
+      assertThat(history.at(0, pin).page(Ids.page(ID)).readOne(ID, pin).number()).isEqualTo(pin);
+    }
+  }
+
+  @Test
   void onAFullDiskAPinGivesWayOnlyIfThatMakesRoom() {
     writeGenerations(3, 7);
     host.full = true;
