@@ -13,10 +13,12 @@ import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Write;
 import dev.keelson.simulation.Scene.User;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A changed large object is uploaded as a delta, and stored whole. */
@@ -87,6 +89,30 @@ final class LargeWritesTest {
                 Arrays.stream(ids).mapToObj(one -> new Request.Held(one, number)).toList()))
         .isEqualTo(Reason.LIMIT);
     assertThat(stored(id)).isEqualTo(value);
+  }
+
+  @Test
+  void deltasCannotGrowPastTheRoomForWrites() {
+    long id = create(randomBytes(20_000));
+    long other = create(randomBytes(20_001));
+    long number = user.call(db -> db.read(view -> view.version(id)));
+    byte[] largest = new byte[Limits.OBJECT_BYTES];
+    byte[] changed = largest.clone();
+    changed[0] = 1;
+    byte[] huge = Objects.requireNonNull(Delta.between(largest, changed));
+    List<Write> writes =
+        Stream.of(
+                new Write(id, Write.Kind.BLIND, huge),
+                new Write(other, Write.Kind.BLIND, new byte[1]))
+            .sorted(Comparator.comparingLong(Write::id))
+            .toList();
+    // Such a commit does not wait for its base, so an ordinary delta brings that in first.
+    byte[] small = Objects.requireNonNull(Delta.between(randomBytes(20_000), randomBytes(20_000)));
+    Request.Held base = new Request.Held(id, number);
+    assertThat(refusal(List.of(new Write(id, Write.Kind.PUT, small)), List.of(base)))
+        .isEqualTo(Reason.INVALID);
+    assertThat(scene.total("delta_writes")).isEqualTo(1);
+    assertThat(refusal(writes, List.of(base))).isEqualTo(Reason.TOO_OLD);
   }
 
   private Reason refusal(List<Write> writes, List<Request.Held> bases) {

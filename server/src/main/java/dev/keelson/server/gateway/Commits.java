@@ -105,6 +105,11 @@ final class Commits {
     this.route = route;
   }
 
+  /** The size of the values of the commits in flight. It takes a pass over them. */
+  long bytesInFlight() {
+    return inFlight.values().stream().mapToLong(one -> one.bytes).sum();
+  }
+
   int inFlight() {
     return inFlight.size();
   }

@@ -14,6 +14,7 @@ import dev.keelson.server.support.Counter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +26,13 @@ final class DeltaWrites {
   private final AgentContext context;
   private final LedgerView feed;
   private final Values values;
+  private final LongSupplier bytesInFlight;
 
   /** The whole size of the commits that wait for their bases to be read from the shards. */
   private long waitingBytes;
 
-  DeltaWrites(AgentContext context, LedgerView feed, Values values) {
+  DeltaWrites(AgentContext context, LedgerView feed, Values values, LongSupplier bytesInFlight) {
+    this.bytesInFlight = bytesInFlight;
     this.context = context;
     this.feed = feed;
     this.values = values;
@@ -45,7 +48,7 @@ final class DeltaWrites {
   }
 
   private static Refused sendWhole() {
-    return new Refused(Reason.TOO_OLD, "The version that a delta starts from is not at hand");
+    return new Refused(Reason.TOO_OLD, "The gateway lacks a delta's base, or room to apply it");
   }
 
   private static Refused invalid() {
@@ -129,6 +132,11 @@ final class DeltaWrites {
     }
 
     private void finish() {
+      // A call is charged for its own size only, so what it grows to needs a bound here.
+      if (bytesInFlight.getAsLong() + bytes > context.tuning().stagedBytes()) {
+        otherwise.accept(sendWhole());
+        return;
+      }
       List<Write> writes = new ArrayList<>(commit.writes());
       for (int i = 0; i < positions.length; i++) {
         Write write = writes.get(positions[i]);
