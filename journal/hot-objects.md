@@ -62,9 +62,12 @@ Later runs had a machine with twice as many runnable threads as cores. They coun
 |---|---|---|---|
 | `peak-b`, 100 workstations, `--hot-rate 90` | 0.33, 0.025 | 89 | 28, 47 |
 | `drift --update-share 1`, 60 workstations | 0.47, 0.042 | 52 | 120, 34 |
+| `peak-b`, 60 workstations, `--plans 8 --hot-rate 100` | -, **0.081** | 99 | -, 36 |
+| `storm`, 200 workstations | -, 0 | 50 | -, 19 |
 | `peak-b`, 40 workstations, a plan of 64 KB | -, 0.028 | 50 | -, 134 |
 | `peak-b`, 30 workstations, a plan of 1 MB | -, 0.013 | **32** | -, 4,751 |
 
+With eight plans only 7 reservations ran out, so most losses were probably to a plan that the client had not predicted.
 A large plan is uploaded as a delta, but is still staged and synced whole, and that is in its writers' chain.
 
 ## On separate machines
