@@ -97,6 +97,17 @@ class HistoryCommandsTest {
       Database restored = target.connect();
       assertThat(everything(restored)).isEqualTo(everything(database));
       assertThat(restored.<Map<String, Long>>read(view -> view.roots())).containsOnlyKeys("new");
+
+      // The commits that loaded it show states that never were.
+      target.stopNode(1);
+      target.startNode(1);
+      long last = restored.history().newest();
+      assertThat(restored.history().oldest()).isEqualTo(last);
+      assertThat(restored.history().commitAt(Instant.now())).isEqualTo(last);
+      assertThat(keelson("log", at(target)).succeeds()).isEmpty();
+      keelson("get", ids[1], "--at", last, at(target)).succeeds();
+      keelson("get", ids[1], "--at", last - 1, at(target)).failsWith("no longer reaches");
+      keelson("undo", last, at(target)).failsWith("no longer reaches");
     }
   }
 

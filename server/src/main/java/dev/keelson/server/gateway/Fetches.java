@@ -81,6 +81,8 @@ final class Fetches {
             .allMatch(query -> Ids.isValidPage(query.page()) && query.since() >= 0)) {
       sessions.refuse(
           session, call, Reason.INVALID, "The fetch names a page or a commit that cannot exist");
+    } else if (request.snapshot() < feed.ledger().restoredAt()) {
+      sessions.answer(session, call, LogReads.BEFORE_RESTORE);
     } else if (request.guess() && credits.holdsUpOthersThan(session)) {
       sessions.answer(session, call, NO_ROOM_FOR_GUESS);
     } else {
@@ -93,6 +95,8 @@ final class Fetches {
     if (!isKnown(request.snapshot()) || (request.fromId() != 0 && !Ids.isValid(request.fromId()))) {
       sessions.refuse(
           session, call, Reason.INVALID, "The scan names an object or a commit that cannot exist");
+    } else if (request.snapshot() < feed.ledger().restoredAt()) {
+      sessions.answer(session, call, LogReads.BEFORE_RESTORE);
     } else if (!feed.ledger().topology().hasShard(shard)) {
       sessions.answer(session, call, new Reply.Scanned(List.of(), 0));
     } else {

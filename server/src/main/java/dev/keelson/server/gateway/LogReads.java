@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway;
 
+import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
@@ -11,10 +12,13 @@ import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.Consumer;
 
 /** Answers questions about the log of commits, from any node that has that part of it. */
 final class LogReads {
+  static final Reply BEFORE_RESTORE =
+      new Reply.Refused(Reason.TOO_OLD, "That commit was part of a restore");
+
   /** Each answer may hold a megabyte. */
   private static final int MAX_IN_FLIGHT = 32;
 
@@ -31,7 +35,12 @@ final class LogReads {
 
   void serve(Session session, long call, Request.OfLog request) {
     long newest = feed.ledger().commitNumber();
+    long restoredAt = feed.ledger().restoredAt();
     switch (request) {
+      case Request.Log log when log.after() >= 0 && log.after() < restoredAt ->
+          sessions.answer(session, call, BEFORE_RESTORE);
+      case Request.Earliest earliest when earliest.atMost() < restoredAt ->
+          sessions.answer(session, call, BEFORE_RESTORE);
       case Request.Log(long after, int most) when after >= 0 && most > 0 -> {
         if (after >= newest) {
           sessions.answer(session, call, new Reply.Scanned(List.of(), 0));
@@ -42,19 +51,22 @@ final class LogReads {
               session,
               call,
               new PeerMessage.CommitsAfter(after, count),
-              result -> new Reply.Scanned(result.versions(), 0));
+              result -> sessions.answer(session, call, new Reply.Scanned(result.versions(), 0)));
         }
       }
       case Request.Earliest(long through, long atMost) when through >= 0 && through <= newest ->
-          read(session, call, new PeerMessage.Earliest(through, atMost), LogReads::earliest);
+          read(
+              session,
+              call,
+              new PeerMessage.Earliest(through, atMost),
+              result -> answerEarliest(session, call, Stretch.in(result)));
       default ->
           sessions.refuse(
               session, call, Reason.INVALID, "The call names a commit that cannot exist");
     }
   }
 
-  private void read(
-      Session session, long call, PeerMessage.Past query, Function<ReadResult, Reply> reply) {
+  private void read(Session session, long call, PeerMessage.Past query, Consumer<ReadResult> then) {
     if (inFlight >= MAX_IN_FLIGHT) {
       sessions.refuse(
           session, call, Reason.OVERLOADED, "Too many reads of the history are waiting");
@@ -66,22 +78,34 @@ final class LogReads {
         query,
         result -> {
           inFlight--;
-          sessions.answer(
-              session,
-              call,
-              switch (result.status()) {
-                case OK -> reply.apply(result);
-                case TOO_OLD -> new Reply.Refused(Reason.TOO_OLD, "That commit is no longer kept");
-                case OUT_OF_REACH ->
-                    new Reply.Refused(Reason.OUT_OF_REACH, "No node that has that commit answered");
-                default ->
-                    new Reply.Refused(Reason.UNAVAILABLE, "No node answered for the history");
-              });
+          switch (result.status()) {
+            case OK -> then.accept(result);
+            case TOO_OLD ->
+                sessions.refuse(session, call, Reason.TOO_OLD, "That commit is no longer kept");
+            case OUT_OF_REACH ->
+                sessions.refuse(
+                    session, call, Reason.OUT_OF_REACH, "No node that has that commit answered");
+            default ->
+                sessions.refuse(
+                    session, call, Reason.UNAVAILABLE, "No node answered for the history");
+          }
         });
   }
 
-  private static Reply earliest(ReadResult result) {
-    Stretch stretch = Stretch.in(result);
-    return new Reply.Earliest(stretch.from(), stretch.openedMillis());
+  /** After a restore the history begins with its last commit, and at that commit's time. */
+  private void answerEarliest(Session session, long call, Stretch kept) {
+    long restoredAt = feed.ledger().restoredAt();
+    if (kept.from() >= restoredAt) {
+      sessions.answer(session, call, new Reply.Earliest(kept.from(), kept.openedMillis()));
+      return;
+    }
+    read(
+        session,
+        call,
+        new PeerMessage.CommitsAfter(restoredAt - 1, 1),
+        result -> {
+          long millis = CommitRecord.CODEC.decode(result.versions().getFirst().bytes()).millis();
+          sessions.answer(session, call, new Reply.Earliest(restoredAt, millis));
+        });
   }
 }

@@ -41,7 +41,8 @@ public final class FeedCodec {
               clients,
               locks,
               revoked,
-              Claims.Image.NONE),
+              Claims.Image.NONE,
+              0),
           unsettled);
     }
   }

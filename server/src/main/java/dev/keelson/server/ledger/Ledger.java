@@ -51,7 +51,8 @@ public final class Ledger {
       List<Clients.Image> clients,
       List<Locks.Image> locks,
       List<String> revoked,
-      Claims.Image claims) {
+      Claims.Image claims,
+      long restoredAt) {
 
     /** A database in which nothing has happened yet. */
     public static Image founded(long identity, Topology topology) {
@@ -65,7 +66,8 @@ public final class Ledger {
           List.of(),
           List.of(),
           List.of(),
-          Claims.Image.NONE);
+          Claims.Image.NONE,
+          0);
     }
   }
 
@@ -77,6 +79,7 @@ public final class Ledger {
   private Locks locks;
   private Claims claims;
   private boolean restoring;
+  private long restoredAt;
   private boolean restored;
   private Topology topology;
   private long timeMillis;
@@ -94,6 +97,7 @@ public final class Ledger {
     claims = new Claims(image.claims);
     revoked = new TreeSet<>(image.revoked);
     restoring = revoked.remove(EVERYONE);
+    restoredAt = image.restoredAt;
     restored = revoked.remove(RESTORED);
   }
 
@@ -108,7 +112,8 @@ public final class Ledger {
         clients.image(),
         locks.image(),
         revokedAndMarks(),
-        claims.image());
+        claims.image(),
+        restoredAt);
   }
 
   private List<String> revokedAndMarks() {
@@ -132,6 +137,11 @@ public final class Ledger {
 
   public long commitNumber() {
     return commitNumber;
+  }
+
+  /** The last commit of a restore, or 0. Earlier ones show it half loaded, and are not history. */
+  public long restoredAt() {
+    return restoredAt;
   }
 
   public List<Epoch> epochs() {
@@ -246,6 +256,7 @@ public final class Ledger {
         }
       }
       case Command.Restoring(boolean begins) -> {
+        restoredAt = restoring && !begins ? commitNumber : restoredAt;
         restoring = begins;
         restored |= begins;
         if (begins) {
