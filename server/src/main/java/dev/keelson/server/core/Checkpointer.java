@@ -25,7 +25,10 @@ final class Checkpointer {
   private long lastMicros;
   private long lastLoggedBytes;
 
-  /** A shard's replicas fill up together. Each goes a little early, so that they take turns. */
+  /**
+   * Staggers checkpoints. A shard's replicas fill up together, and would otherwise all write at
+   * once.
+   */
   private double share;
 
   Checkpointer(Context context, Raft raft, Shards shards) {

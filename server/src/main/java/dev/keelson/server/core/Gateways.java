@@ -106,7 +106,10 @@ final class Gateways implements LedgerView.Listener {
     publish(new ToGateway.Restored(feed.ledger().image()));
   }
 
-  /** A result may be for a gateway that an earlier run of the node had, and this one has not. */
+  /**
+   * A result may be for a gateway that an earlier incarnation of the node had, and this one has
+   * not.
+   */
   void onResult(int from, PeerMessage.Result result) {
     int index = AgentContext.callerOf(result) - 1;
     if (index < links.size()) {

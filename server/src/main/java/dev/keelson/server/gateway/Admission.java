@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * excess waits for a {@link Pass}, if possible before its body runs, and keeps it through its
  * retries.
  *
- * <p>The limit falls while syncs take much longer than they do unloaded, which means that this node
- * or the sequencer lacks CPU. A slow disk does not lower it. A pass lapses soon, so commits that
- * wait for a turn or for a dead shard keep nobody out.
+ * <p>The limit falls while read indexes take much longer than they do unloaded, which means that
+ * this node or the sequencer lacks CPU. A slow disk does not lower it. A pass lapses soon, so
+ * commits that wait for a reservation or for a dead shard keep nobody out.
  */
 final class Admission {
   private static final int MOST = 2048;
@@ -114,7 +114,7 @@ final class Admission {
     return null;
   }
 
-  /** Learns how long it took to reach the present. */
+  /** Records the latency of a read index, which the limit adapts to. */
   void onSynced(long micros) {
     syncMicros.add(micros);
   }

@@ -15,11 +15,15 @@ import java.util.List;
  * neighbours' values are at hand, and its writes share their messages with the others'. Without
  * this every gateway talks to every node, and the larger the cluster, the less a message carries.
  *
- * <p>No node is referred more than an even share, so a shard that everyone writes draws no crowd.
- * The exception is that the leader, for whose turns every commit waits, sends all its writers away.
+ * <p>No node is referred more than an even share, so a shard that everyone writes does not attract
+ * every session. The exception is that the leader, whose core every commit waits for, sends all its
+ * writers away.
  */
 final class Affinity {
-  /** A commit to the shard adds one, and any other costs three, so it needs most of them. */
+  /**
+   * The score at which a session is redirected. A commit to its home shard adds one, and any other
+   * subtracts {@link #AGAINST}.
+   */
   private static final int CONVINCING = 8;
 
   private static final int AGAINST = 3;
@@ -80,7 +84,7 @@ final class Affinity {
                     .forEach(session -> referTo(node, session)));
   }
 
-  /** With fewer nodes, the others would gain more work than the leader's turns are worth. */
+  /** Whether the leader sends its writers away. In a small cluster that would overload the rest. */
   static boolean sparesLeader(Topology topology) {
     return topology.nodes().size() >= NODES_TO_SPARE_LEADER;
   }

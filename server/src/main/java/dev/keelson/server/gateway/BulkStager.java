@@ -30,7 +30,7 @@ final class BulkStager {
 
   private record Unsent(Part part, StagePiece piece, long weight) {}
 
-  /** One commit's dealings with one node. */
+  /** The state of one commit's upload to one node. */
   private static final class Target {
     final int node;
     long creditBytes;
@@ -70,7 +70,7 @@ final class BulkStager {
     }
   }
 
-  /** One commit's way to its replicas. It must be closed when the commit ends. */
+  /** One commit's upload to its replicas. It must be closed when the commit ends. */
   final class Upload {
     private final long key;
     private final long call = context.openCall(this::onResult);

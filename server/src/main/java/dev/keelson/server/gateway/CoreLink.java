@@ -48,7 +48,7 @@ final class CoreLink {
     awaitingPresent.add(lastTicket, task);
   }
 
-  /** Asks the core something that it answers alone. */
+  /** Sends a request that the core answers without asking another node. */
   void ask(LongFunction<ToCore> question, Consumer<Reply> then) {
     long call =
         context.openCall(
@@ -74,7 +74,7 @@ final class CoreLink {
     awaitingPresent.runThrough(answeredTicket);
   }
 
-  /** Asks for the present, once for all who have begun to wait in this step. */
+  /** Sends one read index request for all who have begun to wait in this step. */
   void flush() {
     if (lastTicket > sentTicket) {
       sentTicket = lastTicket;

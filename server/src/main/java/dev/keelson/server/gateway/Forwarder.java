@@ -37,7 +37,7 @@ final class Forwarder {
     forwarded.sendIfDue();
   }
 
-  /** Sends something that may be lost at no more cost than a wait. */
+  /** Sends a message once, without retries. Losing it only costs time. */
   void hint(PeerMessage.ToSequencer message) {
     if (core.leader() != 0) {
       context.send(core.leader(), message);
@@ -87,7 +87,10 @@ final class Forwarder {
       }
     }
 
-    /** A new leader would give such a reservation a whole new lease. */
+    /**
+     * Whether this asks for a reservation for a silent client. If it were resent, a new leader
+     * would give it a whole new lease.
+     */
     private boolean reservesForSilentClient() {
       return message.request() instanceof Request.Reserve
           && context.now() - session.heardMicros > SILENT_MICROS;

@@ -6,7 +6,7 @@ import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.wire.PeerMessage;
 import java.util.function.LongSupplier;
 
-/** All that a gateway has of the world, besides its clients: a clock, and the core's mailbox. */
+/** A gateway's context: its clock, and the core's mailbox, through which it reaches every node. */
 public final class GatewayContext extends AgentContext {
   final Mailbox<ToCore> core;
   private final LongSupplier clock;

@@ -53,14 +53,17 @@ final class Heartbeats {
     session.link.send(new Answer(call, null, Reply.DONE));
   }
 
-  /** A lock's first heartbeat may be held up like any other. */
+  /**
+   * Notes a lock request's client, so that its lease is renewed even if its first heartbeat is
+   * late.
+   */
   void onForwarded(Session session, Request.Sequenced request) {
     if (request instanceof Request.Lock lock) {
       session.lockingClient = lock.client();
     }
   }
 
-  /** Part of a large call has come. The heartbeats are behind it, so it stands in for them. */
+  /** Counts part of a large call as a heartbeat, since the real ones are queued behind it. */
   void onProgress(Session session) {
     if (context.now() - session.renewedMicros >= RENEW_MICROS) {
       renewLeases(session);

@@ -74,7 +74,7 @@ final class ReadCredits {
     return bytes;
   }
 
-  /** Whether the shards are so busy that other sessions' reads wait. */
+  /** Whether another session's read is waiting for credit. */
   boolean holdsUpOthersThan(Session session) {
     int own = session.readCredit == null ? 0 : session.readCredit.waiting;
     return windowBytes >= WINDOW_BYTES && waiting > own;

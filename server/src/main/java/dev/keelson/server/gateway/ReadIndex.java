@@ -7,7 +7,10 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.function.LongConsumer;
 
-/** Brings the gateway to the present for its sessions, and sends them away when it cannot. */
+/**
+ * Serves the sessions' read index requests, and closes the sessions when it cannot reach a
+ * majority.
+ */
 final class ReadIndex {
   private static final long PROBE_MICROS = 100_000;
 
@@ -49,7 +52,7 @@ final class ReadIndex {
     this.startingUntilMicros = context.now() + STARTING_MICROS;
   }
 
-  /** A gateway that cannot see the present takes on no more waiting than it has. */
+  /** Runs the task after a read index. While those are stalled, new calls are refused instead. */
   void whenPresent(Session session, Runnable task) {
     if (isStalled(context.now()) && (session.open || session.callsInFlight == 1)) {
       context.count(Counter.SESSIONS_DROPPED);

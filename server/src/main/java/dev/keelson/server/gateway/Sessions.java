@@ -1,5 +1,7 @@
 package dev.keelson.server.gateway;
 
+import static dev.keelson.server.support.AgentContext.check;
+
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
@@ -272,6 +274,7 @@ final class Sessions {
   private void clearPending(Session session) {
     pendingChanges -= session.pending == null ? 0 : session.pending.size();
     pendingBytes -= session.pendingBytes;
+    check(pendingChanges >= 0 && pendingBytes >= 0, "pending changes are subtracted once");
     session.pendingBytes = 0;
     session.pending = null;
   }

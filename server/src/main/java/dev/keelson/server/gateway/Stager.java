@@ -131,7 +131,7 @@ final class Stager {
       }
     }
 
-    /** The node may come back without its disk, so what it has acknowledged is void. */
+    /** Forgets the node's acknowledgement, since it may come back without its disk. */
     void onLinkDown(int node) {
       int place = placement.replicas().indexOf(node);
       if (place >= 0) {

@@ -15,7 +15,10 @@ public sealed interface ToCore {
   /** Answered {@link PeerMessage.CommitResult}. */
   record AskStatus(long call) implements ToCore {}
 
-  /** An operator's word for this node's disk. Answered {@link PeerMessage.CommitResult}. */
+  /**
+   * An operator's assurance that this node's disk is up to date. Answered {@link
+   * PeerMessage.CommitResult}.
+   */
   record Vouch(long call) implements ToCore {}
 
   /**

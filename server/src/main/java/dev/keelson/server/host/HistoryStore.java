@@ -23,7 +23,7 @@ public interface HistoryStore {
    */
   record Budget(long keepMillis, long shareBytes, long pictureBytes, long spareBytes) {}
 
-  /** What an earlier run left. The logic deletes or releases what it has no use for. */
+  /** What an earlier incarnation left. The logic deletes or releases what it has no use for. */
   record Found(Set<Long> files, Map<Long, StoredObjects> pictures) {}
 
   /** Takes a file's bytes, in order. */

@@ -103,7 +103,7 @@ public final class Clients {
     }
   }
 
-  /** Records a commit number, or 0 for a fence. */
+  /** Records a transaction's outcome: its commit number, or 0 if it was fenced. */
   void settle(TxId id, long number) {
     Client client = Objects.requireNonNull(byRecentUse.getAndMoveToLast(id.client()));
     if (id.lane() >= client.sequences.length) {

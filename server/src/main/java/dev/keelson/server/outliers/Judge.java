@@ -52,7 +52,7 @@ final class Judge {
 
   private final int node;
   private final long startMicros;
-  private @Nullable Outlier verdict;
+  private @Nullable Outlier diagnosis;
   private boolean hasSymptom;
   private long onsetMicros;
   private long symptomMicros;
@@ -68,13 +68,13 @@ final class Judge {
     this.node = node;
   }
 
-  @Nullable Outlier verdict() {
-    return verdict;
+  @Nullable Outlier diagnosis() {
+    return diagnosis;
   }
 
-  /** Whether the symptom is still there, rather than the verdict waiting to be cleared. */
+  /** Whether the symptom is still there, rather than the diagnosis waiting to be cleared. */
   boolean isAcute(long now) {
-    return verdict != null && now < symptomMicros + ACUTE_MICROS;
+    return diagnosis != null && now < symptomMicros + ACUTE_MICROS;
   }
 
   /** A leader, perhaps this node, has found itself slow. */
@@ -89,22 +89,22 @@ final class Judge {
     Outlier symptom = peers.isEmpty() ? null : symptom(own, peers);
     if (symptom == null) {
       hasSymptom = false;
-      if (verdict != null && now > symptomMicros + (CLEARING_MICROS << relapses)) {
-        clearedOf = verdict.reason();
+      if (diagnosis != null && now > symptomMicros + (CLEARING_MICROS << relapses)) {
+        clearedOf = diagnosis.reason();
         clearedMicros = now;
-        verdict = null;
+        diagnosis = null;
       }
       return;
     }
     onsetMicros = hasSymptom ? onsetMicros : now;
     hasSymptom = true;
     symptomMicros = now;
-    if (verdict != null) {
-      verdict = symptom;
+    if (diagnosis != null) {
+      diagnosis = symptom;
     } else if (now - onsetMicros >= evidenceMicros(symptom.reason(), own, leading)) {
       boolean relapsed = symptom.reason() == clearedOf && now < clearedMicros + RELAPSE_MICROS;
       relapses = relapsed ? Math.min(relapses + 1, MAX_RELAPSES) : 0;
-      verdict = symptom;
+      diagnosis = symptom;
     }
   }
 

@@ -92,7 +92,7 @@ public final class Outliers {
       case Pulse pulse -> prober.onPulse(from, pulse);
       case SelfReport report when leads() -> {
         reported.remove(from);
-        report.verdict().forEach(this::note);
+        report.diagnosis().forEach(this::note);
       }
       case Avoid avoid when from == raft.leader() -> {
         reported.clear();
@@ -106,7 +106,7 @@ public final class Outliers {
   public void tick() {
     if (prober.tick() instanceof Vitals vitals) {
       judge.review(vitals, prober.ofPeers(), leads(), context.now());
-      setOwn(stopping ? new Outlier(context.node(), Reason.STOPPING, 0, 0) : judge.verdict());
+      setOwn(stopping ? new Outlier(context.node(), Reason.STOPPING, 0, 0) : judge.diagnosis());
     }
     List<Integer> silent = raft.silentNodes();
     if (own != null || !silent.isEmpty() || !reported.isEmpty() || !current.isEmpty()) {
@@ -146,18 +146,18 @@ public final class Outliers {
         : List.of("has waited " + micros / 1_000_000 + " s for its disk to finish an fsync");
   }
 
-  private void setOwn(@Nullable Outlier verdict) {
-    if (verdict != null && own == null) {
+  private void setOwn(@Nullable Outlier diagnosis) {
+    if (diagnosis != null && own == null) {
       context.count(Counter.TIMES_SLOW, stopping ? 0 : 1);
-      LOG.info("Node {} {}", context.node(), verdict.describe());
-    } else if (verdict == null && own != null) {
+      LOG.info("Node {} {}", context.node(), diagnosis.describe());
+    } else if (diagnosis == null && own != null) {
       LOG.info("Node {} is as quick as its peers again", context.node());
     }
-    if ((verdict != null || own != null) && follows()) {
-      List<Outlier> said = verdict == null ? List.of() : List.of(verdict);
+    if ((diagnosis != null || own != null) && follows()) {
+      List<Outlier> said = diagnosis == null ? List.of() : List.of(diagnosis);
       context.send(raft.leader(), new SelfReport(feed.identity(), said));
     }
-    own = verdict;
+    own = diagnosis;
   }
 
   private void update(List<Integer> silent) {

@@ -8,7 +8,7 @@ import dev.keelson.server.wire.PeerMessage.Append;
 import dev.keelson.server.wire.SnapshotAssembler;
 import java.util.List;
 
-/** A node's time under one leader: takes its entries, and works out what to acknowledge. */
+/** A follower's state for one leader: takes its entries, and works out what to acknowledge. */
 final class Follower {
   static final String DIVERGED =
       "This node has applied commits that the rest of the cluster has lost, so the voters' disks were rolled back. Keep a copy of its data folder, then empty the folder and start the node again.";

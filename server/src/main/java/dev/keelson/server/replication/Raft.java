@@ -235,7 +235,7 @@ public final class Raft {
     return leading == null ? List.of() : leading.silentNodes();
   }
 
-  /** Takes an operator's word that this disk is the one last written. Refused for an empty one. */
+  /** Accepts an operator's assurance that this disk is up to date. Refused for an empty disk. */
   public boolean vouch() {
     rejoining &= machine.identity() == 0;
     return !rejoining;
@@ -496,7 +496,10 @@ public final class Raft {
         });
   }
 
-  /** A node that an uncommitted change removes may still have the only log that can win. */
+  /**
+   * Whether this node may stand for election. One that an uncommitted change removes still may,
+   * since its log may be the only one that can win.
+   */
   private boolean mayCampaign() {
     return log.voters().contains(context.node())
         || log.votersAt(commitIndex).contains(context.node());

@@ -162,7 +162,7 @@ final class RaftLog {
     durableTerm = term;
   }
 
-  /** Puts in place of an entry that has just been applied what is worth keeping of it. */
+  /** Replaces an entry that has just been applied by the part of it that must be kept. */
   void keepOfApplied(long index, LogEntry kept) {
     check(index == shedIndex + 1, "entries are applied in order");
     Slot old = slot(index);

@@ -25,8 +25,8 @@ final class Balancer {
     this.context = context;
   }
 
-  void onLoadReport(int from, PeerMessage.LoadReport crowd) {
-    sessions.put(from, crowd.sessions());
+  void onLoadReport(int from, PeerMessage.LoadReport load) {
+    sessions.put(from, load.sessions());
   }
 
   void tick() {

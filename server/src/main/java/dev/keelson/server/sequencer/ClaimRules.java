@@ -29,14 +29,14 @@ final class ClaimRules {
   private ClaimRules() {}
 
   /** Carries out a call at the end of the log, in an entry that is open. */
-  static Reply carryOut(SpeculativeState tip, String caller, ClaimCall call) {
-    Ledger ledger = tip.ledger();
+  static Reply carryOut(SpeculativeState speculative, String caller, ClaimCall call) {
+    Ledger ledger = speculative.ledger();
     Claims claims = ledger.claims();
     return switch (call) {
-      case ClaimCall.Change change -> change(tip, caller, change);
+      case ClaimCall.Change change -> change(speculative, caller, change);
       case ClaimCall.Break(long number) -> {
         if (claims.numbered(number) instanceof Claim claim && claim.stands()) {
-          tip.log(new Command.BreakClaim(number, caller));
+          speculative.log(new Command.BreakClaim(number, caller));
         }
         yield listing(ledger, Stream.ofNullable(claims.numbered(number)), ObjectSet.EMPTY);
       }
@@ -88,27 +88,28 @@ final class ClaimRules {
     return null;
   }
 
-  private static Reply change(SpeculativeState tip, String caller, ClaimCall.Change change) {
-    Ledger ledger = tip.ledger();
+  private static Reply change(
+      SpeculativeState speculative, String caller, ClaimCall.Change change) {
+    Ledger ledger = speculative.ledger();
     if (Validator.checkOwner(ledger, change.id().client(), caller) instanceof Refused refusal) {
       return refusal;
     } else if (ledger.clients().outcome(change.id()) != null) {
       return new Reply.Fenced();
     }
     // The id is spent even by a refusal, or a delayed copy could succeed after all.
-    tip.log(new Command.Fence(change.id()));
+    speculative.log(new Command.Fence(change.id()));
     Claim old = ledger.claims().named(caller, change.name());
     if (change instanceof ClaimCall.Take take) {
-      return take(tip, caller, take, old);
+      return take(speculative, caller, take, old);
     } else if (old != null) {
-      tip.log(new Command.ReleaseClaim(old.number()));
+      speculative.log(new Command.ReleaseClaim(old.number()));
     }
     return Reply.DONE;
   }
 
   private static Reply take(
-      SpeculativeState tip, String caller, ClaimCall.Take take, @Nullable Claim old) {
-    Ledger ledger = tip.ledger();
+      SpeculativeState speculative, String caller, ClaimCall.Take take, @Nullable Claim old) {
+    Ledger ledger = speculative.ledger();
     // A broken claim's number is not used again, so a delayed break cannot hit the new one.
     long number = old != null && old.stands() ? old.number() : ledger.claims().nextNumber();
     Claim claim =
@@ -126,7 +127,7 @@ final class ClaimRules {
     if (refusal != null) {
       return refusal;
     }
-    tip.log(new Command.TakeClaim(claim));
+    speculative.log(new Command.TakeClaim(claim));
     return listing(ledger, Stream.of(claim), ObjectSet.EMPTY);
   }
 

@@ -42,18 +42,18 @@ final class LoggedWrites {
   private final Context context;
   private final Raft raft;
   private final Feed feed;
-  private final SpeculativeState tip;
+  private final SpeculativeState speculative;
   private final Int2LongOpenHashMap busyUntil = new Int2LongOpenHashMap();
   private final List<Unacknowledged> unacknowledged = new ArrayList<>();
 
   /** When the kept writes so far are paid for. Up to a second's worth may be owed. */
   private long paidMicros = Long.MIN_VALUE;
 
-  LoggedWrites(Context context, Raft raft, Feed feed, SpeculativeState tip) {
+  LoggedWrites(Context context, Raft raft, Feed feed, SpeculativeState speculative) {
     this.context = context;
     this.raft = raft;
     this.feed = feed;
-    this.tip = tip;
+    this.speculative = speculative;
     busyUntil.defaultReturnValue(Long.MIN_VALUE);
   }
 
@@ -73,7 +73,7 @@ final class LoggedWrites {
         }
       }
     }
-    return raft.backlog() + tip.unproposedBytes() < MAX_BACKLOG_BYTES
+    return raft.backlog() + speculative.unproposedBytes() < MAX_BACKLOG_BYTES
         && (areOnVoters(shards)
             || (paidMicros < now + 1_000_000 && holdsOfMajorities(shards, raft::isInStep)));
   }
@@ -83,13 +83,13 @@ final class LoggedWrites {
     boolean kept = false;
     if (!request.unstaged().isEmpty()) {
       kept = !areOnVoters(Decision.shardsOf(request.commit()));
-      tip.log(new Command.Writes(request.unstaged(), kept));
+      speculative.log(new Command.Writes(request.unstaged(), kept));
     }
-    tip.log(request.commit());
+    speculative.log(request.commit());
     if (!request.message().isEmpty()) {
-      tip.log(new Command.Message(request.commit().stageKey(), request.message()));
+      speculative.log(new Command.Message(request.commit().stageKey(), request.message()));
     }
-    Reply.Committed committed = new Reply.Committed(tip.ledger().commitNumber());
+    Reply.Committed committed = new Reply.Committed(speculative.ledger().commitNumber());
     if (kept) {
       long bytesPerSecond = context.tuning().retainedLogBytes() / SECONDS_OF_KEPT_WRITES + 1;
       paidMicros =
@@ -97,17 +97,17 @@ final class LoggedWrites {
               + Staged.weightOf(request.unstaged()) * 1_000_000 / bytesPerSecond;
       answer(from, request.call(), committed);
     } else {
-      tip.answer(from, request.call(), committed);
+      speculative.answer(from, request.call(), committed);
     }
   }
 
   /** Answers with any reply, which may be that some commit, of any term, has been made. */
   void answer(int to, long call, Reply reply) {
     if (!(reply instanceof Reply.Committed(long number))) {
-      tip.answer(to, call, reply);
+      speculative.answer(to, call, reply);
       return;
     }
-    tip.whenCommitted(
+    speculative.whenCommitted(
         index -> {
           Decision decision = feed.unsettled(number);
           unacknowledged.add(
@@ -154,6 +154,6 @@ final class LoggedWrites {
   }
 
   private Topology.Placement placement(int shard) {
-    return tip.ledger().topology().shards().get(shard);
+    return speculative.ledger().topology().shards().get(shard);
   }
 }

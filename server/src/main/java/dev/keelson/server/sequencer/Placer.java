@@ -36,18 +36,18 @@ final class Placer {
 
   private final Context context;
   private final Raft raft;
-  private final SpeculativeState tip;
+  private final SpeculativeState speculative;
   private final Ledger ledger;
   private final Map<Integer, Heard> heard = new HashMap<>();
   private final Period period = new Period(250_000);
   private final PageNumbers pageNumbers;
   private int nextShard;
 
-  Placer(Context context, Raft raft, SpeculativeState tip) {
+  Placer(Context context, Raft raft, SpeculativeState speculative) {
     this.context = context;
     this.raft = raft;
-    this.tip = tip;
-    this.ledger = tip.ledger();
+    this.speculative = speculative;
+    this.ledger = speculative.ledger();
     this.pageNumbers = new PageNumbers(context::randomId);
   }
 
@@ -66,7 +66,7 @@ final class Placer {
       return new Refused(Reason.UNAVAILABLE, "No shard has pages left until another is opened");
     }
     long first = pageNumbers.allocate(shard, ledger.shard(shard).nextPage());
-    tip.log(new Command.Allocate(shard, first + request.pages()));
+    speculative.log(new Command.Allocate(shard, first + request.pages()));
     return new Reply.Allocated(Ids.pageOf(shard, first), request.pages());
   }
 
@@ -114,7 +114,7 @@ final class Placer {
       topology = topology.with(topology.shards().size(), placement);
     }
     rearrange(topology);
-    tip.log(
+    speculative.log(
         new Command.Allocate(
             request.shard(),
             pageNumbers.provision(ledger.shard(request.shard()).nextPage(), request.nextPage())));
@@ -156,7 +156,7 @@ final class Placer {
       changed |= floors[shard] != notes.floor() || bytes[shard] != notes.bytes();
     }
     if (changed) {
-      tip.log(new Command.Settle(floors, bytes));
+      speculative.log(new Command.Settle(floors, bytes));
     }
   }
 
@@ -238,7 +238,7 @@ final class Placer {
         rearrange(ledger.topology().without(node.id()));
         heard.remove(node.id());
         if (context.host().usesTls()) {
-          tip.log(new Command.Revoke("node-" + node.id()));
+          speculative.log(new Command.Revoke("node-" + node.id()));
         }
       }
     }
@@ -336,7 +336,7 @@ final class Placer {
 
   private void rearrange(Topology topology) {
     if (!topology.equals(ledger.topology())) {
-      tip.log(new Command.Rearrange(topology));
+      speculative.log(new Command.Rearrange(topology));
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.keelson.server.sequencer;
 
+import static dev.keelson.server.support.AgentContext.check;
+
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
@@ -32,7 +34,7 @@ public final class Sequencer {
   private final Context context;
   private final Raft raft;
   private final Feed feed;
-  private final SpeculativeState tip;
+  private final SpeculativeState speculative;
   private final Reservations reservations;
   private final Placer placer;
   private final LoggedWrites loggedWrites;
@@ -45,11 +47,11 @@ public final class Sequencer {
     this.context = context;
     this.raft = raft;
     this.feed = feed;
-    this.tip = new SpeculativeState(context, raft, feed.ledger());
+    this.speculative = new SpeculativeState(context, raft, feed.ledger());
     this.reservations = new Reservations(context);
-    this.loggedWrites = new LoggedWrites(context, raft, feed, tip);
+    this.loggedWrites = new LoggedWrites(context, raft, feed, speculative);
     this.balancer = new Balancer(context);
-    this.placer = new Placer(context, raft, tip);
+    this.placer = new Placer(context, raft, speculative);
   }
 
   /**
@@ -83,7 +85,7 @@ public final class Sequencer {
       case PeerMessage.Renew renew -> renew(renew);
       case PeerMessage.Release release ->
           reservations.release(release.name(), release.reservation());
-      case PeerMessage.LoadReport crowd -> balancer.onLoadReport(from, crowd);
+      case PeerMessage.LoadReport load -> balancer.onLoadReport(from, load);
       case PeerMessage.Report report -> {
         placer.onReport(from, report);
         loggedWrites.onReport(from, report);
@@ -96,8 +98,11 @@ public final class Sequencer {
   }
 
   public void step() {
+    check(
+        speculative.ledger().commitNumber() >= feed.ledger().commitNumber(),
+        "the speculative state has every applied commit (I2)");
     reservations.step();
-    tip.step();
+    speculative.step();
     loggedWrites.step();
   }
 
@@ -107,7 +112,7 @@ public final class Sequencer {
       reservations.sweep();
     }
     if (!heardLockHolders.isEmpty() && renewing.isDue(now)) {
-      tip.log(new Command.Renew(heardLockHolders.toLongArray()));
+      speculative.log(new Command.Renew(heardLockHolders.toLongArray()));
       heardLockHolders.clear();
     }
     placer.tick();
@@ -116,9 +121,11 @@ public final class Sequencer {
 
   /** A commit that has had to wait for reservations is validated again, and does not wait twice. */
   private void decide(int from, Decide request, boolean hasWaited) {
-    tip.open();
+    speculative.open();
     Reply objection =
-        raft.backlog() > MAX_BACKLOG_BYTES ? busy() : Validator.objection(request, tip, feed);
+        raft.backlog() > MAX_BACKLOG_BYTES
+            ? busy()
+            : Validator.objection(request, speculative, feed);
     if (objection == null) {
       if (hasWaited || admit(from, request)) {
         loggedWrites.commit(from, request);
@@ -127,7 +134,8 @@ public final class Sequencer {
     }
     reservations.release(request.name(), request.reservation());
     if (objection instanceof Reply.Conflict) {
-      tip.answerAbout(List.of(request.reads(), request.blind()), from, request.call(), objection);
+      speculative.answerAbout(
+          List.of(request.reads(), request.blind()), from, request.call(), objection);
     } else {
       loggedWrites.answer(from, request.call(), objection);
     }
@@ -143,7 +151,7 @@ public final class Sequencer {
           if (granted) {
             decide(from, request, true);
           } else {
-            tip.answer(from, request.call(), busy());
+            speculative.answer(from, request.call(), busy());
           }
         });
   }
@@ -152,7 +160,7 @@ public final class Sequencer {
   private @Nullable Reply carryOut(int from, Forward forward) {
     String name = forward.principal().name();
     if (!(forward.request() instanceof Request.Reserve)) {
-      tip.open();
+      speculative.open();
     }
     return switch (forward.request()) {
       case Request.Reserve reserve -> {
@@ -161,7 +169,7 @@ public final class Sequencer {
             from,
             reserve,
             granted ->
-                tip.answerAbout(
+                speculative.answerAbout(
                     List.of(reserve.shared(), reserve.exclusive()),
                     from,
                     forward.call(),
@@ -170,7 +178,7 @@ public final class Sequencer {
       }
       case Request.Register _ -> {
         long client = context.randomId();
-        tip.log(new Command.Register(client, name));
+        speculative.log(new Command.Register(client, name));
         yield new Reply.Registered(client);
       }
       case Request.Allocate allocate -> placer.allocate(allocate);
@@ -178,12 +186,12 @@ public final class Sequencer {
       case Request.Lock lock -> lock(name, lock);
       case Request.Unlock unlock -> unlock(name, unlock);
       case Request.CheckLock(long client, long lock) ->
-          tip.ledger().locks().stands(client, lock)
+          speculative.ledger().locks().stands(client, lock)
               ? Reply.DONE
               : new Refused(Reason.LOCK_LOST, "That lock has ended");
-      case Request.Claims claims -> ClaimRules.carryOut(tip, name, claims.call());
+      case Request.Claims claims -> ClaimRules.carryOut(speculative, name, claims.call());
       case Request.Inspect inspect ->
-          tip.ledger().locks().holderAgainst(0, inspect.id()) instanceof String holder
+          speculative.ledger().locks().holderAgainst(0, inspect.id()) instanceof String holder
               ? new Reply.Holder(holder)
               : Reply.DONE;
       case Admin.AddNode add -> placer.addNode(add);
@@ -191,43 +199,43 @@ public final class Sequencer {
       case Admin.Provision provision -> placer.provision(provision);
       case Admin.BeginRestore begin -> beginRestore(begin.commitNumber());
       case Admin.EndRestore _ -> {
-        tip.log(new Command.Restoring(false));
+        speculative.log(new Command.Restoring(false));
         yield Reply.DONE;
       }
       case Admin.Revoke revoke -> {
-        tip.log(new Command.Revoke(revoke.name()));
+        speculative.log(new Command.Revoke(revoke.name()));
         yield Reply.DONE;
       }
     };
   }
 
   private Reply beginRestore(long commitNumber) {
-    if (!tip.ledger().isRestoring()) {
-      if (tip.ledger().commitNumber() != commitNumber) {
+    if (!speculative.ledger().isRestoring()) {
+      if (speculative.ledger().commitNumber() != commitNumber) {
         return new Refused(
             Reason.INVALID, "This cluster is not empty: a client has just committed");
       }
-      tip.log(new Command.Restoring(true));
+      speculative.log(new Command.Restoring(true));
     }
     return Reply.DONE;
   }
 
   private Reply resolve(Principal principal, TxId id) {
-    Refused refusal = Validator.checkOwner(tip.ledger(), id.client(), principal.name());
+    Refused refusal = Validator.checkOwner(speculative.ledger(), id.client(), principal.name());
     if (refusal != null
         && refusal.reason() == Reason.DENIED
         && !principal.may(Principal.Role.ADMIN)) {
       return refusal;
     }
-    if (tip.ledger().clients().outcome(id) instanceof Reply outcome) {
+    if (speculative.ledger().clients().outcome(id) instanceof Reply outcome) {
       return outcome;
     }
-    tip.log(new Command.Fence(id));
+    speculative.log(new Command.Fence(id));
     return new Reply.Fenced();
   }
 
   private Reply lock(String name, Request.Lock request) {
-    Ledger ledger = tip.ledger();
+    Ledger ledger = speculative.ledger();
     if (Validator.checkOwner(ledger, request.client(), name) instanceof Refused refusal) {
       return refusal;
     } else if (ledger.locks().stands(request.client(), request.lock())) {
@@ -243,15 +251,16 @@ public final class Sequencer {
     } else if (ClaimRules.checkUnclaimed(ledger, name, ids) instanceof Refused refusal) {
       return refusal;
     }
-    tip.log(new Command.Lock(request.client(), request.lock(), request.objects()));
+    speculative.log(new Command.Lock(request.client(), request.lock(), request.objects()));
     return Reply.DONE;
   }
 
   private Reply unlock(String name, Request.Unlock request) {
-    if (Validator.checkOwner(tip.ledger(), request.client(), name) instanceof Refused refusal) {
+    if (Validator.checkOwner(speculative.ledger(), request.client(), name)
+        instanceof Refused refusal) {
       return refusal;
     }
-    tip.log(new Command.Unlock(request.client(), request.lock()));
+    speculative.log(new Command.Unlock(request.client(), request.lock()));
     return Reply.DONE;
   }
 
@@ -259,7 +268,7 @@ public final class Sequencer {
     for (long reservation : renew.reservations()) {
       reservations.renew(renew.name(), reservation);
     }
-    if (renew.name().equals(tip.ledger().clients().nameOf(renew.lockingClient()))) {
+    if (renew.name().equals(speculative.ledger().clients().nameOf(renew.lockingClient()))) {
       heardLockHolders.add(renew.lockingClient());
     }
   }

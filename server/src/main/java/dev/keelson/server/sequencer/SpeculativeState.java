@@ -1,5 +1,7 @@
 package dev.keelson.server.sequencer;
 
+import static dev.keelson.server.support.AgentContext.check;
+
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.ledger.ChangeLog;
@@ -147,6 +149,7 @@ final class SpeculativeState {
     }
     while (!proposed.isEmpty() && proposed.getFirst().index <= raft.appliedIndex()) {
       Proposed committed = proposed.removeFirst();
+      check(committed.number >= committedNumber, "entries commit in order of number");
       committedNumber = committed.number;
       committed.verdicts.forEach(then -> then.accept(committed.index));
     }
@@ -157,6 +160,7 @@ final class SpeculativeState {
   }
 
   private void propose() {
+    check(open || commands.isEmpty(), "every command that was applied here is proposed (I2)");
     if (commands.stream().anyMatch(Command.Commit.class::isInstance)) {
       commands.add(new Command.Timestamp(context.host().wallMillis()));
     }

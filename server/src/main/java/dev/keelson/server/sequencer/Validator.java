@@ -25,9 +25,9 @@ public final class Validator {
     return owner.equals(name) ? null : new Refused(Reason.DENIED, "That belongs to another client");
   }
 
-  /** Why the transaction cannot commit at the tip, or null if it can. */
-  static @Nullable Reply objection(Decide request, SpeculativeState tip, Feed feed) {
-    Ledger ledger = tip.ledger();
+  /** Why the transaction cannot commit at the end of the log, or null if it can. */
+  static @Nullable Reply objection(Decide request, SpeculativeState speculative, Feed feed) {
+    Ledger ledger = speculative.ledger();
     Command.Commit commit = request.commit();
     Reply objection = checkOwner(ledger, commit.id().client(), request.name());
     if (objection == null) {
@@ -48,7 +48,7 @@ public final class Validator {
     if (objection == null) {
       objection = checkUnlocked(ledger, request.lockingClient(), commit.deleted());
     }
-    return objection != null ? objection : checkReads(request, tip, feed);
+    return objection != null ? objection : checkReads(request, speculative, feed);
   }
 
   /** The refusal that names another client's lock on one of these objects, or null. */
@@ -95,12 +95,14 @@ public final class Validator {
     return null;
   }
 
-  private static @Nullable Reply checkReads(Decide request, SpeculativeState tip, Feed feed) {
+  private static @Nullable Reply checkReads(
+      Decide request, SpeculativeState speculative, Feed feed) {
     long after = request.checkedThrough();
-    List<Version> newer = tip.changes().conflicts(request.reads(), request.blind(), after);
-    if (newer.isEmpty() && after < tip.changes().floor()) {
+    List<Version> newer = speculative.changes().conflicts(request.reads(), request.blind(), after);
+    if (newer.isEmpty() && after < speculative.changes().floor()) {
       // The small table does not reach back far enough. The feed's must close the gap.
-      if (after < feed.changes().floor() || feed.ledger().commitNumber() < tip.changes().floor()) {
+      if (after < feed.changes().floor()
+          || feed.ledger().commitNumber() < speculative.changes().floor()) {
         return new Refused(Reason.TOO_OLD, "The sequencer cannot check that far back");
       }
       newer = feed.changes().conflicts(request.reads(), request.blind(), after);

@@ -1,4 +1,4 @@
-/** What only the leader of the log does: validate, order, grant turns and place shards. */
+/** What only the leader of the log does: validate, order, grant reservations and place shards. */
 @NullMarked
 package dev.keelson.server.sequencer;
 

@@ -7,6 +7,7 @@ import dev.keelson.protocol.Version;
 import dev.keelson.server.flow.Credits;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.limits.ShardLimits;
 import dev.keelson.server.shard.past.DamagedHistoryException;
 import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Counter;
@@ -34,8 +35,6 @@ import org.jspecify.annotations.Nullable;
  * in memory are read on the spot, which costs less than waking that thread.
  */
 final class Reads {
-  private static final long FEED_WAIT_MICROS = 200_000;
-  private static final int MAX_WAITING = 4096;
 
   private static final Credits.Limit SMALL_READS = new Credits.Limit(32 << 20, 32 << 20);
 
@@ -70,8 +69,8 @@ final class Reads {
   }
 
   void onRead(int from, Read read) {
-    Waiting request = new Waiting(from, read, context.now() + FEED_WAIT_MICROS);
-    if (waiting.size() + credits.waitingClaims() >= MAX_WAITING) {
+    Waiting request = new Waiting(from, read, context.now() + ShardLimits.FEED_WAIT_MICROS);
+    if (waiting.size() + credits.waitingClaims() >= ShardLimits.MAX_WAITING_READS) {
       decline(request, Status.BUSY);
     } else if (!tryToAnswer(request)) {
       waiting.add(request);

@@ -2,6 +2,7 @@ package dev.keelson.server.shard;
 
 import dev.keelson.protocol.Limits;
 import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.limits.ShardLimits;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Hedging;
@@ -40,7 +41,6 @@ public final class ShardReader {
    */
   private static final int SUSPICION_FACTOR = 20;
 
-  private static final long DEADLINE_MICROS = 3_000_000;
   private static final long UNCREDITED_VALUE_BYTES = 1 << 20;
   private static final long LARGE_TRANSFER_MICROS = 30_000;
   private static final long AT_HAND_MICROS = 1_000;
@@ -206,7 +206,7 @@ public final class ShardReader {
       long now = context.now();
       if (tooOld() > nodes.size() / 2 && now > startMicros + AFTER_SILENCE_MICROS) {
         fail(Status.OUT_OF_REACH);
-      } else if (now > startMicros + DEADLINE_MICROS + 2 * transferMicros) {
+      } else if (now > startMicros + ShardLimits.READ_DEADLINE_MICROS + 2 * transferMicros) {
         fail(tooOld() > 0 ? Status.OUT_OF_REACH : Status.NOT_READY);
       } else if (now >= hedgeMicros) {
         if (awaited != 0) {

@@ -9,6 +9,7 @@ import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.limits.ShardLimits;
 import dev.keelson.server.shard.ShardsImage.ReplicaImage;
 import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Counter;
@@ -40,7 +41,6 @@ import org.jspecify.annotations.Nullable;
 /** The shard replicas on one node, with the staging area and the history that they share. */
 public final class Shards implements LedgerView.Listener {
   private static final int VERSIONS_PER_STEP = 10_000;
-  private static final long MAX_LOG_BACKLOG_BYTES = 2L * Limits.TRANSACTION_BYTES;
   private static final long PIN_MICROS = Limits.SESSION_LEASE_MILLIS * 1000;
 
   /** A pin that has not been heard of for this long is probably of a snapshot that was closed. */
@@ -267,7 +267,7 @@ public final class Shards implements LedgerView.Listener {
   public boolean isBusy() {
     return staging.bytes() > context.tuning().stagedBytes()
         || !hasRoom(2)
-        || context.host().logBacklogBytes() > MAX_LOG_BACKLOG_BYTES;
+        || context.host().logBacklogBytes() > ShardLimits.MAX_LOG_BACKLOG_BYTES;
   }
 
   /** Keeps writes that came in a log which a snapshot is replacing. They are on disk with it. */

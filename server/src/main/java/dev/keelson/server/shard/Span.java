@@ -55,7 +55,7 @@ final class Span {
     through.defaultReturnValue(Long.MAX_VALUE);
   }
 
-  /** A span of an earlier run, still without its picture. */
+  /** A span of an earlier incarnation, still without its picture. */
   static Span of(SpanImage image, List<HistoryFile> files) {
     Span span = new Span(image.first(), image.openedMillis());
     span.last = image.last();

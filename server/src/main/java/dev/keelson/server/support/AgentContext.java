@@ -34,9 +34,9 @@ public abstract class AgentContext {
   private long wakeMicros = Long.MAX_VALUE;
 
   /**
-   * Starts an agent's run.
+   * Makes the context of a new agent.
    *
-   * @param random a positive number that no other agent, node or run has
+   * @param random a positive number that no other agent, node or incarnation has
    */
   protected AgentContext(int node, int agent, Tuning tuning, long random) {
     check(agent < MAX_AGENTS, "a call's number has room for the agent's");

@@ -53,7 +53,7 @@ public sealed interface PeerMessage {
    * Answers {@link AskVote}.
    *
    * @param term the term asked for if granted, else the voter's own
-   * @param boot names this run of the voter
+   * @param boot names this incarnation of the voter
    * @param rejoining whether the vote counts only if every voter gives one
    */
   @Tag(2)
@@ -63,7 +63,8 @@ public sealed interface PeerMessage {
   /**
    * Entries, or a heartbeat.
    *
-   * @param admitBoot the run of the receiver that counts once it holds {@code admitIndex} committed
+   * @param admitBoot the incarnation of the receiver that counts once it holds {@code admitIndex}
+   *     committed
    */
   @Tag(3)
   record Append(
@@ -121,7 +122,7 @@ public sealed interface PeerMessage {
 
   /** Tells the leader that the sender is an outlier or, with an empty list, no longer is. */
   @Tag(62)
-  record SelfReport(long identity, List<Outlier> verdict) implements ToOutliers {}
+  record SelfReport(long identity, List<Outlier> diagnosis) implements ToOutliers {}
 
   /** All the outliers that the leader knows of. */
   @Tag(63)

@@ -19,28 +19,28 @@ class JudgeTest {
     for (int i = 0; i < 20; i++) {
       review(200, STARVED, SOUND, SOUND);
       review(100, SOUND, SOUND, SOUND);
-      assertThat(judge.verdict()).isNull();
+      assertThat(judge.diagnosis()).isNull();
     }
   }
 
   @Test
   void twoOfThreeCannotBothStandOut() {
     review(10_000, STARVED, STARVED, SOUND);
-    assertThat(judge.verdict()).isNull();
+    assertThat(judge.diagnosis()).isNull();
   }
 
   @Test
   void aNodeThatIsTheBusiestOfABusyClusterKeepsItsWork() {
     review(60_000, stalling(90_000, 95), stalling(2_000, 50), stalling(2_000, 50));
-    assertThat(judge.verdict()).isNull();
+    assertThat(judge.diagnosis()).isNull();
   }
 
   @Test
   void aNodeThatAloneIsBusyIsGivenTimeToWarmUp() {
     review(4_000, stalling(90_000, 95), SOUND, SOUND);
-    assertThat(judge.verdict()).isNull();
+    assertThat(judge.diagnosis()).isNull();
     review(2_000, stalling(90_000, 95), SOUND, SOUND);
-    assertThat(judge.verdict()).isEqualTo(new Outlier(1, Outlier.Reason.CPU, 90_000, 500));
+    assertThat(judge.diagnosis()).isEqualTo(new Outlier(1, Outlier.Reason.CPU, 90_000, 500));
   }
 
   @Test
@@ -48,9 +48,9 @@ class JudgeTest {
     for (long millis : new long[] {3_000, 6_000, 12_000}) {
       review(1_000, STARVED, SOUND, SOUND);
       review(millis - 200, SOUND, SOUND, SOUND);
-      assertThat(judge.verdict()).isNotNull();
+      assertThat(judge.diagnosis()).isNotNull();
       review(400, SOUND, SOUND, SOUND);
-      assertThat(judge.verdict()).isNull();
+      assertThat(judge.diagnosis()).isNull();
     }
   }
 

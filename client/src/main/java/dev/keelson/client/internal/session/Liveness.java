@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * dead gateway is left within half a second where answers are prompt.
  *
  * <p>It counts ticks, not time, so a pause of the client's own is not held against the gateway.
- * Each verdict doubles its patience until answers have come promptly for a while, so that a slow
- * cluster is not made slower by clients that keep moving.
+ * Each gateway that it gives up doubles its patience until answers have come promptly for a while,
+ * so that a slow cluster is not made slower by clients that keep moving.
  */
 public final class Liveness {
   public static final long TICK_NANOS = 125_000_000;
@@ -108,14 +108,14 @@ public final class Liveness {
     int usual = Math.min(LEAST_SILENT_TICKS + Math.max(0, longestSilence - 1) * 3, SILENT_TICKS);
     int limit = connecting ? connectingTicks : patience == 1 ? usual : SILENT_TICKS * patience;
     diedInSilence = silentTicks >= limit && limit == LEAST_SILENT_TICKS;
-    String verdict =
+    String failure =
         silentTicks >= limit
             ? "it fell silent"
             : stalledTicks > STALLED_TICKS * patience ? "it cannot reach a quorum" : null;
-    if (verdict != null) {
+    if (failure != null) {
       patience = Math.min(patience * 2, MAX_PATIENCE);
     }
-    return verdict;
+    return failure;
   }
 
   /** Whether a heartbeat should find out if the gateway is still there. */

@@ -303,7 +303,7 @@ public final class Session {
     volatile boolean open;
 
     /** Where its gateway has referred the client, which goes once no call would be lost. */
-    @Nullable String nearer;
+    @Nullable String redirectedTo;
 
     /** Whether its gateway has sent the client away. New calls then wait for the next session. */
     boolean leaving;
@@ -404,18 +404,18 @@ public final class Session {
       platform.schedule(LEAVING_NANOS, () -> from.onClosed(SENT_AWAY, false));
     }
     sendQueued();
-    if (reply instanceof Reply.Redirect nearer) {
-      from.nearer = nearer.address();
+    if (reply instanceof Reply.Redirect redirect) {
+      from.redirectedTo = redirect.address();
     } else if (reply instanceof Reply.Members members && from.open) {
       learn(from, members.gateways());
     }
     if (from.leaving && sent.isEmpty()) {
       drop(from, SENT_AWAY, false);
     } else if (!from.leaving
-        && from.nearer != null
+        && from.redirectedTo != null
         && sent.isEmpty()
-        && gateways.follow(from.nearer)) {
-      drop(from, "it referred the client to " + from.nearer, false);
+        && gateways.follow(from.redirectedTo)) {
+      drop(from, "it referred the client to " + from.redirectedTo, false);
     }
     return exchange;
   }
@@ -600,9 +600,9 @@ public final class Session {
     }
     boolean workDue =
         sent.values().stream().anyMatch(call -> !(call.request instanceof Request.Heartbeat));
-    String verdict = liveness.tick(!sent.isEmpty(), workDue);
-    if (verdict != null) {
-      drop(current, verdict, false);
+    String failure = liveness.tick(!sent.isEmpty(), workDue);
+    if (failure != null) {
+      drop(current, failure, false);
       return;
     }
     if (leases.tick(cache.pins(platform.nanoTime()).length > 0) || liveness.wantsPing()) {

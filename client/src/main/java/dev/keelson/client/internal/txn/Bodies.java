@@ -12,6 +12,12 @@ import org.jspecify.annotations.Nullable;
  * read} is a transaction of its own, but the update around it must validate what it read.
  */
 public final class Bodies {
+  /**
+   * A body that computes for longer than this is <em>long</em>. Running it again costs more than a
+   * round trip, so it starts on a fresh cache and reserves what it read after its first loss.
+   */
+  static final long LONG_NANOS = 8_000_000;
+
   private final Platform platform;
 
   /** By thread, the attempt of the outermost body. */

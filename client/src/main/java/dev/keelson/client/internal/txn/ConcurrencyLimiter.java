@@ -29,29 +29,29 @@ final class ConcurrencyLimiter implements Session.Tenant {
   private static final Refused CROWDED =
       new Refused(Reason.OVERLOADED, "this client has too many transactions under way");
 
-  private record Waiter(Visit visit, Platform.Signal signal, long halfTimeNanos) {}
+  private record Waiter(Permit permit, Platform.Signal signal, long halfTimeNanos) {}
 
   private final Session session;
-  private final Set<Visit> inside = ConcurrentHashMap.newKeySet();
+  private final Set<Permit> inside = ConcurrentHashMap.newKeySet();
   private final Deque<Waiter> waiting = new ConcurrentLinkedDeque<>();
 
   ConcurrencyLimiter(Session session) {
     this.session = session;
   }
 
-  /** One call's stay, which its end closes. */
-  final class Visit implements AutoCloseable {
+  /** One call's place among those that run. Closing it lets the next one in. */
+  final class Permit implements AutoCloseable {
     private volatile long sinceNanos;
-    private volatile boolean awaitsTurn;
+    private volatile boolean awaitsReservation;
 
     /** Keeps the place however long this takes. More calls would only lengthen that queue. */
     <T extends @Nullable Object> T awaitReservation(Supplier<T> wait) {
-      awaitsTurn = true;
+      awaitsReservation = true;
       try {
         return wait.get();
       } finally {
         sinceNanos = session.platform.nanoTime();
-        awaitsTurn = false;
+        awaitsReservation = false;
       }
     }
 
@@ -68,27 +68,28 @@ final class ConcurrencyLimiter implements Session.Tenant {
   }
 
   /** Waits for a place, or throws at the deadline. */
-  Visit enter(Deadline deadline) {
-    Visit visit = new Visit();
+  Permit enter(Deadline deadline) {
+    Permit permit = new Permit();
     if (waiting.isEmpty() && inside.size() < PLACES) {
-      visit.takePlace();
-      return visit;
+      permit.takePlace();
+      return permit;
     }
     long halfTimeNanos = deadline.endNanos() - deadline.timeoutNanos() / 2;
-    Waiter waiter = new Waiter(visit, session.platform.newSignal(), halfTimeNanos);
+    Waiter waiter = new Waiter(permit, session.platform.newSignal(), halfTimeNanos);
     waiting.add(waiter);
     admit();
     if (!waiter.signal.await(deadline.endNanos()) && waiting.remove(waiter)) {
       throw new Caller(session, deadline).timedOutAfter(CROWDED);
     }
-    return visit;
+    return permit;
   }
 
   @Override
   public void onTick() {
     if (!waiting.isEmpty()) {
       long now = session.platform.nanoTime();
-      inside.removeIf(visit -> !visit.awaitsTurn && now - visit.sinceNanos >= LAPSE_NANOS);
+      inside.removeIf(
+          permit -> !permit.awaitsReservation && now - permit.sinceNanos >= LAPSE_NANOS);
       admit();
     }
   }
@@ -106,7 +107,7 @@ final class ConcurrencyLimiter implements Session.Tenant {
     while (inside.size() < PLACES && waiting.peekFirst() instanceof Waiter oldest) {
       boolean late = session.platform.nanoTime() - oldest.halfTimeNanos > 0;
       if ((late ? waiting.pollLast() : waiting.pollFirst()) instanceof Waiter next) {
-        next.visit.takePlace();
+        next.permit.takePlace();
         next.signal.raise();
       }
     }

@@ -3,7 +3,7 @@ package dev.keelson.client.internal.txn;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.session.Deadline;
-import dev.keelson.client.internal.txn.ConcurrencyLimiter.Visit;
+import dev.keelson.client.internal.txn.ConcurrencyLimiter.Permit;
 import dev.keelson.client.internal.txn.HotObjectUsage.Prediction;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class Reserver {
-  /** A body this short that lost to a passing writer is likely to win next time, unaided. */
-  private static final long SHORT_BODY_NANOS = 8_000_000;
 
   /** More pages than this are not reserved just in case. */
   private static final int MODEST_PAGES = 1024;
@@ -39,7 +37,7 @@ final class Reserver {
   private final Transactions shared;
   private final HotObjectUsage hotUsage;
   private final Cache cache;
-  private final Visit visit;
+  private final Permit permit;
 
   /** What conflicted or is hot. */
   private final PageMasks contested = new PageMasks();
@@ -58,11 +56,11 @@ final class Reserver {
   private boolean keepsForRerun;
   private boolean reservesAhead;
 
-  Reserver(Transactions shared, HotObjectUsage hotUsage, Cache cache, Visit visit) {
+  Reserver(Transactions shared, HotObjectUsage hotUsage, Cache cache, Permit permit) {
     this.shared = shared;
     this.hotUsage = hotUsage;
     this.cache = cache;
-    this.visit = visit;
+    this.permit = permit;
   }
 
   ObjectSet oftenLost() {
@@ -167,7 +165,7 @@ final class Reserver {
   }
 
   private boolean isLong() {
-    return bodyNanos > SHORT_BODY_NANOS;
+    return bodyNanos > Bodies.LONG_NANOS;
   }
 
   /** A body that would hold up the writers of something contested gives way to them. */
@@ -192,7 +190,7 @@ final class Reserver {
 
   private void await(Reservation.Terms terms, ObjectSet wanted, Deadline deadline) {
     reservation =
-        visit.<@Nullable Reservation>awaitReservation(
+        permit.<@Nullable Reservation>awaitReservation(
             () -> Reservation.await(shared, cache, terms, wanted, deadline));
   }
 

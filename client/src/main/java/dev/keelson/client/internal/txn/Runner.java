@@ -8,7 +8,7 @@ import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
-import dev.keelson.client.internal.txn.ConcurrencyLimiter.Visit;
+import dev.keelson.client.internal.txn.ConcurrencyLimiter.Permit;
 import dev.keelson.protocol.Limits;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +51,8 @@ public final class Runner {
 
   public <T extends @Nullable Object> Result<T> update(Cache cache, Function<? super Tx, T> body) {
     Deadline deadline = shared.fetcher.newDeadline();
-    try (Visit visit = updateLimiter.enter(deadline)) {
-      return update(cache, body, deadline, visit);
+    try (Permit permit = updateLimiter.enter(deadline)) {
+      return update(cache, body, deadline, permit);
     }
   }
 
@@ -92,7 +92,7 @@ public final class Runner {
   }
 
   private <T extends @Nullable Object> Result<T> update(
-      Cache cache, Function<? super Tx, T> body, Deadline deadline, Visit visit) {
+      Cache cache, Function<? super Tx, T> body, Deadline deadline, Permit permit) {
     long lastAttemptNanos = deadline.endNanos();
     long present = Attempt.NO_READ_INDEX;
     boolean askedFirst = asksFirst(updates);
@@ -100,7 +100,7 @@ public final class Runner {
       shared.fetcher.refresh(cache, cache.favourite(), true, deadline);
     }
     Tx.Start start = askedFirst ? Tx.Start.FRESH : Tx.Start.STALE;
-    Reserver reserver = new Reserver(shared, hotUsage, cache, visit);
+    Reserver reserver = new Reserver(shared, hotUsage, cache, permit);
     PageMasks lastReads = new PageMasks();
     try {
       for (int attempts = 1; ; attempts++) {

@@ -1,12 +1,11 @@
 package dev.keelson.client.internal.txn;
 
 /**
- * Decides whether a transaction syncs before its body. Not doing so saves a round trip, and costs a
- * second attempt if the cache was stale. Threads share this without a lock, since it is only a
- * guess.
+ * Decides whether a transaction asks for a read index before its body. Not doing so saves a round
+ * trip, and costs a second attempt if the cache was stale. Threads share this without a lock, since
+ * it is only a guess.
  */
 final class StartPolicy {
-  private static final long LONG_BODY_NANOS = 5_000_000;
 
   /**
    * A stale attempt costs the servers about what a read index first would have, so this spares the
@@ -20,15 +19,15 @@ final class StartPolicy {
   private double failures;
 
   boolean asksReadIndexFirst() {
-    return bodyNanos > LONG_BODY_NANOS || failures > MAX_FAILURES;
+    return bodyNanos > Bodies.LONG_NANOS || failures > MAX_FAILURES;
   }
 
   /**
-   * Learns from a first attempt. Runs that synced first slowly clear the record of failures, so
+   * Learns from a first attempt. Attempts that asked first slowly clear the record of failures, so
    * that starting on the cache is tried again.
    */
-  void record(long computeNanos, boolean syncedFirst, boolean failed) {
-    bodyNanos += WEIGHT * (Math.min(computeNanos, 4 * LONG_BODY_NANOS) - bodyNanos);
-    failures += syncedFirst ? -failures * WEIGHT / 8 : WEIGHT * ((failed ? 1 : 0) - failures);
+  void record(long computeNanos, boolean askedFirst, boolean failed) {
+    bodyNanos += WEIGHT * (Math.min(computeNanos, 4 * Bodies.LONG_NANOS) - bodyNanos);
+    failures += askedFirst ? -failures * WEIGHT / 8 : WEIGHT * ((failed ? 1 : 0) - failures);
   }
 }

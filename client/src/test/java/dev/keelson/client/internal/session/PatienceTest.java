@@ -10,22 +10,22 @@ class PatienceTest {
 
   @Test
   void growsWhileEveryGatewayIsSlow() {
-    int first = ticksUntilVerdict();
-    assertThat(ticksUntilVerdict()).isGreaterThan(first);
+    int first = ticksUntilFailure();
+    assertThat(ticksUntilFailure()).isGreaterThan(first);
   }
 
   @Test
   void returnsAfterASecondOfPromptAnswers() {
-    int first = ticksUntilVerdict();
+    int first = ticksUntilFailure();
     liveness.onConnecting();
     for (long nanos = 0; nanos < 1_000_000_000; nanos += Liveness.TICK_NANOS) {
       liveness.onReply(new Reply.Committed(1));
       assertThat(liveness.tick(true, true)).isNull();
     }
-    assertThat(ticksUntilVerdict()).isEqualTo(first);
+    assertThat(ticksUntilFailure()).isEqualTo(first);
   }
 
-  private int ticksUntilVerdict() {
+  private int ticksUntilFailure() {
     liveness.onConnecting();
     int ticks = 1;
     while (liveness.tick(true, true) == null) {

@@ -11,7 +11,7 @@ import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
-import dev.keelson.client.internal.txn.ConcurrencyLimiter.Visit;
+import dev.keelson.client.internal.txn.ConcurrencyLimiter.Permit;
 import dev.keelson.protocol.Hello;
 import java.util.ArrayDeque;
 import java.util.concurrent.ExecutorService;
@@ -28,7 +28,7 @@ class ConcurrencyLimiterTest extends ScriptedTest {
   private final ScriptedWaits platform = new ScriptedWaits();
   private final ConcurrencyLimiter limiter =
       new ConcurrencyLimiter(new Session(platform, ScriptedCluster.options(), new Cache(0)));
-  private final ArrayDeque<Visit> inside = new ArrayDeque<>();
+  private final ArrayDeque<Permit> inside = new ArrayDeque<>();
 
   @BeforeEach
   void takeEveryPlace() {
@@ -64,8 +64,8 @@ class ConcurrencyLimiterTest extends ScriptedTest {
   }
 
   @Test
-  void placesDoNotLapseWhileTheirCallsAwaitTurns() {
-    assertThat(getsInWhileAllAwaitTurns()).isFalse();
+  void placesDoNotLapseWhileTheirCallsAwaitReservations() {
+    assertThat(getsInWhileAllAwaitReservations()).isFalse();
   }
 
   @Test
@@ -82,10 +82,10 @@ class ConcurrencyLimiterTest extends ScriptedTest {
     }
   }
 
-  private boolean getsInWhileAllAwaitTurns() {
+  private boolean getsInWhileAllAwaitReservations() {
     return inside.isEmpty()
         ? getsIn(() -> tickAfter(2 * ConcurrencyLimiter.LAPSE_NANOS))
-        : inside.remove().awaitReservation(this::getsInWhileAllAwaitTurns);
+        : inside.remove().awaitReservation(this::getsInWhileAllAwaitReservations);
   }
 
   /** Whether a call gets a place, if this is all that happens while it waits. */
@@ -99,7 +99,7 @@ class ConcurrencyLimiterTest extends ScriptedTest {
     }
   }
 
-  private Visit enter() {
+  private Permit enter() {
     return limiter.enter(new Deadline(platform, TIMEOUT_NANOS));
   }
 
