@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * file outlives a kill -9 of its writer, though not a power cut of the writer's machine.
  */
 public final class HistoryFile implements AutoCloseable {
-  static final int FORMAT = 1;
+  /** Format 1 lacks the events of claims, and is read in the same way. */
+  static final int FORMAT = 2;
+
   private static final String SUFFIX = ".history";
   static final Codec<Event> CODEC = Codec.of(Event.class);
 
@@ -85,8 +87,11 @@ public final class HistoryFile implements AutoCloseable {
         if (event == null) {
           return;
         }
-        if (first && !(event instanceof Event.Opened opened && opened.format() == FORMAT)) {
-          throw new MalformedException("it does not begin as format " + FORMAT + " does");
+        if (first
+            && !(event instanceof Event.Opened opened
+                && opened.format() >= 1
+                && opened.format() <= FORMAT)) {
+          throw new MalformedException("it does not begin as formats 1 to " + FORMAT + " do");
         }
         reader.accept(event);
       }
