@@ -51,6 +51,20 @@ class EditingSessionTest {
   }
 
   @Test
+  void aSaveHasTheLastMessageOfTheEditsThatRemainUnlessItSetsItsOwn() {
+    session.write("first", tx -> tx.setMessage("First"));
+    session.write("second", tx -> tx.setMessage("Second"));
+    widen(x, 1);
+    session.discard(session.write("third", tx -> tx.setMessage("Third")));
+    assertThat(bob.history().commit(session.save()).message()).isEqualTo("Second");
+
+    session.write("fourth", tx -> tx.setMessage("Fourth"));
+    widen(x, 1);
+    long number = session.save(tx -> tx.setMessage("Saved"));
+    assertThat(bob.history().commit(number).message()).isEqualTo("Saved");
+  }
+
+  @Test
   void aConflictKeepsTheEditsAndNamesEveryClash() {
     Edit copy = session.write("copy", tx -> tx.put(x, tx.get(y)));
     Edit other = widen(z, 5);

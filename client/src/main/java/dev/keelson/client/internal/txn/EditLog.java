@@ -121,6 +121,11 @@ final class EditLog {
             tx.created.add(id);
           }
         });
+    for (RecordedEdit edit : edits()) {
+      if (!edit.message.isEmpty()) {
+        tx.message = edit.message;
+      }
+    }
   }
 
   private void countIn(RecordedEdit edit) {

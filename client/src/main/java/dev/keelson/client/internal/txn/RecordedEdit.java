@@ -31,6 +31,9 @@ final class RecordedEdit implements EditingSession.Edit {
   /** The edits that wrote {@link #readUnsaved}. */
   final Set<RecordedEdit> restsOn;
 
+  /** What the body gave to {@link Transaction#setMessage}, or empty. */
+  final String message;
+
   private final String label;
 
   /** Pairs of an id and a number. The read is stale once the object has a later version. */
@@ -41,6 +44,7 @@ final class RecordedEdit implements EditingSession.Edit {
   RecordedEdit(String label, Consumer<Transaction> body, Draft draft) {
     this.label = label;
     this.body = body;
+    message = draft.message;
     writes = draft.writes.inOrder();
     created = draft.created.toSet();
     reads = draft.reads.toSet();
