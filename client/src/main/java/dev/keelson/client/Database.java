@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A connection to a Keelson cluster, with one cache that all threads share.
  *
  * <p>The bodies given to {@link #read}, {@link #update} and {@link #write} may run more than once,
- * and a run that is thrown away may have seen an old (but consistent) picture. They should have no
+ * and a run that is thrown away may have seen an old (but consistent) snapshot. They should have no
  * effects outside the transaction. An exception from a body aborts it and reaches the caller only
  * if that run saw every commit acknowledged before the call.
  *
@@ -55,12 +55,12 @@ public interface Database extends AutoCloseable {
   /** Starts an editing session that finds out for itself which objects a value refers to. */
   EditingSession edit(EditingSession.References references);
 
-  /** Pins a picture of the whole database, with every commit acknowledged so far, until closed. */
+  /** Pins a snapshot of the whole database, with every commit acknowledged so far, until closed. */
   Snapshot snapshot();
 
   /**
-   * A consistent, possibly old picture of the cache that needs no server and has no commit. Reading
-   * what is not cached throws {@link UnavailableException}.
+   * A consistent, possibly old snapshot of the cache that needs no server and has no commit.
+   * Reading what is not cached throws {@link UnavailableException}.
    */
   View offline();
 

@@ -6,7 +6,7 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Reads from one consistent picture of the database. Threads that share it take turns. */
+/** Reads from one consistent snapshot of the database. Threads that share it take turns. */
 public interface View {
   /** A copy of the object's bytes, or null if it was deleted or never existed. */
   byte @Nullable [] get(long id);
@@ -49,6 +49,6 @@ public interface View {
   /** All named roots, sorted by name. */
   Map<String, Long> roots();
 
-  /** The commit number of the picture being read. */
+  /** The commit number of the snapshot being read. */
   long commitNumber();
 }

@@ -73,14 +73,14 @@ public final class Keelson implements AutoCloseable {
     return new ObjectEditingSession(database);
   }
 
-  /** Pins a picture of the whole database, with every commit acknowledged so far, until closed. */
+  /** Pins a snapshot of the whole database, with every commit acknowledged so far, until closed. */
   public ObjectSnapshot snapshot() {
     return new ObjectSnapshot(database.snapshot());
   }
 
   /**
-   * A consistent, possibly old picture of the cache that needs no server and has no commit. Reading
-   * what is not cached throws {@link UnavailableException}.
+   * A consistent, possibly old snapshot of the cache that needs no server and has no commit.
+   * Reading what is not cached throws {@link UnavailableException}.
    */
   public ObjectView offline() {
     return new ObjectView(database.offline());

@@ -2,7 +2,7 @@ package dev.keelson.objects;
 
 import dev.keelson.client.Snapshot;
 
-/** A picture of the whole database that the servers keep until it is closed, for long reports. */
+/** A snapshot of the whole database that the servers keep until it is closed, for long reports. */
 public final class ObjectSnapshot extends ObjectView implements AutoCloseable {
   private final Snapshot snapshot;
 

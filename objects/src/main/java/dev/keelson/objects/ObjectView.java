@@ -14,8 +14,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads typed objects from one consistent picture of the database. Threads may share it. The values
- * are immutable, and may be kept and shared after the view has ended.
+ * Reads typed objects from one consistent snapshot of the database. Threads may share it. The
+ * values are immutable, and may be kept and shared after the view has ended.
  */
 public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
   final ViewGuard guard = new ViewGuard();
@@ -98,7 +98,7 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
     return view().version(ref.id());
   }
 
-  /** The same picture, as ids and bytes. */
+  /** The same snapshot, as ids and bytes. */
   public View raw() {
     return view;
   }

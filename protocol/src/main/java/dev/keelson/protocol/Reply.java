@@ -156,7 +156,7 @@ public sealed interface Reply {
     UNKNOWN_CLIENT,
     /** Another client has locked or claimed an object, or the caller's claim on it was broken. */
     LOCKED,
-    /** A lock that the commit relied on has lapsed, or one is asked for under a spent number. */
+    /** A lock that the commit relied on has expired, or one is asked for under a spent number. */
     LOCK_LOST,
     LIMIT,
     DENIED,

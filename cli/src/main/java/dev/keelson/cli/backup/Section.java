@@ -22,7 +22,7 @@ public sealed interface Section {
   Codec<Section> CODEC = Codec.of(Section.class);
 
   /**
-   * Says which picture of which database follows.
+   * Says which snapshot of which database follows.
    *
    * @param nextPages by shard, the first page that was never handed out. A restore keeps these, so
    *     that a reference to a deleted object never comes to name a new one.
@@ -36,7 +36,7 @@ public sealed interface Section {
   record Revocations(List<String> names) implements Section {}
 
   /**
-   * Where the picture lies in its database's history.
+   * Where the snapshot lies in its database's history.
    *
    * @param epoch a leader's term in which its commit had been made, or 0 if that is not known
    * @param since for an incremental backup, the commit of the backup that it builds on; else -1

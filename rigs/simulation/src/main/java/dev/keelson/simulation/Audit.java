@@ -102,7 +102,7 @@ final class Audit {
     world.await(PATIENCE_MICROS, () -> garbage().isEmpty(), () -> "garbage stays: " + garbage());
   }
 
-  /** Has a client make a call that must succeed, at once or when a dead client's locks lapse. */
+  /** Has a client make a call that must succeed, at once or when a dead client's locks expire. */
   void demand(Seat seat, Supplier<Optional<KeelsonException>> call) {
     long start = world.nowMicros();
     while (seat.workstation().call(call).orElse(null) instanceof KeelsonException failure) {

@@ -46,7 +46,10 @@ final class Historian {
             });
   }
 
-  /** Reads a few whole pictures, and all of the log that is kept. The oracle must be up to date. */
+  /**
+   * Reads a few whole store snapshots, and all of the log that is kept. The oracle must be up to
+   * date.
+   */
   Optional<KeelsonException> audit() {
     for (int i = 0; i < 4; i++) {
       long number = world.random().nextLong(oracle.history().last() + 1);

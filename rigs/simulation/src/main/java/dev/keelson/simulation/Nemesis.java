@@ -131,7 +131,7 @@ final class Nemesis implements Tap {
     network.mendAll();
   }
 
-  /** Waits until each of the operator's changes has been answered, or its session has lapsed. */
+  /** Waits until each of the operator's changes has been answered, or its session has expired. */
   void awaitOrders() {
     for (int i = 0; i < 60 && unansweredOrders > 0; i++) {
       world.run(200 * MILLIS);
@@ -371,7 +371,7 @@ final class Nemesis implements Tap {
     }
   }
 
-  /** Mostly within a second or two, and sometimes after every lease has lapsed. */
+  /** Mostly within a second or two, and sometimes after every lease has expired. */
   private void later(Runnable remedy) {
     remedies.add(remedy);
     long most = world.chance(0.15) ? 20 * SECONDS : 2 * SECONDS;

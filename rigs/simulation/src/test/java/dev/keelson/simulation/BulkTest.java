@@ -96,7 +96,7 @@ class BulkTest {
   }
 
   @Test
-  void theCreditOfAGatewayThatIsCutOffLapsesWithItsPieces() {
+  void theCreditOfAGatewayThatIsCutOffExpiresWithItsPieces() {
     Machine gateway = scene.followers().getFirst();
     Scene.User user = scene.connect(scene.leader());
     boolean[] silenced = {false};

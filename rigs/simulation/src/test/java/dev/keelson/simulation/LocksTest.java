@@ -109,7 +109,7 @@ class LocksTest {
   }
 
   @Test
-  void aLockThatHasLapsedFailsCommitsUntilItIsClosed() {
+  void aLockThatHasExpiredFailsCommitsUntilItIsClosed() {
     Checkout checkout = ann.call(db -> db.lock(x));
     ann.workstation.program().freeze();
     scene.world.run(9 * SECONDS);

@@ -39,16 +39,16 @@ class SequencerRequestsTest {
     Probe probe = scene.open(scene.leader());
     long client = ((Reply.Registered) scene.ask(probe, new Request.Register())).client();
     Request released = new Request.Lock(client, 1, ObjectSet.of(128));
-    Request lapsed = new Request.Lock(client, 2, ObjectSet.of(128));
+    Request expired = new Request.Lock(client, 2, ObjectSet.of(128));
 
     assertThat(scene.ask(probe, released)).isEqualTo(Reply.DONE);
     scene.ask(probe, new Request.Unlock(client, 1));
     assertRefused(scene.ask(probe, released), Reason.LOCK_LOST);
 
-    assertThat(scene.ask(probe, lapsed)).isEqualTo(Reply.DONE);
-    assertThat(scene.ask(probe, lapsed)).isEqualTo(Reply.DONE);
+    assertThat(scene.ask(probe, expired)).isEqualTo(Reply.DONE);
+    assertThat(scene.ask(probe, expired)).isEqualTo(Reply.DONE);
     scene.world.run((Limits.LOCK_LEASE_MILLIS + 1000) * MILLIS);
-    assertRefused(scene.ask(probe, lapsed), Reason.LOCK_LOST);
+    assertRefused(scene.ask(probe, expired), Reason.LOCK_LOST);
     assertThat(scene.ask(probe, new Request.Inspect(128))).isEqualTo(Reply.DONE);
   }
 

@@ -26,15 +26,15 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rebuilds one consistent picture of a database from the disks of any of its nodes, however few.
+ * Rebuilds one consistent snapshot of a database from the disks of any of its nodes, however few.
  *
  * <p>The most advanced log is taken as the history. Each checkpoint of a shard is then rolled
  * forward through that history's decisions, with the staged writes of all the disks, until one is
  * missing. That gives each shard some spans of commit numbers at which it can be rebuilt, and the
- * picture is at the newest number that lies in a span of every shard.
+ * snapshot is at the newest number that lies in a span of every shard.
  */
 public final class Salvage {
-  /** The disks hold no consistent picture. The message says exactly why. */
+  /** The disks hold no consistent snapshot. The message says exactly why. */
   public static final class Impossible extends Exception {
     private static final long serialVersionUID = 1;
 
@@ -43,7 +43,7 @@ public final class Salvage {
     }
   }
 
-  /** Receives the picture's objects. */
+  /** Receives the snapshot's objects. */
   public interface Visitor {
     void visit(long id, byte[] value);
   }
@@ -93,7 +93,7 @@ public final class Salvage {
     return history.identity();
   }
 
-  /** The number of the picture. */
+  /** The number of the snapshot. */
   public long commitNumber() {
     return commitNumber;
   }
@@ -244,7 +244,7 @@ public final class Salvage {
                     "There is no commit at which these folders hold every shard. " + shortfall()));
   }
 
-  /** In plain words, what is missing for a picture at {@link #newestLogged}. */
+  /** In plain words, what is missing for a snapshot at {@link #newestLogged}. */
   public String shortfall() {
     return shardsLacking(newestLogged()).stream()
         .map(this::describe)

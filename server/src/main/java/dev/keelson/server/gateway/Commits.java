@@ -1,5 +1,7 @@
 package dev.keelson.server.gateway;
 
+import static dev.keelson.server.support.AgentContext.check;
+
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
@@ -10,6 +12,7 @@ import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.gateway.Stager.Part;
 import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Latency;
@@ -31,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * The life of a commit at its gateway.
  *
  * <pre>
- * QUEUED --a pass, room at the replicas, and no conflict in the feed--> STAGING
+ * QUEUED --a permit, room at the replicas, and no conflict in the feed--> STAGING
  * QUEUED --the same, and its writes go in the log--> STAGED
  * STAGING --a majority of every shard--> STAGED
  * STAGED --a leader is known--> ASKED --its verdict--> answered
@@ -43,12 +46,7 @@ import org.jspecify.annotations.Nullable;
  * refused, can never commit, and its staged writes are dropped.
  */
 final class Commits {
-  private static final long STAGE_LIFE_MILLIS = 20_000;
-  private static final long STAGING_MICROS = 2_000_000;
-  private static final long QUEUED_MICROS = 5_000_000;
-  private static final long BULK_QUEUED_MICROS = 30_000_000;
   private static final long RESEND_MICROS = 50_000;
-  private static final long VERDICT_MICROS = 1_500_000;
 
   /** A step looks no further down the queue once this many commits have had to stay. */
   private static final int MAX_LOOKED_AT = 64;
@@ -73,7 +71,7 @@ final class Commits {
   private final Affinity affinity;
   private final CommitRoute route;
 
-  /** The commits that have a pass, and wait for room at the replicas. */
+  /** The commits that have a permit, and wait for room at the replicas. */
   private final Set<Commit> queued = new LinkedHashSet<>();
 
   private final Long2ObjectLinkedOpenHashMap<Commit> inFlight =
@@ -105,7 +103,7 @@ final class Commits {
     this.route = route;
   }
 
-  /** The size of the values of the commits in flight. It takes a pass over them. */
+  /** The size of the values of the commits in flight. It takes a permit over them. */
   long bytesInFlight() {
     return inFlight.values().stream().mapToLong(one -> one.bytes).sum();
   }
@@ -131,12 +129,12 @@ final class Commits {
   void commit(Session session, long call, Request.Commit request) {
     long bytes = CommitChecks.bytesOf(request);
     Reply objection = CommitChecks.check(request, session.name, feed.ledger());
-    Admission.Pass pass = objection == null ? passFor(session, request) : null;
-    if (objection == null && pass == null && admission.isBacklogged()) {
+    Admission.Permit permit = objection == null ? permitFor(session, request) : null;
+    if (objection == null && permit == null && admission.isBacklogged()) {
       objection = new Refused(Reason.OVERLOADED, "Too many commits are waiting at this gateway");
     }
     if (objection == null) {
-      new Commit(session, call, request, bytes).begin(pass);
+      new Commit(session, call, request, bytes).begin(permit);
     } else {
       forwarder.release(session, request.reservation());
       answer(session, call, objection);
@@ -187,11 +185,11 @@ final class Commits {
         : null;
   }
 
-  /** A holder of a reservation is let in at once, and so is an update that has its pass. */
-  private Admission.@Nullable Pass passFor(Session session, Request.Commit request) {
-    Admission.Pass kept = admission.takeKept(session);
+  /** A holder of a reservation is let in at once, and so is an update that has its permit. */
+  private Admission.@Nullable Permit permitFor(Session session, Request.Commit request) {
+    Admission.Permit kept = admission.takeKept(session);
     return kept == null && (request.reservation() != 0 || admission.isOpen())
-        ? new Admission.Pass()
+        ? new Admission.Permit()
         : kept;
   }
 
@@ -229,7 +227,7 @@ final class Commits {
     private final long bytes;
     private final long key = context.openCall((_, result) -> onResult(result));
     private final long arrivedMicros = context.now();
-    private Admission.@Nullable Pass pass;
+    private Admission.@Nullable Permit permit;
 
     private long checkedThrough;
     private long expiryMillis;
@@ -238,7 +236,7 @@ final class Commits {
     private BulkStager.@Nullable Upload upload;
     private Phase phase = Phase.QUEUED;
     private long resendMicros;
-    private long deadlineMicros = arrivedMicros + QUEUED_MICROS;
+    private long deadlineMicros = arrivedMicros + GatewayLimits.COMMIT_QUEUE_MICROS;
     private long askedTerm;
     private int askedNode;
 
@@ -251,7 +249,7 @@ final class Commits {
       this.blind = blindIds.length == 0 ? ObjectSet.EMPTY : ObjectSet.of(blindIds);
     }
 
-    void begin(Admission.@Nullable Pass given) {
+    void begin(Admission.@Nullable Permit given) {
       inFlight.put(key, this);
 
       if (given == null) {
@@ -261,12 +259,12 @@ final class Commits {
       }
     }
 
-    private void admit(Admission.Pass given) {
+    private void admit(Admission.Permit given) {
       if (!inFlight.containsKey(key)) {
         admission.release(given);
         return;
       }
-      pass = given;
+      permit = given;
       proceed();
     }
 
@@ -277,11 +275,11 @@ final class Commits {
         return;
       }
       checkedThrough = feed.ledger().commitNumber();
-      expiryMillis = feed.ledger().timeMillis() + STAGE_LIFE_MILLIS;
+      expiryMillis = feed.ledger().timeMillis() + GatewayLimits.STAGE_LIFE_MILLIS;
       weight = Staged.weightOf(request.writes());
       if (route.goesInLog(request.writes(), weight)) {
         phase = Phase.STAGED;
-        deadlineMicros = context.now() + STAGING_MICROS;
+        deadlineMicros = context.now() + GatewayLimits.STAGING_MICROS;
         ask();
       } else if (Limits.isBulk(weight)) {
         stageInPieces();
@@ -293,7 +291,7 @@ final class Commits {
     private void stageInPieces() {
       parts = stager.split(key, expiryMillis, request.writes(), request.makesRoom(), feed.ledger());
       if (upload == null) {
-        deadlineMicros = arrivedMicros + BULK_QUEUED_MICROS;
+        deadlineMicros = arrivedMicros + GatewayLimits.BULK_COMMIT_QUEUE_MICROS;
         upload = bulkStager.new Upload(key, parts, this::proceed);
       } else {
         upload.send(parts);
@@ -322,7 +320,7 @@ final class Commits {
     private void beginStaging(long firstResendMicros) {
       phase = Phase.STAGING;
       resendMicros = firstResendMicros;
-      deadlineMicros = context.now() + STAGING_MICROS + Staged.transferMicros(bytes);
+      deadlineMicros = context.now() + GatewayLimits.STAGING_MICROS + Staged.transferMicros(bytes);
     }
 
     void tick(long now) {
@@ -393,7 +391,7 @@ final class Commits {
         route.onNoRoom();
         phase = Phase.QUEUED;
         askedNode = 0;
-        deadlineMicros = arrivedMicros + QUEUED_MICROS;
+        deadlineMicros = arrivedMicros + GatewayLimits.COMMIT_QUEUE_MICROS;
         stage();
       }
     }
@@ -413,10 +411,13 @@ final class Commits {
       if (core.leader() == 0) {
         return;
       }
+      check(phase == Phase.STAGED, "a decision is asked for once (I7)");
+      check(parts.stream().allMatch(Part::isDurable), "staged writes are durable first (I1)");
       phase = Phase.ASKED;
       askedTerm = core.term();
       askedNode = core.leader();
-      deadlineMicros = context.now() + VERDICT_MICROS + request.reads().pageCount();
+      deadlineMicros =
+          context.now() + GatewayLimits.COMMIT_RESULT_MICROS + request.reads().pageCount();
       long placements = 0;
       for (Part part : parts) {
         placements += part.placementVersion();
@@ -467,12 +468,13 @@ final class Commits {
     }
 
     private void conclude(Reply reply) {
-      if (pass != null && reply instanceof Reply.Conflict) {
-        admission.keepFor(session, pass);
-      } else if (pass != null) {
-        admission.release(pass);
+      if (permit != null && reply instanceof Reply.Conflict) {
+        admission.keepFor(session, permit);
+      } else if (permit != null) {
+        admission.release(permit);
       }
-      if (reply instanceof Reply.Committed) {
+      if (reply instanceof Reply.Committed(long number)) {
+        check(number <= feed.ledger().commitNumber(), "an answer follows its invalidations (I5)");
 
         affinity.onCommitted(
             session, parts.isEmpty() ? stager.logged(request.writes(), feed.ledger()) : parts);
@@ -494,7 +496,7 @@ final class Commits {
 
     private void end() {
       context.closeCall(key);
-      inFlight.remove(key);
+      check(inFlight.remove(key) != null, "a commit ends once");
       if (upload != null) {
         upload.close();
       } else if (phase == Phase.QUEUED) {

@@ -17,6 +17,7 @@ import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
@@ -37,7 +38,6 @@ import java.util.List;
  * the core's.
  */
 public final class Gateway implements GatewayLogic, LedgerView.Listener {
-  private static final int MAX_SESSIONS = 20_000;
 
   private static final long REPORT_MICROS = 100_000;
 
@@ -246,7 +246,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     admission.tick();
     readIndex.tick(now, admission.isBusy());
     if (housekeeping.isDue(now)) {
-      sessions.lapseSilent();
+      sessions.expireSilent();
       revocations.endSessions();
       heartbeats.renewPins();
     }
@@ -377,7 +377,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
 
   /** An update costs nothing while it waits for a grant, and its commit needs no pass. */
   private void reserve(Session session, long call, Request.Reserve request) {
-    if (admission.takeKept(session) instanceof Admission.Pass kept) {
+    if (admission.takeKept(session) instanceof Admission.Permit kept) {
       admission.release(kept);
     }
     forward(session, call, request);
@@ -396,8 +396,9 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
   }
 
   private void open(Session session, long call, Request.Open request) {
-    if (sessions.all().size() > MAX_SESSIONS || session.name.length() > Limits.NAME_CHARS) {
-      boolean full = sessions.all().size() > MAX_SESSIONS;
+    if (sessions.all().size() > GatewayLimits.MAX_SESSIONS
+        || session.name.length() > Limits.NAME_CHARS) {
+      boolean full = sessions.all().size() > GatewayLimits.MAX_SESSIONS;
       sessions.refuse(
           session,
           call,
@@ -445,8 +446,8 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
           session, call, Reason.OVERLOADED, "Too many updates are waiting at this gateway");
     } else {
       admission.await(
-          pass -> {
-            admission.keepFor(session, pass);
+          permit -> {
+            admission.keepFor(session, permit);
             then.run();
           });
     }

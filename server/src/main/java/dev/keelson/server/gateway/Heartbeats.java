@@ -6,6 +6,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.wire.PeerMessage;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -15,7 +16,6 @@ import java.util.List;
 
 /** Passes on what heartbeats keep alive: leases to the sequencer, and pins to every node. */
 final class Heartbeats {
-  private static final int MAX_PINS = 4096;
   private static final long RENEW_MICROS = 250_000;
   private static final int NO_RELAY = -1;
 
@@ -76,7 +76,7 @@ final class Heartbeats {
     // Every session's first pin, then every session's second, so that none crowds out the others.
     List<long[]> lists = new ArrayList<>();
     sessions.all().forEach(session -> lists.add(session.pins));
-    for (int rank = 0; !lists.isEmpty() && announcedPins.size() < MAX_PINS; rank++) {
+    for (int rank = 0; !lists.isEmpty() && announcedPins.size() < GatewayLimits.MAX_PINS; rank++) {
       int at = rank;
       lists.removeIf(pins -> pins.length == at);
       lists.forEach(pins -> announcedPins.add(pins[at]));
@@ -97,7 +97,8 @@ final class Heartbeats {
     if (pins.length > 0) {
       tellNodes(
           Arrays.stream(pins)
-              .filter(pin -> announcedPins.size() < MAX_PINS && announcedPins.add(pin))
+              .filter(
+                  pin -> announcedPins.size() < GatewayLimits.MAX_PINS && announcedPins.add(pin))
               .toArray(),
           NO_RELAY);
     }

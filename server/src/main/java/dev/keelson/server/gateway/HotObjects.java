@@ -3,19 +3,16 @@ package dev.keelson.server.gateway;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.Period;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Tells from the feed which objects keep changing. */
 final class HotObjects {
-  /** An object is hot if it has changed this often in the last one to two periods. */
-  private static final int HOT_CHANGES = 3;
-
-  private static final long PERIOD_MICROS = 500_000;
 
   private final LedgerView feed;
-  private final Period period = new Period(PERIOD_MICROS);
+  private final Period period = new Period(GatewayLimits.HOT_PERIOD_MICROS);
 
   // The commit numbers at which this period and the last began.
   private long periodNumber;
@@ -26,13 +23,13 @@ final class HotObjects {
   }
 
   boolean isHot(long id) {
-    List<Version> changes = new ArrayList<>(HOT_CHANGES);
+    List<Version> changes = new ArrayList<>(GatewayLimits.HOT_CHANGES);
     long through = Long.MAX_VALUE;
-    while (changes.size() < HOT_CHANGES
+    while (changes.size() < GatewayLimits.HOT_CHANGES
         && feed.changes().newest(Ids.page(id), Ids.bit(id), recentNumber, through, changes) != 0) {
       through = changes.getLast().number() - 1;
     }
-    return changes.size() == HOT_CHANGES;
+    return changes.size() == GatewayLimits.HOT_CHANGES;
   }
 
   void tick(long now) {

@@ -23,7 +23,7 @@ final class ReadCredits {
   private static final long WINDOW_BYTES = 8 << 20;
 
   /** A read that takes longer may be waiting for a dead shard, so its credit goes to others. */
-  private static final long LAPSE_MICROS = 250_000;
+  private static final long EXPIRY_MICROS = 250_000;
 
   private static final long SESSION_BYTES = 16 << 20;
   private static final long MAX_ANSWER_BYTES = Limits.FETCH_BYTES + Limits.OBJECT_BYTES;
@@ -48,7 +48,7 @@ final class ReadCredits {
   private final Answerer answerer;
   private final Credits credits;
 
-  /** The bulk reads that have started, until the step after they end or lapse. */
+  /** The bulk reads that have started, until the step after they end or expire. */
   private final List<Read> window = new ArrayList<>();
 
   private long windowBytes;
@@ -97,7 +97,7 @@ final class ReadCredits {
     private final Account account;
     private @Nullable Claim credit;
 
-    /** What it was last granted. That stands even if the credit has lapsed. */
+    /** What it was last granted. That stands even if the credit has expired. */
     private long grantedBytes;
 
     private long placeBytes;
@@ -178,7 +178,7 @@ final class ReadCredits {
 
     private boolean leavesWindow() {
       if (credit != null && credit.isHeld()) {
-        if (context.now() < startMicros + LAPSE_MICROS) {
+        if (context.now() < startMicros + EXPIRY_MICROS) {
           return false;
         }
         release();

@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway;
 
+import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
@@ -13,12 +14,6 @@ import java.util.function.LongConsumer;
  */
 final class ReadIndex {
   private static final long PROBE_MICROS = 100_000;
-
-  /** How long the gateway may fail to see the present before it sends its workstations away. */
-  private static final long CUT_OFF_MICROS = 500_000;
-
-  /** The same while it hears the voters, who may just be holding an election. */
-  private static final long STALLED_MICROS = 1_000_000;
 
   /**
    * After all nodes have restarted, every gateway is as late as the next, and each workstation that
@@ -107,7 +102,7 @@ final class ReadIndex {
 
   private boolean isStalled(long now) {
     return now > startingUntilMicros
-        && probeMicros < now - CUT_OFF_MICROS
-        && (probeMicros < now - STALLED_MICROS || core.isCutOff());
+        && probeMicros < now - GatewayLimits.CUT_OFF_MICROS
+        && (probeMicros < now - GatewayLimits.STALLED_MICROS || core.isCutOff());
   }
 }

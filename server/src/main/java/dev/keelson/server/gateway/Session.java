@@ -35,8 +35,8 @@ final class Session {
   /** Its place in the news of {@link Trends}. */
   long trendsHeard;
 
-  /** The passes of its updates whose bodies are running. Some may have lapsed. */
-  final ArrayDeque<Admission.Pass> passes = new ArrayDeque<>(1);
+  /** The permits of its updates whose bodies are running. Some may have expired. */
+  final ArrayDeque<Admission.Permit> permits = new ArrayDeque<>(1);
 
   /** By object, the newest change that it has not been told of; null for none. */
   @Nullable Long2ObjectOpenHashMap<Sessions.Change> pending;

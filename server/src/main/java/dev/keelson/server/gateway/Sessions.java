@@ -13,6 +13,7 @@ import dev.keelson.server.host.ClientLink;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -33,9 +34,7 @@ import org.jspecify.annotations.Nullable;
  * grown large, makes the gateway speak first.
  */
 final class Sessions {
-  private static final int MAX_PENDING = 2048;
   private static final int PUSHED_BYTES_PER_ANSWER = 64 << 10;
-  private static final long WATCH_MICROS = 100_000;
   private static final long ACTIVE_MICROS = 2_000_000;
   private static final long LEASE_MICROS = Limits.SESSION_LEASE_MILLIS * 1000;
 
@@ -198,14 +197,14 @@ final class Sessions {
             return false;
           }
           session.pushDue = false;
-          session.nextPushMicros = now + WATCH_MICROS;
+          session.nextPushMicros = now + GatewayLimits.WATCH_INTERVAL_MICROS;
           push(session, PUSHED_BYTES_PER_ANSWER);
           return true;
         });
     interest.sweep();
   }
 
-  void lapseSilent() {
+  void expireSilent() {
     long since = context.now() - LEASE_MICROS;
     closeAll(session -> session.heardMicros < since, Counter.SESSIONS_LAPSED);
   }
@@ -255,7 +254,7 @@ final class Sessions {
         context.count(Counter.SESSIONS_DROPPED);
         close(session);
         return;
-      } else if (size == MAX_PENDING) {
+      } else if (size == GatewayLimits.MAX_PENDING_CHANGES) {
         overflowing.add(session);
       }
     }

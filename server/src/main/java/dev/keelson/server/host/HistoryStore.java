@@ -5,7 +5,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Where a node keeps its past: files that never change, and old pictures of the store. The logic
+ * Where a node keeps its past: files that never change, and old snapshots of the store. The logic
  * names both, and lists them in its checkpoints. Either may be gone after a crash.
  *
  * <p>The defaults keep nothing, so that old versions last only as long as they are in memory.
@@ -17,14 +17,14 @@ public interface HistoryStore {
    * How much history there may be just now.
    *
    * @param keepMillis how long it is kept
-   * @param shareBytes the most that its files and pictures may take
-   * @param pictureBytes what the store holds only for old pictures
+   * @param shareBytes the most that its files and store snapshots may take
+   * @param snapshotBytes what the store holds only for old store snapshots
    * @param spareBytes the room left before history must give way to new writes; may be negative
    */
-  record Budget(long keepMillis, long shareBytes, long pictureBytes, long spareBytes) {}
+  record Budget(long keepMillis, long shareBytes, long snapshotBytes, long spareBytes) {}
 
   /** What an earlier incarnation left. The logic deletes or releases what it has no use for. */
-  record Found(Set<Long> files, Map<Long, StoredObjects> pictures) {}
+  record Found(Set<Long> files, Map<Long, StoredObjects> storeSnapshots) {}
 
   /** Takes a file's bytes, in order. */
   interface Sink {
@@ -40,8 +40,8 @@ public interface HistoryStore {
     return new Budget(0, 0, 0, 0);
   }
 
-  /** Has a picture outlast restarts, from the next checkpoint until it is released. */
-  default void keep(long name, StoredObjects picture) {}
+  /** Has a store snapshot outlast restarts, from the next checkpoint until it is released. */
+  default void keep(long name, StoredObjects storeSnapshot) {}
 
   /** Writes a file durably, or returns false if there is no room. Waits, on any thread. */
   default boolean write(long file, Consumer<Sink> contents) {

@@ -45,8 +45,8 @@ public interface Host {
   /**
    * Starts a checkpoint, of which there is one at a time. The log is cut at this call. After the
    * end of this step, and once every record appended in this step is durable, the host stores the
-   * checkpoint atomically and durably, discards the log before the cut, and passes a picture of the
-   * store to {@code done} on the logic's thread. If the disk is full it keeps trying.
+   * checkpoint atomically and durably, discards the log before the cut, and passes a snapshot of
+   * the store to {@code done} on the logic's thread. If the disk is full it keeps trying.
    */
   void checkpoint(Checkpoint checkpoint, Consumer<StoredObjects> done);
 

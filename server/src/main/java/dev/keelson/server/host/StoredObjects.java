@@ -3,7 +3,7 @@ package dev.keelson.server.host;
 import java.util.List;
 
 /**
- * An unchanging picture of the store, with one version of each object. Any thread may read it, and
+ * An unchanging snapshot of the store, with one version of each object. Any thread may read it, and
  * a read may wait for the disk. A read that finds a damaged page reports it for repair, and throws
  * {@link DamagedBlockException}. Other damage stops the node.
  */
@@ -36,6 +36,6 @@ public interface StoredObjects {
     return List.of();
   }
 
-  /** Frees the picture. No read of it is running or will follow. */
+  /** Frees the store snapshot. No read of it is running or will follow. */
   void release();
 }

@@ -3,6 +3,7 @@ package dev.keelson.server.ledger;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.TxId;
+import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.support.Context;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -15,13 +16,11 @@ import org.jspecify.annotations.Nullable;
 public final class Clients {
   // Past either bound, the client that has gone longest without a commit is forgotten. One that
   // holds locks is neither counted nor forgotten.
-  private static final int MAX_CLIENTS = 50_000;
-  private static final int MAX_LANES = 1 << 21;
 
   /**
    * By lane, the last sequence number and its commit number, or 0 if it was fenced.
    *
-   * @param endedLock the highest number among its locks that were released or have lapsed
+   * @param endedLock the highest number among its locks that were released or have expired
    */
   public record Image(long client, String name, long[] sequences, long[] numbers, long endedLock) {}
 
@@ -134,7 +133,7 @@ public final class Clients {
 
   private void forgetOldest() {
     for (var oldest = byRecentUse.values().iterator();
-        counted > MAX_CLIENTS || lanes > MAX_LANES; ) {
+        counted > SequencerLimits.MAX_CLIENTS || lanes > SequencerLimits.MAX_LANES; ) {
       Client client = oldest.next();
       if (!client.holdsLocks) {
         count(client, -1);

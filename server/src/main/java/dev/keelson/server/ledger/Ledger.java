@@ -2,6 +2,7 @@ package dev.keelson.server.ledger;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
+import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Topology;
 import java.util.ArrayList;
@@ -16,7 +17,6 @@ import java.util.TreeSet;
  * and the leader has a second that also holds what it has proposed.
  */
 public final class Ledger {
-  private static final int MAX_EPOCHS = 10_000;
 
   /**
    * Among an image's revoked names, this says that a restore has shut everyone out. It is too long
@@ -234,7 +234,7 @@ public final class Ledger {
       case Command.Register register -> clients.register(register.client(), register.name());
       case Command.Epoch opened -> {
         epochs.add(new Epoch(opened.epoch(), commitNumber));
-        if (epochs.size() > MAX_EPOCHS) {
+        if (epochs.size() > SequencerLimits.MAX_EPOCHS) {
           epochs.removeFirst();
         }
       }

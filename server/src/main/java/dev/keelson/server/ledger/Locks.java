@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Explicit locks. A client's locks lapse together, on the log's clock, when it falls silent. */
+/** Explicit locks. A client's locks expire together, on the log's clock, when it falls silent. */
 public final class Locks {
   private static final long SWEEP_MILLIS = 250;
 

@@ -133,7 +133,7 @@ final class RealHost implements Host, Closeable {
   @Override
   public void checkpoint(Checkpoint checkpoint, Consumer<StoredObjects> done) {
     hasUnsubmitted = true;
-    disk.checkpoint(checkpoint, picture -> core.submit(() -> done.accept(picture)));
+    disk.checkpoint(checkpoint, storeSnapshot -> core.submit(() -> done.accept(storeSnapshot)));
   }
 
   @Override

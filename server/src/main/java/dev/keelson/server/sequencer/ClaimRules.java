@@ -8,6 +8,7 @@ import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.server.ledger.Claims;
 import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.wire.Claim;
 import dev.keelson.server.wire.Command;
 import java.util.ArrayList;
@@ -19,10 +20,6 @@ import org.jspecify.annotations.Nullable;
 /** Decides calls about claims, and says which commits and locks a claim keeps out. */
 final class ClaimRules {
   // Every agent's ledger holds all claims, so these bound a node's memory. No name can use it up.
-  private static final int MAX_CLAIMS = 100_000;
-  private static final int MAX_CLAIMS_PER_NAME = 10_000;
-  private static final int MAX_PAGES = 1_000_000;
-  private static final int MAX_PAGES_PER_NAME = 100_000;
 
   private static final int LISTED_AT_ONCE = 1_000;
 
@@ -134,11 +131,15 @@ final class ClaimRules {
   private static @Nullable Refused checkQuota(Claims claims, Claim claim, @Nullable Claim old) {
     int added = old == null ? 1 : 0;
     int pages = claim.objects().pageCount() - (old == null ? 0 : old.objects().pageCount());
-    if (claims.countOf(claim.holder()) + added > MAX_CLAIMS_PER_NAME
-        || claims.pagesOf(claim.holder()) + pages > MAX_PAGES_PER_NAME) {
-      return limit(claim.holder(), MAX_CLAIMS_PER_NAME, MAX_PAGES_PER_NAME);
-    } else if (claims.count() + added > MAX_CLAIMS || claims.pages() + pages > MAX_PAGES) {
-      return limit("The cluster", MAX_CLAIMS, MAX_PAGES);
+    if (claims.countOf(claim.holder()) + added > SequencerLimits.MAX_CLAIMS_PER_NAME
+        || claims.pagesOf(claim.holder()) + pages > SequencerLimits.MAX_CLAIMED_PAGES_PER_NAME) {
+      return limit(
+          claim.holder(),
+          SequencerLimits.MAX_CLAIMS_PER_NAME,
+          SequencerLimits.MAX_CLAIMED_PAGES_PER_NAME);
+    } else if (claims.count() + added > SequencerLimits.MAX_CLAIMS
+        || claims.pages() + pages > SequencerLimits.MAX_CLAIMED_PAGES) {
+      return limit("The cluster", SequencerLimits.MAX_CLAIMS, SequencerLimits.MAX_CLAIMED_PAGES);
     }
     return null;
   }

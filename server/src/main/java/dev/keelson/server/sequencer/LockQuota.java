@@ -5,6 +5,7 @@ import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.ledger.Locks;
+import dev.keelson.server.limits.SequencerLimits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,12 +13,6 @@ import org.jspecify.annotations.Nullable;
  * then the busiest name, so neither one client nor one user's many clients can shut the rest out.
  */
 final class LockQuota {
-  /** A client with no more objects than this may use the room that large holders may not. */
-  private static final int SMALL_HOLDER_OBJECTS = 1_000;
-
-  private static final int PAGES_BEFORE_LARGE_HOLDERS = 1_000_000;
-  private static final int PAGES_PER_NAME = 1_200_000;
-  private static final int MAX_PAGES = 1_500_000;
 
   private LockQuota() {}
 
@@ -27,14 +22,23 @@ final class LockQuota {
     int pages = request.objects().pageCount();
     if (objects > Limits.LOCKED_OBJECTS) {
       return limit("A client may lock " + Limits.LOCKED_OBJECTS + " objects at most");
-    } else if (objects > SMALL_HOLDER_OBJECTS && locks.pages() > PAGES_BEFORE_LARGE_HOLDERS) {
+    } else if (objects > SequencerLimits.SMALL_HOLDER_OBJECTS
+        && locks.pages() > SequencerLimits.LOCKED_PAGES_FOR_LARGE_HOLDERS) {
       return limit(
           "While the cluster's locks cover over %d pages, a client may lock %d objects at most"
-              .formatted(PAGES_BEFORE_LARGE_HOLDERS, SMALL_HOLDER_OBJECTS));
-    } else if (locks.pagesHeldBy(name) + pages > PAGES_PER_NAME) {
-      return limit("The locks of " + name + " may cover " + PAGES_PER_NAME + " pages at most");
-    } else if (locks.pages() + pages > MAX_PAGES) {
-      return limit("The cluster's locks may cover " + MAX_PAGES + " pages at most");
+              .formatted(
+                  SequencerLimits.LOCKED_PAGES_FOR_LARGE_HOLDERS,
+                  SequencerLimits.SMALL_HOLDER_OBJECTS));
+    } else if (locks.pagesHeldBy(name) + pages > SequencerLimits.MAX_LOCKED_PAGES_PER_NAME) {
+      return limit(
+          "The locks of "
+              + name
+              + " may cover "
+              + SequencerLimits.MAX_LOCKED_PAGES_PER_NAME
+              + " pages at most");
+    } else if (locks.pages() + pages > SequencerLimits.MAX_LOCKED_PAGES) {
+      return limit(
+          "The cluster's locks may cover " + SequencerLimits.MAX_LOCKED_PAGES + " pages at most");
     }
     return null;
   }

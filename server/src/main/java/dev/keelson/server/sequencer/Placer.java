@@ -7,6 +7,7 @@ import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Request.Admin;
 import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Period;
@@ -28,8 +29,6 @@ import java.util.stream.Stream;
  * replicas and votes off dead, draining or crowded nodes, and raises each shard's floor.
  */
 final class Placer {
-  private static final long FRESH_REPORT_MICROS = 1_500_000;
-  private static final long ABANDON_MOVE_MICROS = 30_000_000;
   private static final int MAX_OPENED_AT_ONCE = 64;
 
   private record Heard(Report report, long micros) {}
@@ -174,7 +173,8 @@ final class Placer {
           && !awaitsHistory(shard)) {
         place(shard, new Placement(now.version(), now.replicas(), 0, 0, now.changedAt()));
       }
-    } else if (isDraining(now.joining()) || silenceOf(now.joining()) > ABANDON_MOVE_MICROS) {
+    } else if (isDraining(now.joining())
+        || silenceOf(now.joining()) > SequencerLimits.ABANDON_MOVE_MICROS) {
       place(shard, new Placement(now.version(), now.replicas(), 0, 0, now.changedAt()));
     } else if (report(now.joining(), shard).anyMatch(ReplicaReport::ready)) {
       List<Integer> replicas =
@@ -189,7 +189,7 @@ final class Placer {
   private boolean awaitsHistory(int shard) {
     return reports(shard).anyMatch(ReplicaReport::fetchingHistory)
         && placement(shard).replicas().stream()
-            .noneMatch(node -> silenceOf(node) > FRESH_REPORT_MICROS);
+            .noneMatch(node -> silenceOf(node) > SequencerLimits.FRESH_REPORT_MICROS);
   }
 
   /** Starts one move, to a node that is not copying already. Returns whether any is called for. */
@@ -299,7 +299,8 @@ final class Placer {
   }
 
   private Stream<ReplicaReport> report(int node, int shard) {
-    return heard.get(node) instanceof Heard last && silenceOf(node) < FRESH_REPORT_MICROS
+    return heard.get(node) instanceof Heard last
+            && silenceOf(node) < SequencerLimits.FRESH_REPORT_MICROS
         ? last.report.replicas().stream().filter(replica -> replica.shard() == shard)
         : Stream.empty();
   }
@@ -307,7 +308,7 @@ final class Placer {
   private boolean isUsable(int node) {
     return heard.get(node) instanceof Heard last
         && !last.report.diskIsFull()
-        && silenceOf(node) < FRESH_REPORT_MICROS;
+        && silenceOf(node) < SequencerLimits.FRESH_REPORT_MICROS;
   }
 
   private boolean isLost(int node) {

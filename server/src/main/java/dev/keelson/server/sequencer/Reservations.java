@@ -3,6 +3,7 @@ package dev.keelson.server.sequencer;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Request;
+import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.sequencer.Reservation.State;
 import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Counter;
@@ -41,8 +42,6 @@ final class Reservations {
   private static final long SHORT_HOLD_MICROS = 20_000;
 
   private static final long MAX_PATIENCE_MICROS = 3_000_000;
-  private static final int MAX_ENTRIES = 1 << 20;
-  private static final int MAX_REQUESTS = 1 << 14;
 
   /** Hears what becomes of a request, once. */
   interface Waiter {
@@ -164,12 +163,12 @@ final class Reservations {
   void sweep() {
     long now = context.now();
     List.copyOf(byId.values()).forEach(reservation -> expireIfDue(reservation, now));
-    lapse(reservation -> now > reservation.leaseMicros);
+    expire(reservation -> now > reservation.leaseMicros);
   }
 
   /** A commit that was lost with its gateway would otherwise keep its objects for a whole lease. */
   void onGatewayLost(int gateway) {
-    lapse(reservation -> reservation.gateway == gateway);
+    expire(reservation -> reservation.gateway == gateway);
   }
 
   private static long micros(long millis) {
@@ -190,7 +189,8 @@ final class Reservations {
   }
 
   private boolean hasRoomFor(int pages) {
-    return index.size() + pages <= MAX_ENTRIES && requestCount < MAX_REQUESTS;
+    return index.size() + pages <= SequencerLimits.MAX_RESERVED_PAGES
+        && requestCount < SequencerLimits.MAX_RESERVATIONS;
   }
 
   private boolean enqueue(Reservation request, ObjectSet shared, ObjectSet exclusive) {
@@ -326,7 +326,7 @@ final class Reservations {
     }
   }
 
-  private void lapse(Predicate<Reservation> which) {
+  private void expire(Predicate<Reservation> which) {
     for (Reservation reservation : List.copyOf(byId.values())) {
       if (which.test(reservation)) {
         cancel(reservation);

@@ -10,6 +10,7 @@ import dev.keelson.protocol.Request.Admin;
 import dev.keelson.protocol.TxId;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.support.Context;
 import dev.keelson.server.support.Period;
@@ -29,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * applied every earlier decision.
  */
 public final class Sequencer {
-  private static final long MAX_BACKLOG_BYTES = 16 << 20;
 
   private final Context context;
   private final Raft raft;
@@ -40,7 +40,7 @@ public final class Sequencer {
   private final LoggedWrites loggedWrites;
   private final Balancer balancer;
   private final LongOpenHashSet heardLockHolders = new LongOpenHashSet();
-  private final Period lapsing = new Period(50_000);
+  private final Period expiring = new Period(50_000);
   private final Period renewing = new Period(250_000);
 
   public Sequencer(Context context, Raft raft, Feed feed) {
@@ -108,7 +108,7 @@ public final class Sequencer {
 
   public void tick() {
     long now = context.now();
-    if (lapsing.isDue(now)) {
+    if (expiring.isDue(now)) {
       reservations.sweep();
     }
     if (!heardLockHolders.isEmpty() && renewing.isDue(now)) {
@@ -123,7 +123,7 @@ public final class Sequencer {
   private void decide(int from, Decide request, boolean hasWaited) {
     speculative.open();
     Reply objection =
-        raft.backlog() > MAX_BACKLOG_BYTES
+        raft.backlog() > SequencerLimits.MAX_BACKLOG_BYTES
             ? busy()
             : Validator.objection(request, speculative, feed);
     if (objection == null) {

@@ -77,7 +77,7 @@ final class SpeculativeState {
     if (!open) {
       open = true;
       long now = context.now();
-      // A paused leader must not make every lease lapse when it wakes.
+      // A paused leader must not make every lease expire when it wakes.
       clockMicros = Math.max(clockMicros, now - LONGEST_TIME_STEP_MICROS);
       long millis = (now - clockMicros) / 1000;
       clockMicros += millis * 1000;

@@ -89,7 +89,7 @@ public final class Validator {
     }
     for (long lock : request.locks()) {
       if (!ledger.locks().stands(request.lockingClient(), lock)) {
-        return new Refused(Reason.LOCK_LOST, "A lock that this transaction relied on has lapsed");
+        return new Refused(Reason.LOCK_LOST, "A lock that this transaction relied on has expired");
       }
     }
     return null;

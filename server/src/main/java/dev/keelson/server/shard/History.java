@@ -25,18 +25,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's versions. The store holds one version of each object, as of the last checkpoint. The
- * rest are in a series of {@link Span}s, each a picture of the store and what was applied after it.
- * A snapshot is read from one span, so old versions are collected by dropping whole spans, which
- * {@link Retention} does. What the node missed, {@link Backfill} fetches as patches.
+ * rest are in a series of {@link Span}s, each a snapshot of the store and what was applied after
+ * it. A snapshot is read from one span, so old versions are collected by dropping whole spans,
+ * which {@link Retention} does. What the node missed, {@link Backfill} fetches as patches.
  */
 final class History {
   /** What a snapshot is read from. It stays readable until it is closed. */
-  static final class Picture {
+  static final class ReadView {
     private final List<Generation> newestFirst;
     private final StoredObjects stored;
     private final List<RefCount> held;
 
-    private Picture(List<Generation> newestFirst, StoredObjects stored, List<RefCount> held) {
+    private ReadView(List<Generation> newestFirst, StoredObjects stored, List<RefCount> held) {
       this.newestFirst = newestFirst;
       this.stored = stored;
       this.held = held;
@@ -114,13 +114,13 @@ final class History {
       return before.with(spanImage.with(files));
     }
 
-    /** The checkpoint is stored, and this is the picture that it left. */
-    void onStored(StoredObjects picture) {
+    /** The checkpoint is stored, and this is the store snapshot that it left. */
+    void onStored(StoredObjects storeSnapshot) {
       if (written instanceof List<HistoryFile.Image> files) {
         span.files.addAll(open(files));
         span.saved = true;
       }
-      setPicture(picture);
+      setStoreSnapshot(storeSnapshot);
       spare = made;
       needless.forEach(file -> file.references().release());
       replaced.removeAll(needless);
@@ -150,7 +150,7 @@ final class History {
     recover(image);
     generation = new Generation(0, chunks);
     current = begin(image.generation(), image.cutMillis(), generation);
-    setPicture(stored);
+    setStoreSnapshot(stored);
   }
 
   /** The size of what the next checkpoint would store. */
@@ -227,9 +227,12 @@ final class History {
     }
   }
 
-  /** Every picture so far may hold a damaged block, which the store cannot drop while they last. */
+  /**
+   * Every store snapshot so far may hold a damaged block, which the store cannot drop while they
+   * last.
+   */
   void onRepaired() {
-    spans.forEach(span -> span.pictureIsDamaged = true);
+    spans.forEach(span -> span.storeSnapshotIsDamaged = true);
   }
 
   /** Whether no write is missing that a snapshot at this number could read. */
@@ -238,8 +241,8 @@ final class History {
     return !history.gaps.contains(number) || !history.patchesFrom(number).isEmpty();
   }
 
-  /** The picture for a number that the shard has applied, or null if that is no longer kept. */
-  @Nullable Picture at(int shard, long number) {
+  /** The view at a number that the shard has applied, or null if that is no longer kept. */
+  @Nullable ReadView at(int shard, long number) {
     int index = indexOf(shard, number);
     return index >= 0
             && spans.get(index).generation != null
@@ -249,7 +252,7 @@ final class History {
   }
 
   /** The same, made of {@link PastObjects} alone, or null if the files do not have it. */
-  @Nullable Picture onDisk(int shard, long number) {
+  @Nullable ReadView onDisk(int shard, long number) {
     List<Patch> patches = shard(shard).patchesFrom(number);
     long end = patches.isEmpty() ? number : patches.getLast().stretch().through();
     int index = indexOnDisk(shard, end);
@@ -261,14 +264,17 @@ final class History {
     List<HistoryFile> files = new ArrayList<>();
     patches.forEach(patch -> files.addAll(patch.files()));
     files.addAll(span.files.reversed());
-    List<RefCount> held = new ArrayList<>(List.of(span.pictureReferences, later.pictureReferences));
+    List<RefCount> held =
+        new ArrayList<>(List.of(span.storeSnapshotReferences, later.storeSnapshotReferences));
     files.forEach(file -> held.add(file.references()));
-    return new Picture(
-        List.of(), new PastObjects(number, later.picture(), files, span.picture()), held);
+    return new ReadView(
+        List.of(),
+        new PastObjects(number, later.storeSnapshot(), files, span.storeSnapshot()),
+        held);
   }
 
-  /** The picture with every object's newest version. */
-  Picture newest() {
+  /** The view with every object's newest version. */
+  ReadView newest() {
     return inMemory(spans.size() - 1);
   }
 
@@ -281,12 +287,12 @@ final class History {
     return index;
   }
 
-  /** The same, among those that are saved or whose picture alone shows that number. */
+  /** The same, among those that are saved or whose store snapshot alone shows that number. */
   int indexOnDisk(int shard, long number) {
     for (int index = spans.size() - 1; index >= 0; index--) {
       Span span = spans.get(index);
       if (span.covers(shard, number)
-          && (span.saved || (span.hasPicture() && span.from.get(shard) == number))) {
+          && (span.saved || (span.hasStoreSnapshot() && span.from.get(shard) == number))) {
         return index;
       }
     }
@@ -325,34 +331,35 @@ final class History {
     return span;
   }
 
-  private void setPicture(StoredObjects picture) {
-    current.setPicture(picture);
-    store.keep(current.first, picture);
+  private void setStoreSnapshot(StoredObjects storeSnapshot) {
+    current.setStoreSnapshot(storeSnapshot);
+    store.keep(current.first, storeSnapshot);
   }
 
-  private Picture inMemory(int index) {
+  private ReadView inMemory(int index) {
     Span span = spans.get(index);
     Generation own = Objects.requireNonNull(span.generation);
-    if (span.hasPicture()) {
-      return new Picture(List.of(own), span.picture(), List.of(span.pictureReferences));
+    if (span.hasStoreSnapshot()) {
+      return new ReadView(
+          List.of(own), span.storeSnapshot(), List.of(span.storeSnapshotReferences));
     }
     Span before = spans.get(index - 1);
-    return new Picture(
+    return new ReadView(
         List.of(own, Objects.requireNonNull(before.generation)),
-        before.picture(),
-        List.of(before.pictureReferences));
+        before.storeSnapshot(),
+        List.of(before.storeSnapshotReferences));
   }
 
   /** What was dropped or absorbed after the checkpoint is listed in it, and is no longer there. */
   private void recover(HistoryImage image) {
     HistoryStore.Found found = store.recover();
     Set<Long> files = new TreeSet<>(found.files());
-    Map<Long, StoredObjects> pictures = new TreeMap<>(found.pictures());
+    Map<Long, StoredObjects> storeSnapshots = new TreeMap<>(found.storeSnapshots());
     for (SpanImage listed : image.spans()) {
       if (take(listed.files(), files)) {
         Span span = Span.of(listed, open(listed.files()));
-        if (pictures.remove(span.first) instanceof StoredObjects picture) {
-          span.setPicture(picture);
+        if (storeSnapshots.remove(span.first) instanceof StoredObjects storeSnapshot) {
+          span.setStoreSnapshot(storeSnapshot);
           spans.add(span);
         } else if (!spans.isEmpty() && spans.getLast().isFollowedBy(span)) {
           spans.getLast().absorb(span);
@@ -375,7 +382,7 @@ final class History {
       shards.put(listed.shard(), shard);
     }
     files.forEach(store::delete);
-    pictures.values().forEach(StoredObjects::release);
+    storeSnapshots.values().forEach(StoredObjects::release);
   }
 
   private static boolean take(List<HistoryFile.Image> wanted, Set<Long> found) {

@@ -154,7 +154,7 @@ final class HistoryReads {
     if (!past.ranges(saved).covers(query.after(), query.through())) {
       boolean soon = past.ranges(history.spans).covers(query.after(), query.through());
       decline(asked, soon ? Status.NOT_READY : Status.TOO_OLD);
-    } else if (history.onDisk(shard, query.after()) instanceof History.Picture before) {
+    } else if (history.onDisk(shard, query.after()) instanceof History.ReadView before) {
       List<HistoryFile> files = files(shard, query.fromId(), query.after(), query.through());
       run(
           asked,
@@ -177,7 +177,7 @@ final class HistoryReads {
   private void run(
       Asked asked,
       List<HistoryFile> files,
-      History.@Nullable Picture picture,
+      History.@Nullable ReadView view,
       Supplier<ReadResult> work) {
     inFlight++;
     files.forEach(file -> file.references().retain());
@@ -194,8 +194,8 @@ final class HistoryReads {
             result -> {
               inFlight--;
               files.forEach(file -> file.references().release());
-              if (picture != null) {
-                picture.close();
+              if (view != null) {
+                view.close();
               }
               context.send(asked.from, result);
             });

@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
 public final class LocalReplicas {
   public static final LocalReplicas NONE = new LocalReplicas(null, new int[0], 0);
 
-  private final History.@Nullable Picture newest;
+  private final History.@Nullable ReadView newest;
 
   /** In ascending order, the shards that are whole and have applied this number. */
   private final int[] shards;
 
   private final long number;
 
-  LocalReplicas(History.@Nullable Picture newest, int[] shards, long number) {
+  LocalReplicas(History.@Nullable ReadView newest, int[] shards, long number) {
     this.newest = newest;
     this.shards = shards;
     this.number = number;

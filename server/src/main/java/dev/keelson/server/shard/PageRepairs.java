@@ -65,9 +65,9 @@ final class PageRepairs {
   }
 
   void tick() {
-    History.Picture picture = history.newest();
-    damaged.addAll(picture.stored().takeDamagedPages());
-    picture.close();
+    History.ReadView view = history.newest();
+    damaged.addAll(view.stored().takeDamagedPages());
+    view.close();
     askNext();
   }
 

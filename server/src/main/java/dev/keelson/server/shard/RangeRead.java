@@ -39,12 +39,11 @@ final class RangeRead {
   private long bytes;
   private int visits;
 
-  RangeRead(int shard, RangeAt range, History.Picture picture) {
+  RangeRead(int shard, RangeAt range, History.ReadView view) {
     this.range = range;
-    stored = picture.stored();
+    stored = view.stored();
     shardEndId = Ids.firstOf(shard + 1);
-    recent =
-        picture.recentPages(Ids.page(range.fromId()), Ids.page(shardEndId), MAX_RECENT_PAGES + 1);
+    recent = view.recentPages(Ids.page(range.fromId()), Ids.page(shardEndId), MAX_RECENT_PAGES + 1);
     endId = recent.size() > MAX_RECENT_PAGES ? Ids.of(recent.getLast().page(), 0) : shardEndId;
   }
 

@@ -108,11 +108,11 @@ final class Reads {
     } else if (read.query() instanceof Exactly versions) {
       readExactly(request, versions);
     } else if (replica.isWholeAt(needed)
-        && history.at(read.shard(), needed) instanceof History.Picture picture) {
+        && history.at(read.shard(), needed) instanceof History.ReadView view) {
       if (read.query() instanceof PagesAt pages) {
-        readPages(request, pages, picture);
+        readPages(request, pages, view);
       } else {
-        readRange(request, (RangeAt) read.query(), picture);
+        readRange(request, (RangeAt) read.query(), view);
       }
     } else {
       decline(request, Status.TOO_OLD);
@@ -120,20 +120,16 @@ final class Reads {
     return true;
   }
 
-  private void readPages(Waiting request, PagesAt pages, History.Picture picture) {
+  private void readPages(Waiting request, PagesAt pages, History.ReadView view) {
     List<PageSource> sources =
-        pages.queries().stream().map(query -> picture.page(query.page())).toList();
+        pages.queries().stream().map(query -> view.page(query.page())).toList();
     int objects = pages.queries().stream().mapToInt(PageQuery::likelyObjects).sum();
     if (objects <= OBJECTS_ON_THE_SPOT
         && tryGatherPages(pages, sources) instanceof List<Version> versions) {
       context.send(request.from, new ReadResult(request.read.call(), Status.OK, versions, 0));
-      picture.close();
+      view.close();
     } else {
-      run(
-          request,
-          sources.size(),
-          List.of(picture),
-          () -> gatherPages(request.read, pages, sources));
+      run(request, sources.size(), List.of(view), () -> gatherPages(request.read, pages, sources));
     }
   }
 
@@ -175,29 +171,29 @@ final class Reads {
     return Limits.isBulk(read.creditBytes()) && !(read.query() instanceof Exactly);
   }
 
-  private void readRange(Waiting request, RangeAt range, History.Picture picture) {
-    RangeRead read = new RangeRead(request.read.shard(), range, picture);
+  private void readRange(Waiting request, RangeAt range, History.ReadView view) {
+    RangeRead read = new RangeRead(request.read.shard(), range, view);
     Supplier<ReadResult> work =
         () -> {
           ReadResult result = read.gather(request.read.call());
           long bytes = ReadResult.valueBytes(result.versions());
           return request.read.covers(bytes) ? result : tooLarge(request.read, bytes);
         };
-    run(request, RANGE_PAGES, List.of(picture), work);
+    run(request, RANGE_PAGES, List.of(view), work);
   }
 
   private void readExactly(Waiting request, Exactly wanted) {
     int shard = request.read.shard();
-    History.Picture newest = history.newest();
-    List<History.Picture> pictures = new ArrayList<>(List.of(newest));
+    History.ReadView newest = history.newest();
+    List<History.ReadView> views = new ArrayList<>(List.of(newest));
     List<PageSource> thenSources = new ArrayList<>();
     List<PageSource> nowSources = new ArrayList<>();
-    History.Picture then = newest;
+    History.ReadView then = newest;
     for (int i = 0; i < wanted.ids().length; i++) {
       if (i == 0 || wanted.numbers()[i] != wanted.numbers()[i - 1]) {
         then =
             Objects.requireNonNullElseGet(history.at(shard, wanted.numbers()[i]), history::newest);
-        pictures.add(then);
+        views.add(then);
       }
       thenSources.add(then.page(Ids.page(wanted.ids()[i])));
       nowSources.add(newest.page(Ids.page(wanted.ids()[i])));
@@ -205,7 +201,7 @@ final class Reads {
     run(
         request,
         1 + thenSources.size() / Ids.SLOTS,
-        pictures,
+        views,
         () -> gatherExactly(request.read, wanted, thenSources, nowSources));
   }
 
@@ -238,13 +234,13 @@ final class Reads {
   }
 
   private void run(
-      Waiting request, int pages, List<History.Picture> pictures, Supplier<ReadResult> work) {
+      Waiting request, int pages, List<History.ReadView> views, Supplier<ReadResult> work) {
     long bytes = isBulk(request.read) ? request.read.creditBytes() : (long) pages * PAGE_BYTES;
     Credits.Claim[] claim = new Credits.Claim[1];
     Consumer<ReadResult> finish =
         result -> {
           claim[0].release();
-          pictures.forEach(History.Picture::close);
+          views.forEach(History.ReadView::close);
           context.send(request.from, result);
         };
     Runnable start =

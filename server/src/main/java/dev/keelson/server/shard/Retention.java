@@ -16,9 +16,9 @@ import java.util.stream.LongStream;
 /**
  * Keeps a {@link History} within its time, its share of the disk and its memory.
  *
- * <p>Every picture splits the store's merges, so spans are joined until each holds up to a quarter
- * of what may be kept, and the oldest is dropped whole. A pinned span is neither joined nor
- * dropped: it costs one picture and usually one file, however much is written later.
+ * <p>Every store snapshot splits the store's merges, so spans are joined until each holds up to a
+ * quarter of what may be kept, and the oldest is dropped whole. A pinned span is neither joined nor
+ * dropped: it costs one store snapshot and usually one file, however much is written later.
  */
 final class Retention {
   private static final int PARTS = 4;
@@ -78,7 +78,7 @@ final class Retention {
 
   private boolean isOver(HistoryStore.Budget budget, double ofShare) {
     return budget.spareBytes() < 0
-        || history.fileBytes() + budget.pictureBytes() > budget.shareBytes() * ofShare;
+        || history.fileBytes() + budget.snapshotBytes() > budget.shareBytes() * ofShare;
   }
 
   /** Pinned history goes too, if that would let writes in again. */
@@ -86,7 +86,7 @@ final class Retention {
     if (closingTimes().findAny().isPresent()) {
       nextDropMicros = context.now() + YOUNG_MICROS;
     } else if (context.now() >= nextDropMicros
-        && history.fileBytes() + budget.pictureBytes() > Math.max(0, -budget.spareBytes())) {
+        && history.fileBytes() + budget.snapshotBytes() > Math.max(0, -budget.spareBytes())) {
       pinned.clear();
       pinnedPatches.clear();
     }
@@ -194,7 +194,8 @@ final class Retention {
 
   /** The spans that the present does not rest on. */
   private List<Span> closed() {
-    return new ArrayList<>(spans.subList(0, spans.size() - (spans.getLast().hasPicture() ? 1 : 2)));
+    return new ArrayList<>(
+        spans.subList(0, spans.size() - (spans.getLast().hasStoreSnapshot() ? 1 : 2)));
   }
 
   private void drop(Span span) {

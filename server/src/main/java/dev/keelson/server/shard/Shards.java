@@ -76,7 +76,7 @@ public final class Shards implements LedgerView.Listener {
   private final PageRepairs repairs;
   private final Int2ObjectLinkedOpenHashMap<Replica> replicas = new Int2ObjectLinkedOpenHashMap<>();
 
-  /** By snapshot, when its pin lapses. */
+  /** By snapshot, when its pin expires. */
   private final Map<Long, Long> pins = new TreeMap<>();
 
   /** Shards that left since the last checkpoint, and those whose leaving a checkpoint records. */
@@ -139,7 +139,7 @@ public final class Shards implements LedgerView.Listener {
     if (!lending.isDue(context.now()) && lent.shows(whole.toIntArray(), number)) {
       return null;
     }
-    History.Picture newest = history.newest();
+    History.ReadView newest = history.newest();
     lent = new LocalReplicas(newest, whole.toIntArray(), number);
     newest.close();
     return lent;
@@ -243,7 +243,7 @@ public final class Shards implements LedgerView.Listener {
 
   public void tick() {
     if (collecting.isDue(context.now())) {
-      pins.values().removeIf(lapse -> lapse < context.now());
+      pins.values().removeIf(expiry -> expiry < context.now());
       credits.tick();
       retention.collect(pinsByPriority());
       merger.tick();
@@ -383,7 +383,7 @@ public final class Shards implements LedgerView.Listener {
         new NodeStatus.Measure("history_bytes", history.memoryBytes()),
         new NodeStatus.Measure(
             "history_disk_bytes",
-            history.fileBytes() + context.host().history().budget().pictureBytes()),
+            history.fileBytes() + context.host().history().budget().snapshotBytes()),
         new NodeStatus.Measure(
             "history_seconds", (context.host().wallMillis() - history.sinceMillis()) / 1000),
         new NodeStatus.Measure("history_versions_fetched", backfill.fetchedVersions()),
@@ -426,9 +426,9 @@ public final class Shards implements LedgerView.Listener {
 
   /** Those still being renewed come first, and of them the oldest, which has the most to lose. */
   private List<Long> pinsByPriority() {
-    long renewedLapse = context.now() + PIN_MICROS - PIN_RENEWED_MICROS;
+    long renewedExpiry = context.now() + PIN_MICROS - PIN_RENEWED_MICROS;
     return pins.entrySet().stream()
-        .sorted(Comparator.comparing(pin -> pin.getValue() < renewedLapse))
+        .sorted(Comparator.comparing(pin -> pin.getValue() < renewedExpiry))
         .map(Map.Entry::getKey)
         .toList();
   }

@@ -13,12 +13,12 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A picture of the store and the generations that followed it, which together show any commit of
+ * A snapshot of the store and the generations that followed it, which together show any commit of
  * that time. It begins as one generation in memory, which its checkpoint saves as a file. Later it
  * absorbs the spans after it, or is absorbed.
  */
 final class Span {
-  /** The numbers of its generations. Its picture is named after the first. */
+  /** The numbers of its generations. Its store snapshot is named after the first. */
   final long first;
 
   long last;
@@ -40,12 +40,12 @@ final class Span {
   /** Whether the files hold all its versions. */
   boolean saved;
 
-  boolean pictureIsDamaged;
+  boolean storeSnapshotIsDamaged;
 
   /** Null while the checkpoint that makes it is being written. */
-  private @Nullable StoredObjects picture;
+  private @Nullable StoredObjects storeSnapshot;
 
-  final RefCount pictureReferences = new RefCount(() -> picture().release());
+  final RefCount storeSnapshotReferences = new RefCount(() -> storeSnapshot().release());
 
   Span(long first, long openedMillis) {
     this.first = first;
@@ -55,7 +55,7 @@ final class Span {
     through.defaultReturnValue(Long.MAX_VALUE);
   }
 
-  /** A span of an earlier incarnation, still without its picture. */
+  /** A span of an earlier incarnation, still without its store snapshot. */
   static Span of(SpanImage image, List<HistoryFile> files) {
     Span span = new Span(image.first(), image.openedMillis());
     span.last = image.last();
@@ -92,16 +92,16 @@ final class Span {
     through.defaultReturnValue(-1);
   }
 
-  boolean hasPicture() {
-    return picture != null;
+  boolean hasStoreSnapshot() {
+    return storeSnapshot != null;
   }
 
-  StoredObjects picture() {
-    return Objects.requireNonNull(picture);
+  StoredObjects storeSnapshot() {
+    return Objects.requireNonNull(storeSnapshot);
   }
 
-  void setPicture(StoredObjects picture) {
-    this.picture = picture;
+  void setStoreSnapshot(StoredObjects storeSnapshot) {
+    this.storeSnapshot = storeSnapshot;
   }
 
   boolean covers(int shard, long number) {
@@ -121,14 +121,14 @@ final class Span {
   }
 
   boolean isDamaged() {
-    return pictureIsDamaged || files.stream().anyMatch(HistoryFile::isDamaged);
+    return storeSnapshotIsDamaged || files.stream().anyMatch(HistoryFile::isDamaged);
   }
 
   boolean isFollowedBy(Span next) {
     return last + 1 == next.first;
   }
 
-  /** Takes over the files of the span that follows it, whose picture is then needless. */
+  /** Takes over the files of the span that follows it, whose store snapshot is then needless. */
   void absorb(Span next) {
     for (int shard : next.from.keySet().toIntArray()) {
       if (next.from.get(shard) <= next.through.get(shard)) {
@@ -145,8 +145,8 @@ final class Span {
 
   void release() {
     files.forEach(file -> file.references().release());
-    if (hasPicture()) {
-      pictureReferences.release();
+    if (hasStoreSnapshot()) {
+      storeSnapshotReferences.release();
     }
   }
 }

@@ -50,17 +50,17 @@ class AdmissionTest {
   /** Keeps the gateway full, with syncs whose time depends on how many updates are in flight. */
   private void flood(int seconds, IntToLongFunction micros) {
     for (long end = host.now + seconds * 1_000_000L; host.now < end; ) {
-      List<Admission.Pass> inFlight = fill();
+      List<Admission.Permit> inFlight = fill();
       admission.onSynced(micros.applyAsLong(inFlight.size()));
       inFlight.forEach(admission::release);
       runUntil(host.now + 10_000);
     }
   }
 
-  private List<Admission.Pass> fill() {
-    List<Admission.Pass> held = new ArrayList<>();
+  private List<Admission.Permit> fill() {
+    List<Admission.Permit> held = new ArrayList<>();
     while (admission.isOpen()) {
-      held.add(admission.hold(new Admission.Pass()));
+      held.add(admission.hold(new Admission.Permit()));
     }
     return held;
   }

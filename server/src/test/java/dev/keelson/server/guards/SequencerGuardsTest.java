@@ -192,7 +192,7 @@ class SequencerGuardsTest {
   }
 
   @Test
-  void commitIsRefusedIfItsLockLapsedDuringStaging() {
+  void commitIsRefusedIfItsLockExpiredDuringStaging() {
     ann.ask(ann.locking(1, a));
     Decide late =
         cluster.stageOnly(ann, with(ann.transaction(put(a, "1")), "locks", new long[] {1}));

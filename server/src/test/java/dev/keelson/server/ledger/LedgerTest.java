@@ -44,7 +44,7 @@ class LedgerTest {
   }
 
   @Test
-  void locksLapseOnTheLogsClockUnlessRenewed() {
+  void locksExpireOnTheLogsClockUnlessRenewed() {
     ledger.apply(new Command.Register(2, "bob"));
     ledger.apply(new Command.Lock(1, 1, ObjectSet.of(128)));
     ledger.apply(new Command.Lock(2, 1, ObjectSet.of(129)));

@@ -198,7 +198,7 @@ class ReservationsTest {
   }
 
   @Test
-  void aSilentHolderLapsesAndOneThatRenewsDoesAfterTenSeconds() {
+  void aSilentHolderExpiresAndOneThatRenewsDoesAfterTenSeconds() {
     read(1, PLAN);
     reserve(2, ObjectSet.of(KEEL), ObjectSet.EMPTY, 20, Long.MAX_VALUE);
     for (long id : new long[] {PLAN, KEEL}) {

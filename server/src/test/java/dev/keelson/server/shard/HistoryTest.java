@@ -60,7 +60,7 @@ class HistoryTest {
       }
     }
     assertThat(disk.files.size()).isLessThan(30);
-    assertThat(disk.pictures.size()).isLessThan(4);
+    assertThat(disk.views.size()).isLessThan(4);
     LongStream.rangeClosed(0, number).forEach(this::assertReadsAsItWas);
   }
 
@@ -105,11 +105,11 @@ class HistoryTest {
   }
 
   @Test
-  void aPictureInUseOutlastsItsCollectionAndIsThenReleased() {
+  void aStoreSnapshotInUseOutlastsItsCollectionAndIsThenReleased() {
     writeGenerations(1);
     Stored under = stored;
     writeGenerations(2, 7);
-    History.Picture inUse = history.at(0, 7);
+    History.ReadView inUse = history.at(0, 7);
     disk.budget = new HistoryStore.Budget(ROOMY, ROOMY, 0, -1);
     writeGenerations(5);
     assertThat(history.at(0, 7)).isNull();
@@ -237,16 +237,16 @@ class HistoryTest {
   }
 
   private void assertReadsAsItWas(long snapshot) {
-    History.Picture picture = history.at(0, snapshot);
+    History.ReadView view = history.at(0, snapshot);
     try {
       model.forEach(
           (id, versions) -> {
-            Version found = picture.page(Ids.page(id)).readOne(id, snapshot);
+            Version found = view.page(Ids.page(id)).readOne(id, snapshot);
             Version expected = versions.getOrDefault(floor(versions, snapshot), null);
             assertThat(describe(found)).as("%d at %d", id, snapshot).isEqualTo(describe(expected));
           });
     } finally {
-      picture.close();
+      view.close();
     }
   }
 
@@ -285,19 +285,19 @@ class HistoryTest {
     @Override
     public void release() {
       released = true;
-      disk.pictures.values().remove(this);
+      disk.views.values().remove(this);
     }
   }
 
   private static final class Disk implements HistoryStore {
     final Map<Long, byte[]> files = new HashMap<>();
-    final Map<Long, StoredObjects> pictures = new HashMap<>();
+    final Map<Long, StoredObjects> views = new HashMap<>();
     Budget budget = new Budget(ROOMY, ROOMY, 0, ROOMY);
     boolean refusesWrites;
 
     @Override
     public Found recover() {
-      return new Found(Set.copyOf(files.keySet()), Map.copyOf(pictures));
+      return new Found(Set.copyOf(files.keySet()), Map.copyOf(views));
     }
 
     @Override
@@ -306,8 +306,8 @@ class HistoryTest {
     }
 
     @Override
-    public void keep(long name, StoredObjects picture) {
-      pictures.put(name, picture);
+    public void keep(long name, StoredObjects view) {
+      views.put(name, view);
     }
 
     @Override

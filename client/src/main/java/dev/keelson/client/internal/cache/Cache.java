@@ -25,7 +25,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A picture of one history of one database. Every answer moves it to a later commit number, {@link
+ * A snapshot of one history of one database. Every answer moves it to a later commit number, {@link
  * #through}, and a view's snapshot is always a number at which it once stood.
  *
  * <p>Every copy has a range of numbers over which it is known to be current (I5). For a head that

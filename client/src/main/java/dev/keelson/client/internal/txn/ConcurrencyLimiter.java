@@ -18,13 +18,13 @@ import org.jspecify.annotations.Nullable;
  * threads run bodies that cannot commit in time, and a thread that is woken, by an answer, its
  * deadline or the client's lock, stands behind all of them at each of its steps.
  *
- * <p>A place lapses, so calls that wait for a dead shard, and bodies that are long or wait for one
+ * <p>A place expires, so calls that wait for a dead shard, and bodies that are long or wait for one
  * another, keep nobody out for long. There is no lock, for the flood to queue at, and so the limit
  * may be passed by a few.
  */
 final class ConcurrencyLimiter implements Session.Tenant {
   static final int PLACES = 64;
-  static final long LAPSE_NANOS = 1_000_000_000;
+  static final long EXPIRY_NANOS = 1_000_000_000;
 
   private static final Refused CROWDED =
       new Refused(Reason.OVERLOADED, "this client has too many transactions under way");
@@ -89,7 +89,7 @@ final class ConcurrencyLimiter implements Session.Tenant {
     if (!waiting.isEmpty()) {
       long now = session.platform.nanoTime();
       inside.removeIf(
-          permit -> !permit.awaitsReservation && now - permit.sinceNanos >= LAPSE_NANOS);
+          permit -> !permit.awaitsReservation && now - permit.sinceNanos >= EXPIRY_NANOS);
       admit();
     }
   }

@@ -153,7 +153,7 @@ public final class Locks implements Session.Tenant {
         if (held.granted && (reads.intersects(held.objects) || writes.intersects(held.objects))) {
           if (held.incarnation != locking) {
             throw new LockedException(
-                "A lock on this transaction's objects has lapsed. Close it and lock them again.");
+                "A lock on this transaction's objects has expired. Close it and lock them again.");
           }
           relied.add(held);
         }
@@ -176,7 +176,7 @@ public final class Locks implements Session.Tenant {
     }
   }
 
-  /** Releases every lock, without waiting long for a cluster in which they will lapse anyway. */
+  /** Releases every lock, without waiting long for a cluster in which they will expire anyway. */
   public void close(long patienceNanos) {
     List<Held> all;
     synchronized (this) {

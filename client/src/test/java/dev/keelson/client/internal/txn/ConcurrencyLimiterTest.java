@@ -23,7 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ConcurrencyLimiterTest extends ScriptedTest {
-  private static final long TIMEOUT_NANOS = 10 * ConcurrencyLimiter.LAPSE_NANOS;
+  private static final long TIMEOUT_NANOS = 10 * ConcurrencyLimiter.EXPIRY_NANOS;
 
   private final ScriptedWaits platform = new ScriptedWaits();
   private final ConcurrencyLimiter limiter =
@@ -58,13 +58,13 @@ class ConcurrencyLimiterTest extends ScriptedTest {
   }
 
   @Test
-  void placesLapse() {
-    assertThat(getsIn(() -> tickAfter(ConcurrencyLimiter.LAPSE_NANOS - 1))).isFalse();
+  void placesExpire() {
+    assertThat(getsIn(() -> tickAfter(ConcurrencyLimiter.EXPIRY_NANOS - 1))).isFalse();
     assertThat(getsIn(() -> tickAfter(1))).isTrue();
   }
 
   @Test
-  void placesDoNotLapseWhileTheirCallsAwaitReservations() {
+  void placesDoNotExpireWhileTheirCallsAwaitReservations() {
     assertThat(getsInWhileAllAwaitReservations()).isFalse();
   }
 
@@ -84,7 +84,7 @@ class ConcurrencyLimiterTest extends ScriptedTest {
 
   private boolean getsInWhileAllAwaitReservations() {
     return inside.isEmpty()
-        ? getsIn(() -> tickAfter(2 * ConcurrencyLimiter.LAPSE_NANOS))
+        ? getsIn(() -> tickAfter(2 * ConcurrencyLimiter.EXPIRY_NANOS))
         : inside.remove().awaitReservation(this::getsInWhileAllAwaitReservations);
   }
 

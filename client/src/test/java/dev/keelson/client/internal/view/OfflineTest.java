@@ -59,7 +59,7 @@ class OfflineTest extends ScriptedTest {
   }
 
   @Test
-  void aViewKeepsItsPictureWhileOtherThreadsMoveTheCache() {
+  void aViewKeepsItsSnapshotWhileOtherThreadsMoveTheCache() {
     Database db = cluster.connect(options());
     db.read(view -> view.getMany(ids));
     View offline = db.offline();

@@ -71,7 +71,7 @@ public interface Client extends AutoCloseable {
     throw new IllegalStateException("This client keeps no cache file");
   }
 
-  /** Whether even a run that is thrown away is promised a consistent picture. */
+  /** Whether even a run that is thrown away is promised a consistent snapshot. */
   default boolean everyRunIsConsistent() {
     return true;
   }

@@ -18,7 +18,7 @@ import java.util.function.Function;
 final class FakeStore implements Driver {
   enum Flaw {
     NONE,
-    /** Legal: a first run sees an old but consistent picture, and is thrown away. */
+    /** Legal: a first run sees an old but consistent snapshot, and is thrown away. */
     STALE_FIRST_RUN,
     /** Legal: every fifth update ends in doubt, committed or not. */
     DOUBTS,
@@ -134,13 +134,13 @@ final class FakeStore implements Driver {
   }
 
   private static Map<Long, byte[]> run(
-      Consumer<Client.Writer> body, Function<Long, byte[]> picture) {
+      Consumer<Client.Writer> body, Function<Long, byte[]> snapshot) {
     Map<Long, byte[]> writes = new HashMap<>();
     body.accept(
         new Client.Writer() {
           @Override
           public int read(long object, byte[] into) {
-            byte[] value = picture.apply(object);
+            byte[] value = snapshot.apply(object);
             if (value == null || value.length == 0) {
               return -1;
             }

@@ -13,7 +13,7 @@ public final class Operation {
     READ,
     /** All that it read was still current after the body ended. */
     UPDATE,
-    /** Only that it saw one picture. */
+    /** Only that it saw one store snapshot. */
     OFFLINE
   }
 

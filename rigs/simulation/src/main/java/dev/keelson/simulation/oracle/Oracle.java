@@ -238,7 +238,7 @@ public final class Oracle implements Tap {
   private void checkSnapshot(Run run) {
     BitSet snapshots = run.snapshots(history);
     if (snapshots.isEmpty()) {
-      throw new Violation("snapshot", "no one picture fits " + run.explain(history));
+      throw new Violation("snapshot", "no one store snapshot fits " + run.explain(history));
     }
     if (run.claimedNumber() >= 0 && !snapshots.get((int) run.claimedNumber())) {
       throw new Violation(

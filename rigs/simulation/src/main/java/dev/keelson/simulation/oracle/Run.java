@@ -69,7 +69,7 @@ public final class Run {
     }
   }
 
-  /** The view says that its picture is of this commit. */
+  /** The view says that its store snapshot is of this commit. */
   public void claim(long commitNumber) {
     claimedNumber = commitNumber;
   }

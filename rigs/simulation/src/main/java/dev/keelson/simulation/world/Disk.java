@@ -25,10 +25,12 @@ public final class Disk {
 
   final Map<Long, byte[]> historyFiles = new TreeMap<>();
 
-  /** The old pictures that the last checkpoint recorded, and those that the next one will. */
-  private Map<Long, NavigableMap<Long, Version>> recordedPictures = Map.of();
+  /**
+   * The old store snapshots that the last checkpoint recorded, and those that the next one will.
+   */
+  private Map<Long, NavigableMap<Long, Version>> recordedStoreSnapshots = Map.of();
 
-  private final Map<Long, Picture> keptPictures = new TreeMap<>();
+  private final Map<Long, StoreSnapshot> keptStoreSnapshots = new TreeMap<>();
 
   /** A disk with nothing on it. */
   public Disk() {}
@@ -39,9 +41,9 @@ public final class Disk {
     left.state = state;
     left.objects = objects;
     left.historyFiles.putAll(historyFiles);
-    left.recordedPictures = new TreeMap<>(recordedPictures);
-    if (!keptPictures.isEmpty() && world.chance(0.5)) {
-      left.recordedPictures.keySet().removeIf(name -> !isKept(name));
+    left.recordedStoreSnapshots = new TreeMap<>(recordedStoreSnapshots);
+    if (!keptStoreSnapshots.isEmpty() && world.chance(0.5)) {
+      left.recordedStoreSnapshots.keySet().removeIf(name -> !isKept(name));
     }
     left.syncedRecords =
         world.chance(0.5) ? syncedRecords : world.random().nextInt(syncedRecords, log.size() + 1);
@@ -62,26 +64,28 @@ public final class Disk {
   Recovered recover() {
     return new Recovered(
         state == null ? null : state.clone(),
-        picture(false),
+        storeSnapshot(false),
         log.stream().map(WalRecord.CODEC::decode).toList());
   }
 
-  StoredObjects picture(boolean warm) {
-    return new Picture(objects, warm);
+  StoredObjects storeSnapshot(boolean warm) {
+    return new StoreSnapshot(objects, warm);
   }
 
-  Map<Long, StoredObjects> recoverPictures() {
-    keptPictures.clear();
-    recordedPictures.forEach((name, old) -> keptPictures.put(name, new Picture(old, false)));
-    return new TreeMap<>(keptPictures);
+  Map<Long, StoredObjects> recoverStoreSnapshots() {
+    keptStoreSnapshots.clear();
+    recordedStoreSnapshots.forEach(
+        (name, old) -> keptStoreSnapshots.put(name, new StoreSnapshot(old, false)));
+    return new TreeMap<>(keptStoreSnapshots);
   }
 
-  void keep(long name, StoredObjects picture) {
-    keptPictures.put(name, (Picture) picture);
+  void keep(long name, StoredObjects storeSnapshot) {
+    keptStoreSnapshots.put(name, (StoreSnapshot) storeSnapshot);
   }
 
   private boolean isKept(long name) {
-    return !(keptPictures.get(name) instanceof Picture picture && picture.released);
+    return !(keptStoreSnapshots.get(name) instanceof StoreSnapshot storeSnapshot
+        && storeSnapshot.released);
   }
 
   int records() {
@@ -126,9 +130,10 @@ public final class Disk {
               return true;
             });
     state = checkpoint.state().get();
-    keptPictures.values().removeIf(picture -> picture.released);
-    recordedPictures = new TreeMap<>();
-    keptPictures.forEach((name, picture) -> recordedPictures.put(name, picture.objects));
+    keptStoreSnapshots.values().removeIf(storeSnapshot -> storeSnapshot.released);
+    recordedStoreSnapshots = new TreeMap<>();
+    keptStoreSnapshots.forEach(
+        (name, storeSnapshot) -> recordedStoreSnapshots.put(name, storeSnapshot.objects));
     log.subList(0, cut).clear();
     syncedRecords -= cut;
   }
@@ -137,12 +142,12 @@ public final class Disk {
     return objects.subMap(Ids.firstOf(shard), Ids.firstOf(shard + 1));
   }
 
-  private static final class Picture implements StoredObjects {
+  private static final class StoreSnapshot implements StoredObjects {
     private final NavigableMap<Long, Version> objects;
     private final boolean warm;
     private boolean released;
 
-    Picture(NavigableMap<Long, Version> objects, boolean warm) {
+    StoreSnapshot(NavigableMap<Long, Version> objects, boolean warm) {
       this.objects = objects;
       this.warm = warm;
     }
@@ -192,7 +197,7 @@ public final class Disk {
 
     private void checkHeld() {
       if (released) {
-        throw new Violation("host", "a picture of the store is used after its release");
+        throw new Violation("host", "a snapshot of the store is used after its release");
       }
     }
   }

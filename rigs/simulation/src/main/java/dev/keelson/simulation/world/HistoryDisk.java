@@ -20,7 +20,7 @@ final class HistoryDisk implements HistoryStore {
 
   @Override
   public Found recover() {
-    return new Found(Set.copyOf(disk.historyFiles.keySet()), disk.recoverPictures());
+    return new Found(Set.copyOf(disk.historyFiles.keySet()), disk.recoverStoreSnapshots());
   }
 
   @Override
@@ -32,8 +32,8 @@ final class HistoryDisk implements HistoryStore {
   }
 
   @Override
-  public void keep(long name, StoredObjects picture) {
-    disk.keep(name, picture);
+  public void keep(long name, StoredObjects storeSnapshot) {
+    disk.keep(name, storeSnapshot);
   }
 
   @Override

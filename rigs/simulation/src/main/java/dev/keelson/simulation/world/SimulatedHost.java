@@ -214,11 +214,11 @@ final class SimulatedHost implements Host {
         () -> {
           disk.store(checkpoint, cut);
           world.trace().note(machine, "checkpoints");
-          StoredObjects picture = disk.picture(cluster.network().conditions().warm());
+          StoredObjects storeSnapshot = disk.storeSnapshot(cluster.network().conditions().warm());
           post(
               () -> {
                 checkpointing = false;
-                done.accept(picture);
+                done.accept(storeSnapshot);
               });
         };
     core.afterStep(

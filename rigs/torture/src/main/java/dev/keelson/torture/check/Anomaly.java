@@ -14,7 +14,7 @@ public enum Anomaly {
   TORN_COMMIT,
   /** Committed transactions fit no serial order. */
   CYCLE,
-  /** A run that did not commit saw a picture that never existed. */
+  /** A run that did not commit saw a snapshot that never existed. */
   INCONSISTENT_VIEW,
   /** The only serial orders contradict real time. */
   STALE_READ,

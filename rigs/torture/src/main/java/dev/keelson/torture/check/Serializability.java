@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 /**
  * Looks for cycles among runs. An edge says that one run must come before another: it wrote what
  * the other read or replaced, it read what the other replaced, or it ended before the other began.
- * Runs that did not commit take part as readers, since they too must see one picture.
+ * Runs that did not commit take part as readers, since they too must see one snapshot.
  */
 final class Serializability {
   private final History history;

@@ -144,9 +144,9 @@ public sealed interface Event {
     COMMITTED,
     /** A committed reading of every object by a new client, once the work was over. */
     AUDITED,
-    /** The body threw and its exception reached the caller: no effect, but a fresh picture. */
+    /** The body threw and its exception reached the caller: no effect, but a fresh snapshot. */
     THREW,
-    /** Rerun, conflicted, fenced, given up or offline: no effect, and a consistent picture. */
+    /** Rerun, conflicted, fenced, given up or offline: no effect, and a consistent snapshot. */
     ABORTED,
     /** Like {@link #ABORTED}, with an error that reached the caller. */
     FAILED,

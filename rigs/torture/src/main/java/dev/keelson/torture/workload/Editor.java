@@ -105,7 +105,7 @@ final class Editor {
           .allMatch(key -> Arrays.equals(view.get(key), edit.value(key)));
     }
 
-    /** The library has just found the edits' reads current, so they must be one picture. */
+    /** The library has just found the edits' reads current, so they must be one snapshot. */
     private void recordOnce() {
       if (!recorded) {
         recorded = true;

@@ -12,7 +12,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
 /**
- * Follows the log, reads commits of any age, and undoes its own. Each picture of the past goes to
+ * Follows the log, reads commits of any age, and undoes its own. Each snapshot of the past goes to
  * the checker like any other read. History may be gone, since a full disk drops it.
  */
 final class Historian {
@@ -56,7 +56,7 @@ final class Historian {
     }
   }
 
-  /** What the commit wrote pins the picture to it, and the checker holds the rest against that. */
+  /** What the commit wrote pins the snapshot to it, and the checker holds the rest against that. */
   private void read(History history, Commit commit) {
     long[] keys = commit.written().stream().filter(known::contains).mapToLong(id -> id).toArray();
     try (Snapshot past = history.asOf(commit.number())) {

@@ -108,17 +108,17 @@ final class Recorder {
           try {
             body.accept(attempt, database.offline());
           } catch (UnavailableException notCached) {
-            // What was read up to here must still be one picture.
+            // What was read up to here must still be one snapshot.
           }
         });
   }
 
-  /** Records values that must be one picture, but need not be fresh. */
+  /** Records values that must be one snapshot, but need not be fresh. */
   void observe(Consumer<Attempt> body) {
     outsideTransactions(Result.ABORTED, body);
   }
 
-  /** Records values that must be one picture, with every commit acknowledged before this call. */
+  /** Records values that must be one snapshot, with every commit acknowledged before this call. */
   void copy(Consumer<Attempt> body) {
     outsideTransactions(Result.COMMITTED, body);
   }

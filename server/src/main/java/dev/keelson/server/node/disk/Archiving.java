@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The work of moving a region's stacks that hold only deletions into its {@link DeletionArchive}.
- * Pictures keep the runs and the archive that they had, which are small.
+ * Snapshots keep the runs and the archive that they had, which are small.
  */
 record Archiving(long region, List<List<Run>> stacks, @Nullable DeletionArchive old) {
   /** An archive is rewritten whole, so this many stacks gather first. */

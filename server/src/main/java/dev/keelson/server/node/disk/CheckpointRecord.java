@@ -22,20 +22,20 @@ import org.jspecify.annotations.Nullable;
  * @param runs all that hold objects, the newest of an extent first, and the archives
  * @param cut where the log that the checkpoint does not cover begins
  * @param state the logic's, or null before the first checkpoint
- * @param olderRuns those that only the pictures have
+ * @param olderRuns those that only the snapshots have
  */
 public record CheckpointRecord(
     List<Place> runs,
     LogPosition cut,
     byte @Nullable [] state,
     List<Place> olderRuns,
-    List<Picture> pictures) {
+    List<Snapshot> snapshots) {
   /**
-   * An old picture of the store, which the history reads.
+   * An old snapshot of the store, which the history reads.
    *
    * @param places its runs and archives, numbered through {@code runs} and then {@code olderRuns}
    */
-  public record Picture(long name, long[] places) {}
+  public record Snapshot(long name, long[] places) {}
 
   /**
    * Where a run or an archive is in its table.
@@ -106,22 +106,22 @@ public record CheckpointRecord(
   private static final byte FORMAT_3_VERSION = 2;
   private static final Codec<CheckpointRecord> CODEC = Codec.of(CheckpointRecord.class);
 
-  /** The record of the store and of its old pictures, by name. */
+  /** The record of the store and of its old snapshots, by name. */
   static CheckpointRecord of(
       Manifest manifest, Map<Long, Manifest> kept, LogPosition cut, byte @Nullable [] state) {
     List<Place> runs = manifest.places().toList();
     Map<Place, Integer> numbers = new LinkedHashMap<>();
     ToLongFunction<Place> number = place -> numbers.computeIfAbsent(place, _ -> numbers.size());
     runs.forEach(place -> numbers.put(place, numbers.size()));
-    List<Picture> pictures = new ArrayList<>();
+    List<Snapshot> snapshots = new ArrayList<>();
     kept.forEach(
-        (name, old) -> pictures.add(new Picture(name, old.places().mapToLong(number).toArray())));
+        (name, old) -> snapshots.add(new Snapshot(name, old.places().mapToLong(number).toArray())));
     return new CheckpointRecord(
-        runs, cut, state, numbers.keySet().stream().skip(runs.size()).toList(), pictures);
+        runs, cut, state, numbers.keySet().stream().skip(runs.size()).toList(), snapshots);
   }
 
-  List<Place> placesOf(Picture picture) {
-    return Arrays.stream(picture.places())
+  List<Place> placesOf(Snapshot snapshot) {
+    return Arrays.stream(snapshot.places())
         .mapToObj(n -> n < runs.size() ? runs.get((int) n) : olderRuns.get((int) n - runs.size()))
         .toList();
   }

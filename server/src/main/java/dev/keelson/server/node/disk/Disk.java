@@ -155,7 +155,7 @@ public final class Disk implements Closeable {
 
   /** What the folder held when it was opened. Valid until the first checkpoint. */
   public Recovered recovered() {
-    return new Recovered(store.last().state(), store.picture(), recoveredLog);
+    return new Recovered(store.last().state(), store.snapshot(), recoveredLog);
   }
 
   public long append(WalRecord record) {
@@ -222,7 +222,7 @@ public final class Disk implements Closeable {
     return gauges;
   }
 
-  /** No read of a picture may be running. What is not durable yet may be lost, as in a crash. */
+  /** No read of a snapshot may be running. What is not durable yet may be lost, as in a crash. */
   @Override
   public void close() throws IOException {
     watching.close();
@@ -260,7 +260,7 @@ public final class Disk implements Closeable {
       log.discardBefore(job.cut().get());
       checkpoints.incrementAndGet();
       checkpointNanos.addAndGet(System.nanoTime() - start);
-      job.done().accept(store.picture());
+      job.done().accept(store.snapshot());
     }
   }
 

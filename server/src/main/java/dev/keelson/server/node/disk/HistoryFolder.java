@@ -61,19 +61,19 @@ final class HistoryFolder implements HistoryStore, Closeable {
 
   @Override
   public Found recover() {
-    return new Found(Set.copyOf(files.keySet()), store.keptPictures());
+    return new Found(Set.copyOf(files.keySet()), store.keptSnapshots());
   }
 
   @Override
   public Budget budget() {
     Budget last = budget;
     return new Budget(
-        last.keepMillis(), last.shareBytes(), store.pictureBytes(), last.spareBytes());
+        last.keepMillis(), last.shareBytes(), store.snapshotBytes(), last.spareBytes());
   }
 
   @Override
-  public void keep(long name, StoredObjects picture) {
-    ((StoreSnapshot) picture).keepAs(name);
+  public void keep(long name, StoredObjects snapshot) {
+    ((StoreSnapshot) snapshot).keepAs(name);
   }
 
   @Override

@@ -19,9 +19,9 @@ import java.util.Set;
  * writes one table, of at most {@link #TABLE_BYTES} or else of one extent or one checkpoint, so the
  * room that it needs does not grow with the store.
  *
- * <p>Runs are merged only within a <em>tier</em>: neighbours in a stack, of which every picture has
- * all or none. So no picture keeps a merge's input alive, and keeping one costs only the versions
- * that have been replaced since.
+ * <p>Runs are merged only within a <em>tier</em>: neighbours in a stack, of which every snapshot
+ * has all or none. So no snapshot keeps a merge's input alive, and keeping one costs only the
+ * versions that have been replaced since.
  *
  * <p>Waste is tolerated in proportion to the free room, since it saves rewriting. There are two
  * kinds: versions that newer runs hide, and the parts of tables whose runs have been merged away.
@@ -61,16 +61,16 @@ final class MergePlanner {
   /** Takes over, and updates, what earlier plans worked out. */
   MergePlanner(
       Manifest manifest,
-      Collection<Manifest> pictures,
+      Collection<Manifest> snapshots,
       Space space,
       Map<List<Run>, long[]> wastedBytes) {
     this.wastedBytes = wastedBytes;
     this.space = space;
     waste = Math.clamp(space.roomBytes() / (2.0 * manifest.bytes() + 1), MIN_WASTE, MAX_WASTE);
     Set<Run> tops = new HashSet<>();
-    for (Manifest picture : pictures) {
-      picture.stacks().forEach(stack -> tops.add(stack.getFirst()));
-      picture.runs().forEach(used::add);
+    for (Manifest snapshot : snapshots) {
+      snapshot.stacks().forEach(stack -> tops.add(stack.getFirst()));
+      snapshot.runs().forEach(used::add);
     }
     manifest.runs().forEach(used::add);
     for (List<Run> stack : manifest.stacks()) {
@@ -88,8 +88,8 @@ final class MergePlanner {
     wastedBytes.keySet().retainAll(wanted);
   }
 
-  /** What could go if there were no pictures: what higher tiers hide, and dropped shards. */
-  long pictureBytes() {
+  /** What could go if there were no snapshots: what higher tiers hide, and dropped shards. */
+  long snapshotBytes() {
     return bytesOf(used)
         - stacks.stream().mapToLong(this::mergedBytes).sum()
         - tiers.stream().mapToLong(tier -> bytesOf(tier) - mergedBytes(tier)).sum();

@@ -57,14 +57,14 @@ final class ObjectStore implements Closeable {
   /** Free room changes without notice, so even a quiet store is looked at this often. */
   private static final int QUIET_SECONDS = 5;
 
-  /** What the pictures cost when this was the oldest. */
-  private record PictureCost(@Nullable StoreSnapshot oldest, long bytes) {}
+  /** What the snapshots cost when this was the oldest. */
+  private record SnapshotCost(@Nullable StoreSnapshot oldest, long bytes) {}
 
   private final Path folder;
   private final Tables tables;
   private final StoreLimits limits;
   private final ClockCache indexes;
-  private final Set<StoreSnapshot> pictures = ConcurrentHashMap.newKeySet();
+  private final Set<StoreSnapshot> snapshots = ConcurrentHashMap.newKeySet();
   private final Semaphore changes = new Semaphore(0);
   private final AtomicLong checkpointedBytes = new AtomicLong();
   private final NavigableSet<Long> damagedPages = new ConcurrentSkipListSet<>();
@@ -74,7 +74,7 @@ final class ObjectStore implements Closeable {
   private final AtomicLong mergedBytes = new AtomicLong();
   private volatile CheckpointRecord last = CheckpointRecord.NONE;
   private volatile Manifest manifest = Manifest.EMPTY;
-  private volatile PictureCost pictureCost = new PictureCost(null, 0);
+  private volatile SnapshotCost snapshotCost = new SnapshotCost(null, 0);
   private final Map<Long, StoredObjects> recovered = new HashMap<>();
 
   /** The table of the checkpoint under way, which no manifest has yet, or 0. */
@@ -124,21 +124,21 @@ final class ObjectStore implements Closeable {
     return last;
   }
 
-  synchronized StoreSnapshot picture() {
-    StoreSnapshot picture = new StoreSnapshot(manifest, this);
-    pictures.add(picture);
-    return picture;
+  synchronized StoreSnapshot snapshot() {
+    StoreSnapshot snapshot = new StoreSnapshot(manifest, this);
+    snapshots.add(snapshot);
+    return snapshot;
   }
 
-  /** The old pictures that the store had when it was opened, by name. */
-  Map<Long, StoredObjects> keptPictures() {
+  /** The old snapshots that the store had when it was opened, by name. */
+  Map<Long, StoredObjects> keptSnapshots() {
     return Map.copyOf(recovered);
   }
 
-  /** What the store holds only for old pictures, or 0 while that is being worked out again. */
-  long pictureBytes() {
-    PictureCost cost = pictureCost;
-    return cost.oldest != null && pictures.contains(cost.oldest) ? cost.bytes : 0;
+  /** What the store holds only for old snapshots, or 0 while that is being worked out again. */
+  long snapshotBytes() {
+    SnapshotCost cost = snapshotCost;
+    return cost.oldest != null && snapshots.contains(cost.oldest) ? cost.bytes : 0;
   }
 
   /** Stores a checkpoint durably, however long the disk is full or merging is behind. */
@@ -269,17 +269,17 @@ final class ObjectStore implements Closeable {
     last = CheckpointRecord.read(recordIn(folder), tables);
     Map<Place, Run> runs = new HashMap<>();
     manifest = manifestOf(last.runs(), runs);
-    for (CheckpointRecord.Picture kept : last.pictures()) {
-      StoreSnapshot picture = new StoreSnapshot(manifestOf(last.placesOf(kept), runs), this);
-      picture.keepAs(kept.name());
-      pictures.add(picture);
-      recovered.put(kept.name(), picture);
+    for (CheckpointRecord.Snapshot kept : last.snapshots()) {
+      StoreSnapshot snapshot = new StoreSnapshot(manifestOf(last.placesOf(kept), runs), this);
+      snapshot.keepAs(kept.name());
+      snapshots.add(snapshot);
+      recovered.put(kept.name(), snapshot);
     }
     warm(manifest.runs().toList());
     tables.deleteUnknown();
   }
 
-  /** Pictures share their runs, which is how a merge knows what it must not cross. */
+  /** Snapshots share their runs, which is how a merge knows what it must not cross. */
   private Manifest manifestOf(List<Place> places, Map<Place, Run> loaded) throws IOException {
     List<DeletionArchive> archives = new ArrayList<>();
     List<Run> runs = new ArrayList<>();
@@ -299,7 +299,7 @@ final class ObjectStore implements Closeable {
   private boolean merge(Space space) throws IOException, InterruptedException {
     StoreSnapshot oldest = kept().min(Comparator.comparingLong(StoreSnapshot::name)).orElse(null);
     MergePlanner planner = planner(space);
-    pictureCost = new PictureCost(oldest, planner.pictureBytes());
+    snapshotCost = new SnapshotCost(oldest, planner.snapshotBytes());
     List<Merge> due = planner.next(mergedExtent);
     reclaiming |= space.isFull();
     List<Merge> merges = due.isEmpty() && reclaiming ? planner.reclaim() : due;
@@ -332,7 +332,7 @@ final class ObjectStore implements Closeable {
 
   private synchronized MergePlanner planner(Space space) {
     return new MergePlanner(
-        manifest, pictures.stream().map(StoreSnapshot::manifest).toList(), space, wastedBytes);
+        manifest, snapshots.stream().map(StoreSnapshot::manifest).toList(), space, wastedBytes);
   }
 
   private synchronized void commit(
@@ -346,7 +346,7 @@ final class ObjectStore implements Closeable {
   private synchronized void commit(List<Merge> merges, List<List<Run>> made) throws IOException {
     UnaryOperator<Manifest> change = old -> old.replacing(merges, made);
     publish(change.apply(manifest), change, last.cut(), last.state());
-    pictures.forEach(picture -> picture.onMerged(merges, made));
+    snapshots.forEach(snapshot -> snapshot.onMerged(merges, made));
     mergedBytes.addAndGet(made.stream().mapToLong(Run::bytesOf).sum());
   }
 
@@ -358,14 +358,14 @@ final class ObjectStore implements Closeable {
   }
 
   private Stream<StoreSnapshot> kept() {
-    return pictures.stream().filter(picture -> picture.name() >= 0);
+    return snapshots.stream().filter(snapshot -> snapshot.name() >= 0);
   }
 
   private void publish(
-      Manifest next, UnaryOperator<Manifest> ofPicture, LogPosition cut, byte @Nullable [] state)
+      Manifest next, UnaryOperator<Manifest> ofSnapshot, LogPosition cut, byte @Nullable [] state)
       throws IOException {
     Map<Long, Manifest> kept = new TreeMap<>();
-    kept().forEach(picture -> kept.put(picture.name(), ofPicture.apply(picture.manifest())));
+    kept().forEach(snapshot -> kept.put(snapshot.name(), ofSnapshot.apply(snapshot.manifest())));
     CheckpointRecord record = CheckpointRecord.of(next, kept, cut, state);
     record.write(recordIn(folder));
     last = record;
@@ -404,7 +404,7 @@ final class ObjectStore implements Closeable {
     unused.removeIf(table -> table.number() == uncommittedTable);
     Set<Object> owners = new HashSet<>();
     for (Manifest used :
-        Stream.concat(Stream.of(manifest), pictures.stream().map(StoreSnapshot::manifest))
+        Stream.concat(Stream.of(manifest), snapshots.stream().map(StoreSnapshot::manifest))
             .toList()) {
       used.tables().forEach(unused::remove);
       used.runs().forEach(owners::add);
@@ -412,7 +412,7 @@ final class ObjectStore implements Closeable {
     }
     indexes.retainOwners(owners::contains);
     if (unused.stream().anyMatch(this::isRecorded)) {
-      forgetReleasedPictures();
+      forgetReleasedSnapshots();
       unused.removeIf(this::isRecorded);
     }
     return unused;
@@ -422,7 +422,7 @@ final class ObjectStore implements Closeable {
     return last.olderRuns().stream().anyMatch(place -> place.table() == table.number());
   }
 
-  private void forgetReleasedPictures() throws IOException {
+  private void forgetReleasedSnapshots() throws IOException {
     try {
       publish(manifest, UnaryOperator.identity(), last.cut(), last.state());
     } catch (IOException e) {
@@ -432,8 +432,8 @@ final class ObjectStore implements Closeable {
     }
   }
 
-  void onRelease(StoreSnapshot picture) {
-    pictures.remove(picture);
+  void onRelease(StoreSnapshot snapshot) {
+    snapshots.remove(snapshot);
     changes.release();
   }
 

@@ -22,7 +22,7 @@ final class Scrubber {
   private static final long END_ID = Ids.firstOf(Ids.MAX_SHARDS);
   private static final long BYTES_PER_SECOND = 8 << 20;
 
-  /** A picture keeps replaced versions on disk, so each is held for only this much reading. */
+  /** A snapshot keeps replaced versions on disk, so each is held for only this much reading. */
   private static final long SLICE_BYTES = 8 << 20;
 
   private static final int OBJECT_COST_BYTES = 32;
@@ -55,19 +55,19 @@ final class Scrubber {
 
   /** Checks the next slice. Returns false once it has reached the end, and then starts over. */
   boolean checkSlice() {
-    StoreSnapshot picture = store.picture();
+    StoreSnapshot snapshot = store.snapshot();
     try {
       for (sliceBytes = 0; sliceBytes < SLICE_BYTES; ) {
-        long extent = picture.manifest().nextExtent(Run.extentOf(nextId), _ -> true);
+        long extent = snapshot.manifest().nextExtent(Run.extentOf(nextId), _ -> true);
         if (extent >= Run.extentOf(END_ID)) {
           nextId = 0;
           return false;
         }
-        checkExtent(picture, extent);
+        checkExtent(snapshot, extent);
       }
       return true;
     } finally {
-      picture.release();
+      snapshot.release();
     }
   }
 
@@ -90,15 +90,15 @@ final class Scrubber {
     return total;
   }
 
-  private void checkExtent(StoreSnapshot picture, long extent) {
+  private void checkExtent(StoreSnapshot snapshot, long extent) {
     long endId = Run.firstIdOf(extent + 1);
     sliceBytes += EXTENT_COST_BYTES;
     if (nextId <= Run.firstIdOf(extent)) {
       nextId = Run.firstIdOf(extent);
-      picture.manifest().stack(extent).forEach(this::checkIndex);
+      snapshot.manifest().stack(extent).forEach(this::checkIndex);
     }
     try {
-      picture.scan(nextId, endId, this::visit);
+      snapshot.scan(nextId, endId, this::visit);
       if (sliceBytes < SLICE_BYTES) {
         nextId = endId;
       }

@@ -11,7 +11,7 @@ import java.lang.management.ManagementFactory;
  * @param openTables how many tables are open, and mapped, at once
  */
 record StoreLimits(long indexBytes, long runs, int openTables) {
-  /** What a run takes, with its entries in the manifests of a dozen pictures. */
+  /** What a run takes, with its entries in the manifests of a dozen snapshots. */
   private static final int RUN_HEAP_BYTES = 1024;
 
   private static final int MIN_OPEN_TABLES = 32;

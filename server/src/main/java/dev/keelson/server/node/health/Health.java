@@ -125,7 +125,7 @@ public record Health(
     return newestView(answers).map(view -> of(view, answers)).orElseGet(() -> unformed(answers));
   }
 
-  /** The most advanced picture of the database that most nodes belong to. */
+  /** The most advanced view of the database that most nodes belong to. */
   static Optional<NodeStatus> newestView(List<Answer> answers) {
     List<NodeStatus> joined =
         statuses(answers).filter(one -> one.identity() != 0 && !one.members().isEmpty()).toList();

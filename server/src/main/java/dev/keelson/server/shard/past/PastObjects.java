@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The store as it was at one commit, for reading on any thread.
  *
- * <p>A later picture lists every id, since deleted ids are kept, and most of its objects have not
- * changed since. Only the others are looked for in the files, and then in an earlier picture.
+ * <p>A later store snapshot lists every id, since deleted ids are kept, and most of its objects
+ * have not changed since. Only the others are looked for in the files, and then in an earlier store
+ * snapshot.
  *
  * @param files in the order in which they are searched. The first version found that is not after
  *     the snapshot is the right one.
@@ -53,7 +54,7 @@ public record PastObjects(
     private final PastObjects past;
     private final @Nullable HistoryCursor[] cursors;
 
-    // What is left of one page of the earlier picture, without its large values.
+    // What is left of one page of the earlier store snapshot, without its large values.
     private final @Nullable Copy[] bySlot = new Copy[Ids.SLOTS];
     private long page = -1;
 

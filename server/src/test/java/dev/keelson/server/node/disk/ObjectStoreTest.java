@@ -74,7 +74,7 @@ class ObjectStoreTest {
   }
 
   @Test
-  void keptPicturesOutlastRestartsAndTheirRoomComesBackOnRelease() throws Exception {
+  void keptSnapshotsOutlastRestartsAndTheirRoomComesBackOnRelease() throws Exception {
     NavigableMap<Long, Row> model = new TreeMap<>();
     Map<Long, NavigableMap<Long, Row>> kept = new TreeMap<>();
     for (long round = 1; round <= 30; round++) {
@@ -84,7 +84,7 @@ class ObjectStoreTest {
       store.store(checkpoint("", dropped, rows), CUT);
       model.putAll(rows);
       if (round % 10 == 3) {
-        store.picture().keepAs(round);
+        store.snapshot().keepAs(round);
         kept.put(round, new TreeMap<>(model));
       }
       mergeAll(round % 4 == 0 ? FULL : ROOMY);
@@ -94,24 +94,24 @@ class ObjectStoreTest {
     }
     reopen();
     mergeAll(FULL);
-    assertThat(store.keptPictures()).containsOnlyKeys(kept.keySet());
-    store.keptPictures().forEach((name, picture) -> assertShows(picture, kept.get(name)));
-    long cost = store.pictureBytes();
+    assertThat(store.keptSnapshots()).containsOnlyKeys(kept.keySet());
+    store.keptSnapshots().forEach((name, snapshot) -> assertShows(snapshot, kept.get(name)));
+    long cost = store.snapshotBytes();
     long before = usedBytes();
 
-    store.keptPictures().values().forEach(StoredObjects::release);
-    assertThat(store.pictureBytes()).isZero();
+    store.keptSnapshots().values().forEach(StoredObjects::release);
+    assertThat(store.snapshotBytes()).isZero();
     mergeAll(FULL);
     assertThat(before - usedBytes()).isBetween(cost * 9 / 10, cost * 11 / 10);
     reopen();
-    assertThat(store.keptPictures()).isEmpty();
-    assertShows(store.picture(), model);
+    assertThat(store.keptSnapshots()).isEmpty();
+    assertShows(store.snapshot(), model);
   }
 
   @Test
-  void picturesStayAsTheyWereThroughCheckpointsMergesDropsAndRestarts() throws Exception {
+  void snapshotsStayAsTheyWereThroughCheckpointsMergesDropsAndRestarts() throws Exception {
     NavigableMap<Long, Row> model = new TreeMap<>();
-    Map<StoredObjects, NavigableMap<Long, Row>> pictures = new LinkedHashMap<>();
+    Map<StoredObjects, NavigableMap<Long, Row>> snapshots = new LinkedHashMap<>();
     for (int round = 1; round <= 120; round++) {
       List<Integer> dropped = round % 19 == 0 ? List.of(1) : List.of();
       dropped.forEach(shard -> model.subMap(Ids.firstOf(shard), Ids.firstOf(shard + 1)).clear());
@@ -122,23 +122,23 @@ class ObjectStoreTest {
       }
       store.store(checkpoint("state " + round, dropped, changes), CUT);
       model.putAll(changes);
-      pictures.put(store.picture(), new TreeMap<>(model));
-      if (pictures.size() > 3) {
-        StoredObjects any = List.copyOf(pictures.keySet()).get(random.nextInt(pictures.size()));
-        assertShows(any, pictures.remove(any));
+      snapshots.put(store.snapshot(), new TreeMap<>(model));
+      if (snapshots.size() > 3) {
+        StoredObjects any = List.copyOf(snapshots.keySet()).get(random.nextInt(snapshots.size()));
+        assertShows(any, snapshots.remove(any));
         any.release();
       }
       mergeAll(round % 3 == 0 ? FULL : ROOMY);
       if (round % 40 == 0) {
         assertThat(counter("store_merged_bytes")).isPositive();
-        pictures.forEach(this::assertShows);
-        pictures.clear();
+        snapshots.forEach(this::assertShows);
+        snapshots.clear();
         reopen();
         assertThat(store.last().state()).asString().isEqualTo("state " + round);
         assertThat(store.last().cut()).isEqualTo(CUT);
       }
     }
-    assertShows(store.picture(), model);
+    assertShows(store.snapshot(), model);
     assertThat(store.bytes()).isEqualTo(usedBytes());
     assertThat(store.bytes(0)).isPositive();
     assertThat(store.bytes(5)).isZero();
@@ -158,9 +158,9 @@ class ObjectStoreTest {
           Map<Long, Row> changes = ship(round, 3, random.nextDouble());
           store.store(checkpoint("state " + round, dropped, changes), CUT);
           model.putAll(changes);
-          StoredObjects picture = store.picture();
+          StoredObjects snapshot = store.snapshot();
           NavigableMap<Long, Row> rows = new TreeMap<>(model);
-          readers.add(threads.submit(() -> readAndRelease(picture, rows)));
+          readers.add(threads.submit(() -> readAndRelease(snapshot, rows)));
         }
         for (Future<?> reader : readers) {
           reader.get();
@@ -173,7 +173,7 @@ class ObjectStoreTest {
     assertThat(counter("store_merged_bytes")).isPositive();
     reopen();
     assertThat(store.last().state()).asString().isEqualTo("state 150");
-    assertShows(store.picture(), model);
+    assertShows(store.snapshot(), model);
   }
 
   private int mergeWhile(AtomicBoolean storing) throws IOException, InterruptedException {
@@ -185,11 +185,11 @@ class ObjectStoreTest {
     return plans;
   }
 
-  private void readAndRelease(StoredObjects picture, NavigableMap<Long, Row> rows) {
+  private void readAndRelease(StoredObjects snapshot, NavigableMap<Long, Row> rows) {
     for (int pass = 0; pass < 5; pass++) {
-      assertThat(scan(picture, 0, END)).isEqualTo(rows);
+      assertThat(scan(snapshot, 0, END)).isEqualTo(rows);
     }
-    picture.release();
+    snapshot.release();
   }
 
   @Test
@@ -201,7 +201,7 @@ class ObjectStoreTest {
     }
     Map<Long, Row> seen = new TreeMap<>();
     store
-        .picture()
+        .snapshot()
         .scan(
             0,
             END,
@@ -248,8 +248,8 @@ class ObjectStoreTest {
     LongStream.range(1, 20_000).forEach(page -> rows.put(Ids.of(page * 40, 0), new Row(1, "a")));
     store.store(checkpoint("", List.of(), rows), CUT);
     reopen();
-    StoredObjects picture = store.picture();
-    rows.forEach((id, row) -> assertThat(scan(picture, id, id + 1)).isEqualTo(Map.of(id, row)));
+    StoredObjects snapshot = store.snapshot();
+    rows.forEach((id, row) -> assertThat(scan(snapshot, id, id + 1)).isEqualTo(Map.of(id, row)));
     assertThat(gauge("store_index_bytes")).isBetween(1L, LIMITS.indexBytes());
   }
 
@@ -267,9 +267,9 @@ class ObjectStoreTest {
     mergeAll(NEARLY_FULL);
     assertThat(usedBytes()).isLessThan(2000);
     assertThat(gauge("store_index_bytes")).isZero();
-    StoredObjects picture = store.picture();
-    picture.scanLive(0, END, (_, _, _, _, _) -> fail("visited a deleted object"));
-    assertThat(scan(picture, 0, END))
+    StoredObjects snapshot = store.snapshot();
+    snapshot.scanLive(0, END, (_, _, _, _, _) -> fail("visited a deleted object"));
+    assertThat(scan(snapshot, 0, END))
         .hasSize(100_000)
         .allSatisfy((id, row) -> assertThat(row.number).isEqualTo(Ids.page(id) / 5000 * 2 + 1));
   }
@@ -277,7 +277,7 @@ class ObjectStoreTest {
   @Test
   void extentsInWhichAllIsDeletedLeaveMemoryAndKeepEveryDeletion() throws Exception {
     NavigableMap<Long, Row> model = new TreeMap<>();
-    Map<StoredObjects, NavigableMap<Long, Row>> pictures = new LinkedHashMap<>();
+    Map<StoredObjects, NavigableMap<Long, Row>> snapshots = new LinkedHashMap<>();
     for (int round = 1; round <= 24; round++) {
       List<Integer> dropped = round == 15 ? List.of(1) : List.of();
       dropped.forEach(_ -> model.tailMap(Ids.firstOf(1)).clear());
@@ -291,22 +291,22 @@ class ObjectStoreTest {
       }
       store.store(checkpoint("", dropped, changes), CUT);
       model.putAll(changes);
-      pictures.put(store.picture(), new TreeMap<>(model));
+      snapshots.put(store.snapshot(), new TreeMap<>(model));
       mergeAll(round % 3 == 0 ? FULL : ROOMY);
       assertThat(store.last().runs().stream().map(Place::extent).distinct())
           .hasSizeLessThan(Archiving.DUE_STACKS + 30);
       if (round % 4 == 0) {
-        pictures.forEach(this::assertShows);
-        pictures.clear();
+        snapshots.forEach(this::assertShows);
+        snapshots.clear();
         reopen();
       }
     }
-    StoredObjects picture = store.picture();
-    model.forEach((id, row) -> assertThat(scan(picture, id, id + 1)).isEqualTo(Map.of(id, row)));
+    StoredObjects snapshot = store.snapshot();
+    model.forEach((id, row) -> assertThat(scan(snapshot, id, id + 1)).isEqualTo(Map.of(id, row)));
     Map<Long, Row> newer = new TreeMap<>();
-    picture.scanNewer(0, END, 17, into(newer));
+    snapshot.scanNewer(0, END, 17, into(newer));
     Map<Long, Row> live = new TreeMap<>();
-    picture.scanLive(0, END, into(live));
+    snapshot.scanLive(0, END, into(live));
     assertThat(model).containsAllEntriesOf(newer).containsAllEntriesOf(live);
     model.forEach(
         (id, row) -> {
@@ -337,7 +337,7 @@ class ObjectStoreTest {
       mergeAll(ROOMY);
       assertThat(gauge("store_tables")).isLessThanOrEqualTo(64);
     }
-    assertShows(store.picture(), model);
+    assertShows(store.snapshot(), model);
   }
 
   @Test
@@ -349,11 +349,11 @@ class ObjectStoreTest {
       store.store(checkpoint("", List.of(), model.tailMap(round * EXTENT)), CUT);
     }
     reopen();
-    assertShows(store.picture(), model);
-    StoredObjects picture = store.picture();
+    assertShows(store.snapshot(), model);
+    StoredObjects snapshot = store.snapshot();
     for (long id : model.keySet()) {
-      scan(picture, id, id + 1);
-      assertThat(picture.tryRead(Ids.page(id), Ids.ALL_SLOTS, 0, into(new TreeMap<>()))).isTrue();
+      scan(snapshot, id, id + 1);
+      assertThat(snapshot.tryRead(Ids.page(id), Ids.ALL_SLOTS, 0, into(new TreeMap<>()))).isTrue();
     }
     String prefix = folder.toRealPath().resolve("table-").toString();
     assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
@@ -387,7 +387,7 @@ class ObjectStoreTest {
       assertThat(usedBytes()).isLessThanOrEqualTo(disk);
     }
     assertThat(usedBytes()).isLessThan(loaded * 95 / 100);
-    assertShows(store.picture(), model);
+    assertShows(store.snapshot(), model);
   }
 
   @Test
@@ -403,7 +403,7 @@ class ObjectStoreTest {
           assertThat(earlier).allMatch(buffer -> buffer.refersTo(null) || buffer.refersTo(bytes));
           return earlier.add(new WeakReference<>(bytes));
         };
-    store.picture().scan(0, END, visitor);
+    store.snapshot().scan(0, END, visitor);
     assertThat(earlier).hasSize(4);
   }
 
@@ -419,14 +419,14 @@ class ObjectStoreTest {
       }
       store.store(checkpoint("", List.of(), rows), CUT);
     }
-    StoredObjects picture = store.picture();
+    StoredObjects snapshot = store.snapshot();
     for (int trial = 0; trial < 500; trial++) {
       long page = random.nextLong(1, trial % 2 == 0 ? 4 : 320);
       long slots = trial % 3 == 0 ? random.nextLong() : 1L << trial | 1L << random.nextInt();
-      Map<Long, Row> expected = scan(picture, Ids.of(page, 0), Ids.of(page + 1, 0));
+      Map<Long, Row> expected = scan(snapshot, Ids.of(page, 0), Ids.of(page + 1, 0));
       expected.keySet().removeIf(id -> (slots & Ids.bit(id)) == 0);
       Map<Long, Row> got = new TreeMap<>();
-      assertThat(picture.tryRead(page, slots, 0, into(got))).isTrue();
+      assertThat(snapshot.tryRead(page, slots, 0, into(got))).isTrue();
       assertThat(got).isEqualTo(expected);
     }
   }
@@ -438,16 +438,16 @@ class ObjectStoreTest {
     Map<Long, Row> rows = new TreeMap<>();
     LongStream.range(64, 128).forEach(id -> rows.put(id, new Row(1, text(400))));
     store.store(checkpoint("", List.of(), rows), CUT);
-    StoredObjects picture = store.picture();
-    scan(picture, 64, 128);
-    assertThat(picture.tryRead(1, 1, 0, into(new TreeMap<>()))).isTrue();
+    StoredObjects snapshot = store.snapshot();
+    scan(snapshot, 64, 128);
+    assertThat(snapshot.tryRead(1, 1, 0, into(new TreeMap<>()))).isTrue();
 
     try (var files = Files.newDirectoryStream(folder, "table-*")) {
       flip(files.iterator().next(), 100);
     }
     Map<Long, Row> got = new TreeMap<>();
-    assertThat(picture.tryRead(1, 1, 0, into(got))).isFalse();
-    assertThat(picture.tryRead(1, Ids.ALL_SLOTS, 0, into(got))).isFalse();
+    assertThat(snapshot.tryRead(1, 1, 0, into(got))).isFalse();
+    assertThat(snapshot.tryRead(1, Ids.ALL_SLOTS, 0, into(got))).isFalse();
     assertThat(got).isEmpty();
   }
 
@@ -455,11 +455,11 @@ class ObjectStoreTest {
   void aPageIsReadQuicklyOnlyIfItIsSmall() throws Exception {
     Map<Long, Row> rows = Map.of(64L, new Row(1, "a"), 128L, new Row(1, text(1 << 20)));
     store.store(checkpoint("", List.of(), rows), CUT);
-    StoredObjects picture = store.picture();
-    assertThat(scan(picture, 0, END)).isEqualTo(rows);
-    assertThat(picture.tryRead(1, Ids.ALL_SLOTS, 0, into(new TreeMap<>()))).isTrue();
-    assertThat(picture.tryRead(2, Ids.ALL_SLOTS, 0, into(new TreeMap<>()))).isFalse();
-    assertThat(picture.tryRead(2, Ids.ALL_SLOTS, 1, into(new TreeMap<>())))
+    StoredObjects snapshot = store.snapshot();
+    assertThat(scan(snapshot, 0, END)).isEqualTo(rows);
+    assertThat(snapshot.tryRead(1, Ids.ALL_SLOTS, 0, into(new TreeMap<>()))).isTrue();
+    assertThat(snapshot.tryRead(2, Ids.ALL_SLOTS, 0, into(new TreeMap<>()))).isFalse();
+    assertThat(snapshot.tryRead(2, Ids.ALL_SLOTS, 1, into(new TreeMap<>())))
         .as("checking it reads nothing")
         .isTrue();
   }
@@ -472,7 +472,7 @@ class ObjectStoreTest {
     store.store(checkpoint("", List.of(), changes), CUT);
     Files.write(loaded, new byte[(int) Files.size(loaded)], StandardOpenOption.WRITE);
     Map<Long, Row> seen = new TreeMap<>();
-    store.picture().scanNewer(0, END, 1, into(seen));
+    store.snapshot().scanNewer(0, END, 1, into(seen));
     assertThat(seen).isEqualTo(changes);
   }
 
@@ -487,9 +487,9 @@ class ObjectStoreTest {
       mergeAll(round % 3 == 0 ? FULL : ROOMY);
       long since = random.nextInt(round + 1);
       Map<Long, Row> seen = new TreeMap<>();
-      StoredObjects picture = store.picture();
-      picture.scanNewer(0, END, since, into(seen));
-      picture.release();
+      StoredObjects snapshot = store.snapshot();
+      snapshot.scanNewer(0, END, since, into(seen));
+      snapshot.release();
       assertThat(model).containsAllEntriesOf(seen);
       assertThat(model.keySet().stream().filter(id -> model.get(id).number > since))
           .allMatch(seen::containsKey);
@@ -514,7 +514,7 @@ class ObjectStoreTest {
         assertThat(gauge.measure().isFull()).as("full in round %d", round).isFalse();
       } while (store.merge(gauge));
     }
-    assertShows(store.picture(), model);
+    assertShows(store.snapshot(), model);
   }
 
   @Test
@@ -539,11 +539,11 @@ class ObjectStoreTest {
   }
 
   @Test
-  void anOldPictureCostsOnlyWhatWasReplacedSince() throws Exception {
+  void anOldSnapshotCostsOnlyWhatWasReplacedSince() throws Exception {
     NavigableMap<Long, Row> loaded = ship(1, 4, 1);
     store.store(checkpoint("", List.of(), loaded), CUT);
     long oneCopy = usedBytes();
-    StoredObjects old = store.picture();
+    StoredObjects old = store.snapshot();
     for (int round = 2; round < 30; round++) {
       store.store(checkpoint("", List.of(), ship(round, 1, 1)), CUT);
       mergeAll(FULL);
@@ -590,7 +590,7 @@ class ObjectStoreTest {
       mergeAll(ROOMY);
     }
     assertThat(counter("store_merged_bytes")).isBetween(1L, loaded / 4);
-    assertShows(store.picture(), model);
+    assertShows(store.snapshot(), model);
   }
 
   @Test
@@ -603,10 +603,10 @@ class ObjectStoreTest {
   }
 
   @Test
-  void aDroppedShardIsDeletedOnceNoPictureShowsIt() throws Exception {
+  void aDroppedShardIsDeletedOnceNoSnapshotShowsIt() throws Exception {
     NavigableMap<Long, Row> rows = ship(1, 2, 1);
     store.store(checkpoint("", List.of(), rows), CUT);
-    StoredObjects before = store.picture();
+    StoredObjects before = store.snapshot();
     store.store(checkpoint("", List.of(0), Map.of()), CUT);
     mergeAll(FULL);
     assertShows(before, rows);
@@ -619,7 +619,7 @@ class ObjectStoreTest {
   void aScanEndsWhenItsVisitorSaysSo() throws Exception {
     store.store(checkpoint("", List.of(), Map.of(64L, new Row(1, "a"), 65L, new Row(1, "b"))), CUT);
     List<Long> seen = new ArrayList<>();
-    store.picture().scan(0, END, (id, _, _, _, _) -> !seen.add(id));
+    store.snapshot().scan(0, END, (id, _, _, _, _) -> !seen.add(id));
     assertThat(seen).containsExactly(64L);
   }
 
@@ -630,7 +630,7 @@ class ObjectStoreTest {
     Files.write(folder.resolve("checkpoint"), oldRecord);
     reopen();
     assertThat(store.last().state()).isNull();
-    assertThat(scan(store.picture(), 0, END)).isEmpty();
+    assertThat(scan(store.snapshot(), 0, END)).isEmpty();
     assertThat(tables()).isEmpty();
   }
 
@@ -648,7 +648,7 @@ class ObjectStoreTest {
     reopen();
     assertThat(tables()).hasSize(committed ? 1 : 2);
     assertThat(store.last().state()).asString().isEqualTo("state");
-    assertShows(store.picture(), rows);
+    assertShows(store.snapshot(), rows);
   }
 
   @Test
@@ -677,7 +677,7 @@ class ObjectStoreTest {
       assertThatThrownBy(
               () -> {
                 reopen();
-                scan(store.picture(), 0, END);
+                scan(store.snapshot(), 0, END);
               })
           .hasMessageContaining("is damaged");
       flip(table, at);
@@ -700,7 +700,7 @@ class ObjectStoreTest {
     store.store(checkpoint("", List.of(), newest.subMap(first, first + Ids.SLOTS)), CUT);
     mergeAll(FULL);
     assertThat(tables()).hasSize(1);
-    assertShows(store.picture(), newest);
+    assertShows(store.snapshot(), newest);
   }
 
   /** Ids crowd around the border of two extents, in three shards. */
@@ -725,12 +725,12 @@ class ObjectStoreTest {
     return rows;
   }
 
-  private void assertShows(StoredObjects picture, NavigableMap<Long, Row> rows) {
-    assertThat(scan(picture, 0, END)).isEqualTo(rows);
+  private void assertShows(StoredObjects snapshot, NavigableMap<Long, Row> rows) {
+    assertThat(scan(snapshot, 0, END)).isEqualTo(rows);
     long from = EXTENT - 70;
-    assertThat(scan(picture, from, from + 100)).isEqualTo(rows.subMap(from, from + 100));
+    assertThat(scan(snapshot, from, from + 100)).isEqualTo(rows.subMap(from, from + 100));
     Map<Long, Row> got = new TreeMap<>();
-    LongStream.range(from, from + 100).forEach(id -> picture.scan(id, id + 1, into(got)));
+    LongStream.range(from, from + 100).forEach(id -> snapshot.scan(id, id + 1, into(got)));
     assertThat(got).isEqualTo(rows.subMap(from, from + 100));
   }
 
@@ -786,9 +786,9 @@ class ObjectStoreTest {
                     }));
   }
 
-  private static Map<Long, Row> scan(StoredObjects picture, long from, long to) {
+  private static Map<Long, Row> scan(StoredObjects snapshot, long from, long to) {
     Map<Long, Row> rows = new LinkedHashMap<>();
-    picture.scan(from, to, into(rows));
+    snapshot.scan(from, to, into(rows));
     assertThat(List.copyOf(rows.keySet())).isSorted();
     return rows;
   }

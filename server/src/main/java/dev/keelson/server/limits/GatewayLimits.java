@@ -1,0 +1,74 @@
+package dev.keelson.server.limits;
+
+/** What one gateway takes on, and how long it waits. A node has up to four gateways. */
+public final class GatewayLimits {
+  /** Bounds the memory for sessions and the time of a pass over them. More are refused. */
+  public static final int MAX_SESSIONS = 20_000;
+
+  /** A commit that has not begun to stage by then is refused as overloaded, which bounds delay. */
+  public static final long COMMIT_QUEUE_MICROS = 5_000_000;
+
+  /**
+   * The same for a bulk commit, which may queue behind others of 64 MiB and is costly to resend.
+   */
+  public static final long BULK_COMMIT_QUEUE_MICROS = 30_000_000;
+
+  /**
+   * With the time to transfer the writes, how long a shard may take to reach a majority. It
+   * outlasts an election.
+   */
+  public static final long STAGING_MICROS = 2_000_000;
+
+  /**
+   * How long the sequencer may take to answer. Then the commit is resolved, since asking again
+   * could commit it twice (I7).
+   */
+  public static final long COMMIT_RESULT_MICROS = 1_500_000;
+
+  /**
+   * Staged writes with no decision are dropped after this long on the log's clock (I8). It is far
+   * longer than a live gateway waits.
+   */
+  public static final long STAGE_LIFE_MILLIS = 20_000;
+
+  /** The ceiling of the adaptive limit on updates, which only slow networks and disks reach. */
+  public static final int MAX_RUNNING_UPDATES = 2048;
+
+  /** Bounds the memory of the queue for admission. */
+  public static final int MAX_WAITING_UPDATES = 1 << 14;
+
+  /** Once the oldest update has queued this long, new ones are refused so that clients back off. */
+  public static final long MAX_ADMISSION_WAIT_MICROS = 1_000_000;
+
+  /**
+   * A gateway that cannot reach a majority for this long closes its sessions, so that their
+   * workstations try another.
+   */
+  public static final long CUT_OFF_MICROS = 500_000;
+
+  /** The same while it hears the voters, who may just be holding an election. */
+  public static final long STALLED_MICROS = 1_000_000;
+
+  /**
+   * A session is pushed its invalidations once it has this many, so an idle one ties up little
+   * memory.
+   */
+  public static final int MAX_PENDING_CHANGES = 2048;
+
+  /** The least time between pushes to a watch, so that a hot object cannot flood its watchers. */
+  public static final long WATCH_INTERVAL_MICROS = 100_000;
+
+  /** The pinned snapshots that a gateway announces each second. Every node is told of each. */
+  public static final int MAX_PINS = 4096;
+
+  /**
+   * To a server, an object is hot if it has changed this often in the last one to two {@link
+   * #HOT_PERIOD_MICROS}.
+   */
+  public static final int HOT_CHANGES = 3;
+
+  /** Short enough that an object which has gone quiet is soon treated like any other. */
+  public static final long HOT_PERIOD_MICROS = 500_000;
+
+  private GatewayLimits() {}
+}

@@ -1,0 +1,73 @@
+package dev.keelson.server.limits;
+
+/**
+ * What the sequencer keeps, and how long it waits. The ledger is in every node's memory and in
+ * every snapshot of the log, so each of its tables has a bound.
+ */
+public final class SequencerLimits {
+  /**
+   * Commits are refused while this much is proposed and not yet applied, since the log cannot keep
+   * up.
+   */
+  public static final long MAX_BACKLOG_BYTES = 16 << 20;
+
+  /**
+   * The client incarnations that are remembered. A forgotten one's commits resolve as unknown (I7).
+   * All nodes must agree on it.
+   */
+  public static final int MAX_CLIENTS = 50_000;
+
+  /** The same for their lanes, each of which holds one outcome. All nodes must agree on it. */
+  public static final int MAX_LANES = 1 << 21;
+
+  /**
+   * The leaders' terms that are remembered. A cache from an earlier one cannot be trusted (I10).
+   * All nodes must agree on it.
+   */
+  public static final int MAX_EPOCHS = 10_000;
+
+  /**
+   * Reservations that are held or waiting. They are in the leader's memory only. More are refused.
+   */
+  public static final int MAX_RESERVATIONS = 1 << 14;
+
+  /** The pages that those reservations cover. */
+  public static final int MAX_RESERVED_PAGES = 1 << 20;
+
+  /** The pages that all locks cover. The ledger has an entry for each. */
+  public static final int MAX_LOCKED_PAGES = 1_500_000;
+
+  /** One user's clients leave room for other users. */
+  public static final int MAX_LOCKED_PAGES_PER_NAME = 1_200_000;
+
+  /**
+   * Past this many locked pages in all, only small holders get more, so they are never shut out.
+   */
+  public static final int LOCKED_PAGES_FOR_LARGE_HOLDERS = 1_000_000;
+
+  /** A client that locks no more objects than this is a small holder. */
+  public static final int SMALL_HOLDER_OBJECTS = 1_000;
+
+  /** Claims outlive their clients, so they would pile up without a bound. */
+  public static final int MAX_CLAIMS = 100_000;
+
+  /** One user may take a tenth of them. */
+  public static final int MAX_CLAIMS_PER_NAME = 10_000;
+
+  /** The pages that all claims cover. The ledger has an entry for each. */
+  public static final int MAX_CLAIMED_PAGES = 1_000_000;
+
+  /** Room for one claim of the most objects, each on a page of its own. */
+  public static final int MAX_CLAIMED_PAGES_PER_NAME = 100_000;
+
+  /** A node that has missed several reports in a row is not counted on when replicas are placed. */
+  public static final long FRESH_REPORT_MICROS = 1_500_000;
+
+  /**
+   * The copy of a shard to a node that is silent this long is given up. It leaves time for a
+   * restart.
+   */
+  public static final long ABANDON_MOVE_MICROS = 30_000_000;
+
+  private SequencerLimits() {}
+}
