@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It counts ticks, not time, so a pause of the client's own is not held against the gateway.
  * Each gateway that it gives up doubles its patience until answers have come promptly for a while,
- * so that a slow cluster is not made slower by clients that keep moving.
+ * so that a slow cluster is not made slower by clients that keep moving. A cluster's only node gets
+ * the most patience from the start: leaving it would only send it the same calls again.
  */
 public final class Liveness {
   public static final long TICK_NANOS = 125_000_000;
@@ -37,6 +38,7 @@ public final class Liveness {
   private boolean heard;
   private boolean wasDue;
   private boolean connecting;
+  private boolean onlyNode;
   private boolean diedInSilence;
   private int connectingTicks = CONNECTING_TICKS;
   private int longestSilence;
@@ -53,6 +55,7 @@ public final class Liveness {
     stalledTicks = 0;
     turnedAway = false;
     connecting = true;
+    onlyNode = false;
     connectingTicks =
         diedInSilence ? SECOND_CHOICE_TICKS : Math.max(CONNECTING_TICKS, SILENT_TICKS * patience);
     diedInSilence = false;
@@ -73,6 +76,7 @@ public final class Liveness {
     }
     connecting = false;
     heard = true;
+    onlyNode |= reply instanceof Reply.Welcome welcome && welcome.gateways().size() == 1;
     Reply.Reason refusal = reply instanceof Reply.Refused refused ? refused.reason() : null;
     if (refusal == Reply.Reason.UNAVAILABLE) {
       turnedAway = true;
@@ -106,12 +110,13 @@ public final class Liveness {
       patience = 1;
     }
     int usual = Math.min(LEAST_SILENT_TICKS + Math.max(0, longestSilence - 1) * 3, SILENT_TICKS);
-    int limit = connecting ? connectingTicks : patience == 1 ? usual : SILENT_TICKS * patience;
+    int factor = onlyNode ? MAX_PATIENCE : patience;
+    int limit = connecting ? connectingTicks : factor == 1 ? usual : SILENT_TICKS * factor;
     diedInSilence = silentTicks >= limit && limit == LEAST_SILENT_TICKS;
     String failure =
         silentTicks >= limit
             ? "it fell silent"
-            : stalledTicks > STALLED_TICKS * patience ? "it cannot reach a quorum" : null;
+            : stalledTicks > STALLED_TICKS * factor ? "it cannot reach a quorum" : null;
     if (failure != null) {
       patience = Math.min(patience * 2, MAX_PATIENCE);
     }

@@ -3,6 +3,7 @@ package dev.keelson.client.internal.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Reply;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PatienceTest {
@@ -25,8 +26,24 @@ class PatienceTest {
     assertThat(ticksUntilFailure()).isEqualTo(first);
   }
 
+  @Test
+  void isGreatestWithAClustersOnlyNodeAndStillEnds() {
+    assertThat(silentNanosAfterWelcome("a:1", "b:1")).isLessThanOrEqualTo(500_000_000);
+    assertThat(silentNanosAfterWelcome("a:1")).isBetween(4_500_000_000L, 5_000_000_000L);
+  }
+
+  private long silentNanosAfterWelcome(String... gateways) {
+    liveness.onConnecting();
+    liveness.onReply(new Reply.Welcome(1, true, List.of(gateways), false));
+    return silentTicks() * Liveness.TICK_NANOS;
+  }
+
   private int ticksUntilFailure() {
     liveness.onConnecting();
+    return silentTicks();
+  }
+
+  private int silentTicks() {
     int ticks = 1;
     while (liveness.tick(true, true) == null) {
       ticks++;
