@@ -267,6 +267,19 @@ class SlowMachinesTest {
     assertThat(scene.cluster.running()).isEmpty();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"DELAY", "CPU"})
+  void aSlowRelayOfTheFeedIsPassedOver(Fault fault) {
+    startWork(40);
+    Machine relay = machineIn(Role.LEARNER);
+    long start = scene.world.nowMicros();
+    inflict(fault, relay);
+    scene.world.run(3 * SECONDS);
+    endWork();
+
+    assertThat(longestWaitSince(start + 2 * SECONDS)).isLessThan(USUAL_MICROS);
+  }
+
   @Test
   void judgingCostsEachNodeTheSameFewMessagesInALargeCluster() {
     scene = new Scene(30, 1 << 12);

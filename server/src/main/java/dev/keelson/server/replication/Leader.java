@@ -25,6 +25,9 @@ final class Leader {
   /** A follower that lags the others' answers by this much is said to be silent. */
   private static final long SILENT_MICROS = 300_000;
 
+  /** A learner that has not answered for this long may have lost its relay. */
+  private static final long RELAYED_SILENCE_MICROS = 150_000;
+
   /** Followers answer a new leader only once its term is on their disks. */
   private static final long FIRST_ANSWER_MICROS = 700_000;
 
@@ -54,6 +57,7 @@ final class Leader {
   private final RaftLog log;
   private final StateMachine machine;
   private final SnapshotSender snapshots;
+  private final FeedRelay relay;
   private final Set<Long> reformers;
   private final Map<Integer, Progress> followers = new TreeMap<>();
   private final long openingIndex;
@@ -70,6 +74,7 @@ final class Leader {
     this.log = log;
     this.machine = machine;
     this.snapshots = new SnapshotSender(context, log, machine.identity(), capture);
+    this.relay = new FeedRelay(context);
     this.reformers = reformers;
     this.startMicros = context.now();
     this.openingIndex = log.lastIndex() + 1;
@@ -238,14 +243,15 @@ final class Leader {
               && log.weightBetween(progress.match, progress.next - 1) < WINDOW_WEIGHT) {
             List<LogEntry> entries = log.entriesFrom(progress.next, MESSAGE_WEIGHT);
             int count = (int) Math.min(entries.size(), last - progress.next + 1);
-            send(node, progress, entries.subList(0, count), commitIndex);
+            send(node, progress, entries.subList(0, count), commitIndex, now);
           }
           boolean news =
               !progress.probing && progress.sentCommit < Math.min(commitIndex, progress.next - 1);
           if (news || now >= progress.heartbeatMicros) {
-            send(node, progress, List.of(), commitIndex);
+            send(node, progress, List.of(), commitIndex, now);
           }
         });
+    relay.flush();
   }
 
   private void backUp(int node, Progress progress, long next) {
@@ -259,11 +265,11 @@ final class Leader {
     }
   }
 
-  private void send(int node, Progress progress, List<LogEntry> entries, long commitIndex) {
+  private void send(
+      int node, Progress progress, List<LogEntry> entries, long commitIndex, long now) {
     long previous = Math.max(progress.next - 1, log.baseIndex());
     long admitBoot = progress.rejoining && progress.admitIndex != 0 ? progress.boot : 0;
-    context.send(
-        node,
+    Append append =
         new Append(
             machine.identity(),
             log.term(),
@@ -272,10 +278,25 @@ final class Leader {
             entries,
             commitIndex,
             admitBoot,
-            admitBoot == 0 ? 0 : progress.admitIndex));
+            admitBoot == 0 ? 0 : progress.admitIndex);
+    if (isRelayed(node, progress, now)) {
+      relay.add(node, append);
+    } else {
+      context.send(node, append);
+    }
     progress.next += entries.size();
     progress.sentCommit = commitIndex;
-    progress.heartbeatMicros = context.now() + RaftLimits.HEARTBEAT_MICROS;
+    progress.heartbeatMicros = now + RaftLimits.HEARTBEAT_MICROS;
+  }
+
+  /** Only a learner that is keeping up may relay or be relayed to. */
+  private boolean isRelayed(int node, Progress progress, long now) {
+    return followers.size() >= FeedRelay.GROUPS + log.voters().size()
+        && !progress.probing
+        && !progress.rejoining
+        && progress.heardMicros > now - RELAYED_SILENCE_MICROS
+        && !context.avoids(node)
+        && !log.voters().contains(node);
   }
 
   private boolean isFarBehind(Progress progress) {

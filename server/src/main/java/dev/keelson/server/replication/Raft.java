@@ -14,6 +14,7 @@ import dev.keelson.server.wire.PeerMessage.AskVote;
 import dev.keelson.server.wire.PeerMessage.Install;
 import dev.keelson.server.wire.PeerMessage.Installing;
 import dev.keelson.server.wire.PeerMessage.Present;
+import dev.keelson.server.wire.PeerMessage.Relay;
 import dev.keelson.server.wire.PeerMessage.TakeOver;
 import dev.keelson.server.wire.PeerMessage.ToLog;
 import dev.keelson.server.wire.PeerMessage.Vote;
@@ -277,6 +278,10 @@ public final class Raft {
       case AskVote ask -> onAskVote(from, ask);
       case Vote vote -> onVote(from, vote);
       case Append append -> onAppend(from, append);
+      case Relay relay -> {
+        FeedRelay.passOn(context, relay);
+        onAppend(relay.leader(), relay.append());
+      }
       case TakeOver invitation -> onTakeOver(from, invitation);
       case Install install -> onInstall(from, install);
       case Installing reply -> {

@@ -101,6 +101,11 @@ public sealed interface PeerMessage {
   @Tag(9)
   record Installing(long identity, long term, long index, int received) implements ToLog {}
 
+  /** The leader's message for the receiver, which is to pass it on to these other learners. */
+  @Tag(64)
+  record Relay(long identity, long term, int leader, List<Integer> onward, Append append)
+      implements ToLog {}
+
   /** The leader of this term has stepped down, and asks the receiver to stand at once. */
   @Tag(60)
   record TakeOver(long identity, long term) implements ToLog {}
