@@ -45,10 +45,13 @@ final class Intake {
     account = credits.newAccount();
   }
 
-  /** The credits of a gateway with this much heap. */
+  /**
+   * The credits of a gateway with this much heap. A larger commit is granted when it is alone. They
+   * leave slack, since the collector may give a large value twice its size.
+   */
   static Credits creditsFor(long heapBytes) {
     long small = heapBytes / 16;
-    long bulk = Math.max(MAX_CALL_BYTES + heapBytes / 32, heapBytes / 8);
+    long bulk = Math.max(Limits.TRANSACTION_BYTES, heapBytes / 8);
     return new Credits(new Credits.Limit(small, small / 2), new Credits.Limit(bulk, bulk / 2));
   }
 
