@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
 final class LoneHost implements Host {
   long nowMicros;
   long lastTicket;
-  Reply lastVerdict = Reply.DONE;
+  Reply lastCommitResult = Reply.DONE;
 
   private final RandomGenerator random = new SplittableRandom(1);
   private final Output frame = new Output();
@@ -38,8 +38,8 @@ final class LoneHost implements Host {
   public void send(int node, PeerMessage message) {
     frame.clear();
     PeerMessage.CODEC.writeFrame(message, frame);
-    if (message instanceof PeerMessage.CommitResult verdict) {
-      lastVerdict = verdict.reply();
+    if (message instanceof PeerMessage.CommitResult commitResult) {
+      lastCommitResult = commitResult.reply();
     }
   }
 

@@ -10,7 +10,7 @@ import dev.keelson.server.host.Tuning;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.sequencer.Sequencer;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Decide;
@@ -36,7 +36,7 @@ import org.openjdk.jmh.annotations.Warmup;
 
 /**
  * The sequencer's thread, without sockets or disks: it decodes a request, validates it, logs and
- * applies the decision, and encodes the verdict.
+ * applies the decision, and encodes the commit result.
  */
 @BenchmarkMode(Mode.Throughput)
 @OutputTimeUnit(TimeUnit.SECONDS)
@@ -67,7 +67,7 @@ public class Sequencing {
   private final byte[][] requests = new byte[8 * UNSEEN][];
   private final long[] clients = new long[3000];
   private LoneHost host;
-  private Context context;
+  private CoreContext context;
   private Feed feed;
   private Raft raft;
   private Sequencer sequencer;
@@ -95,12 +95,12 @@ public class Sequencing {
   @Setup(Level.Iteration)
   public void elect() {
     host = new LoneHost();
-    context = new Context(1, Tuning.forHeap(8L << 30), host);
+    context = new CoreContext(1, Tuning.forHeap(8L << 30), host);
     feed = new Feed(context.tuning());
     raft = new Raft(context, feed);
     raft.replay(Genesis.create(1, List.of(new Topology.Node(1, "alone:1", "", false)), 1, 1));
     while (!raft.isEstablishedLeader()) {
-      host.nowMicros += Context.TICK_MICROS;
+      host.nowMicros += CoreContext.TICK_MICROS;
       raft.tick();
       while (context.takeOwnMessage() instanceof PeerMessage.ToLog message) {
         raft.onMessage(1, message);
@@ -112,7 +112,7 @@ public class Sequencing {
       Principal writer = new Principal(NAME, Principal.Role.WRITER);
       sequencer.onMessage(GATEWAY, new PeerMessage.Forward(0, writer, new Request.Register()));
       endBatch();
-      clients[i] = ((Reply.Registered) host.lastVerdict).client();
+      clients[i] = ((Reply.Registered) host.lastCommitResult).client();
     }
     count = 0;
   }

@@ -98,7 +98,7 @@ class ContentionTest {
   }
 
   @Test
-  void aCommitOutwaitsALiveHolderForLongerThanItsGatewayWaitsForAVerdict() {
+  void aCommitOutwaitsALiveHolderForLongerThanItsGatewayWaitsForACommitResult() {
     User writer = connect(0);
     long[] ids = writer.create(2);
     User holder = connect(1);

@@ -172,15 +172,15 @@ class ScenarioTest {
     User user = scene.connect(gateway, Duration.ofMillis(100));
     User other = scene.connect(leader);
     long id = user.create(1)[0];
-    List<Reply> verdicts = new ArrayList<>();
+    List<Reply> commitResults = new ArrayList<>();
     scene.cluster.addTap(
         new Tap() {
           @Override
           public boolean passes(int from, int to, PeerMessage message) {
             if (message instanceof PeerMessage.Decide) {
               scene.cluster.network().cut(from, to, Cut.STALLS);
-            } else if (message instanceof PeerMessage.CommitResult verdict && to == gateway.id()) {
-              verdicts.add(verdict.reply());
+            } else if (message instanceof PeerMessage.CommitResult commitResult && to == gateway.id()) {
+              commitResults.add(commitResult.reply());
             }
             return true;
           }
@@ -189,11 +189,11 @@ class ScenarioTest {
     InDoubtException doubt = catchThrowableOfType(InDoubtException.class, () -> user.increment(id));
     assertThat(other.<Outcome>call(db -> db.resolve(doubt.transactionId())))
         .isEqualTo(new Outcome.Aborted());
-    assertThat(verdicts).isEmpty();
+    assertThat(commitResults).isEmpty();
     scene.cluster.network().mendAll();
-    scene.await("verdict on the late request", () -> !verdicts.isEmpty());
+    scene.await("commit result on the late request", () -> !commitResults.isEmpty());
 
-    assertThat(verdicts).containsOnly(new Reply.Fenced());
+    assertThat(commitResults).containsOnly(new Reply.Fenced());
     assertThat(other.read(id)).isZero();
   }
 

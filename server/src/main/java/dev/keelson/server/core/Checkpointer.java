@@ -4,7 +4,7 @@ import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.shard.Shards;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.LogSnapshot;
 import java.util.function.Supplier;
@@ -18,7 +18,7 @@ final class Checkpointer {
   /** An idle node logs only the passing of time. */
   private static final int IDLE_PERIODS = 10;
 
-  private final Context context;
+  private final CoreContext context;
   private final Raft raft;
   private final Shards shards;
   private boolean running;
@@ -31,7 +31,7 @@ final class Checkpointer {
    */
   private double share;
 
-  Checkpointer(Context context, Raft raft, Shards shards) {
+  Checkpointer(CoreContext context, Raft raft, Shards shards) {
     this.context = context;
     this.raft = raft;
     this.shards = shards;

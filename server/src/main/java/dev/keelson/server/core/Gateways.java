@@ -18,7 +18,7 @@ import dev.keelson.server.replication.Raft;
 import dev.keelson.server.shard.LocalReplicas;
 import dev.keelson.server.shard.Shards;
 import dev.keelson.server.support.AgentContext;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.PeerMessage;
@@ -36,7 +36,7 @@ import java.util.function.Supplier;
 final class Gateways implements LedgerView.Listener {
   private static final long FADE_MICROS = 10_000_000;
 
-  private final Context context;
+  private final CoreContext context;
   private final Raft raft;
   private final QuorumRead quorumRead;
   private final Feed feed;
@@ -53,7 +53,7 @@ final class Gateways implements LedgerView.Listener {
   private boolean cutOff;
 
   Gateways(
-      Context context,
+      CoreContext context,
       Raft raft,
       QuorumRead quorumRead,
       Feed feed,

@@ -20,7 +20,7 @@ import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.shard.Shards;
 import dev.keelson.server.shard.ShardsImage;
 import dev.keelson.server.support.AgentContext;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.PeerMessage;
@@ -47,7 +47,7 @@ public final class NodeCore implements NodeLogic {
   private static final Logger LOG = LoggerFactory.getLogger(NodeCore.class);
   private static final long REPORT_MICROS = 250_000;
 
-  private final Context context;
+  private final CoreContext context;
   private final Feed feed;
   private final Raft raft;
   private final QuorumRead quorumRead;
@@ -56,7 +56,7 @@ public final class NodeCore implements NodeLogic {
   private final Gateways gateways;
   private final Checkpointer checkpointer;
   private final Outliers outliers;
-  private final Period ticking = new Period(Context.TICK_MICROS);
+  private final Period ticking = new Period(CoreContext.TICK_MICROS);
   private final Period reporting = new Period(REPORT_MICROS);
   private final Period offering = new Period(PeerMessage.LoadReport.PERIOD_MICROS);
   private @Nullable Sequencer sequencer;
@@ -65,7 +65,7 @@ public final class NodeCore implements NodeLogic {
   private boolean announcedReady;
 
   public NodeCore(int node, Tuning tuning, Host host, Recovered recovered) {
-    context = new Context(node, tuning, host);
+    context = new CoreContext(node, tuning, host);
     feed = new Feed(tuning);
     context.shutOut(this::isRevoked);
     raft = new Raft(context, feed);

@@ -8,7 +8,7 @@ import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.shard.ShardsImage;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.Staged;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -126,7 +126,7 @@ public final class Salvage {
             Ids.firstOf(shard),
             Ids.firstOf(shard + 1),
             (id, number, bytes, offset, length) -> {
-              Context.check(
+              CoreContext.check(
                   number <= commitNumber, "a checkpoint holds nothing newer than it says");
               boolean replaced = later.containsKey(id);
               drain(later.headMap(id, true), visitor);

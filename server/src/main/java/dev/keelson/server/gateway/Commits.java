@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * QUEUED --a permit, room at the replicas, and no conflict in the feed--> STAGING
  * QUEUED --the same, and its writes go in the log--> STAGED
  * STAGING --a majority of every shard--> STAGED
- * STAGED --a leader is known--> ASKED --its verdict--> answered
+ * STAGED --a leader is known--> ASKED --its commit result--> answered
  * ASKED --the log has no room for its writes--> QUEUED, to be staged
  * ASKED --silence or a new leader--> resolved: the sequencer finds the decision or fences it
  * </pre>
@@ -77,7 +77,7 @@ final class Commits {
   private final Long2ObjectLinkedOpenHashMap<Commit> inFlight =
       new Long2ObjectLinkedOpenHashMap<>();
 
-  /** By stage key, the sessions whose commits have a verdict that the feed has yet to bring. */
+  /** By stage key, the sessions whose commits have a commit result that the feed has yet to bring. */
   private final Long2ObjectOpenHashMap<Session> decided = new Long2ObjectOpenHashMap<>();
 
   private final LongArrayList conflicts = new LongArrayList();
@@ -385,8 +385,8 @@ final class Commits {
     }
 
     private void onResult(PeerMessage.Result result) {
-      if (result instanceof CommitResult verdict) {
-        onCommitResult(verdict);
+      if (result instanceof CommitResult commitResult) {
+        onCommitResult(commitResult);
       } else if (phase == Phase.ASKED && parts.isEmpty()) {
         route.onNoRoom();
         phase = Phase.QUEUED;
@@ -396,14 +396,14 @@ final class Commits {
       }
     }
 
-    private void onCommitResult(CommitResult verdict) {
+    private void onCommitResult(CommitResult commitResult) {
       end();
       decided.put(key, session);
       core.whenApplied(
-          verdict.index(),
+          commitResult.index(),
           () -> {
             decided.remove(key);
-            conclude(verdict.reply());
+            conclude(commitResult.reply());
           });
     }
 

@@ -96,12 +96,12 @@ final class Forwarder {
           && context.now() - session.heardMicros > SILENT_MICROS;
     }
 
-    private void onCommitResult(CommitResult verdict) {
-      if (verdict.index() == 0) {
+    private void onCommitResult(CommitResult commitResult) {
+      if (commitResult.index() == 0) {
         resendMicros = context.now();
       } else {
         end();
-        core.whenApplied(verdict.index(), () -> then.accept(verdict.reply()));
+        core.whenApplied(commitResult.index(), () -> then.accept(commitResult.reply()));
       }
     }
 

@@ -4,7 +4,7 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.TxId;
 import dev.keelson.server.limits.SequencerLimits;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -112,7 +112,7 @@ public final class Clients {
       count(client, 1);
       forgetOldest();
     }
-    Context.check(id.sequence() > client.sequences[id.lane()], "a transaction is decided once");
+    CoreContext.check(id.sequence() > client.sequences[id.lane()], "a transaction is decided once");
     client.sequences[id.lane()] = id.sequence();
     client.numbers[id.lane()] = number;
   }

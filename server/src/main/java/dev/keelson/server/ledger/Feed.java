@@ -3,7 +3,7 @@ package dev.keelson.server.ledger;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.replication.StateMachine;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Staged;
@@ -65,7 +65,7 @@ public final class Feed extends LedgerView implements StateMachine {
 
   /** A shard's decisions after a number, which must not be below the shard's floor. */
   public void replay(int shard, long after, Consumer<Decision> visitor) {
-    Context.check(after >= ledger().shard(shard).floor(), "settled decisions are not asked for");
+    CoreContext.check(after >= ledger().shard(shard).floor(), "settled decisions are not asked for");
     for (Unsettled entry : unsettled) {
       if (entry.throughNumber > after && Arrays.binarySearch(entry.shards, shard) >= 0) {
         for (Decision decision : entry.decisions()) {
@@ -135,7 +135,7 @@ public final class Feed extends LedgerView implements StateMachine {
     Image image = CODEC.decode(state);
     Ledger old = ledger();
     Ledger later = new Ledger(image.ledger);
-    Context.check(
+    CoreContext.check(
         old.identity() == 0
             || old.commitNumber() == 0
             || later.descendsFrom(old.epoch(), old.commitNumber()),

@@ -3,7 +3,7 @@ package dev.keelson.server.outliers;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.replication.Raft;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.Outlier;
 import dev.keelson.server.wire.Outlier.Reason;
@@ -57,7 +57,7 @@ public final class Outliers {
 
   private record Entry(Outlier outlier, long expiryMicros) {}
 
-  private final Context context;
+  private final CoreContext context;
   private final Raft raft;
   private final LedgerView feed;
   private final Listener listener;
@@ -75,7 +75,7 @@ public final class Outliers {
   private long slowLeaderTerm;
   private boolean stopping;
 
-  public Outliers(Context context, Raft raft, LedgerView feed, Listener listener) {
+  public Outliers(CoreContext context, Raft raft, LedgerView feed, Listener listener) {
     this.context = context;
     this.raft = raft;
     this.feed = feed;

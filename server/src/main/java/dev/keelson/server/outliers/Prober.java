@@ -2,7 +2,7 @@ package dev.keelson.server.outliers;
 
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.replication.Raft;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Latency;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.PeerMessage.Pulse;
@@ -40,7 +40,7 @@ final class Prober {
     @Nullable Vitals vitals;
   }
 
-  private final Context context;
+  private final CoreContext context;
   private final Raft raft;
   private final LedgerView feed;
   private final Map<Integer, Peer> peers = new TreeMap<>();
@@ -60,7 +60,7 @@ final class Prober {
   /** While {@link #feedLag} runs, the index that a peer had applied when it started. */
   private long awaitedIndex;
 
-  Prober(Context context, Raft raft, LedgerView feed) {
+  Prober(CoreContext context, Raft raft, LedgerView feed) {
     this.context = context;
     this.raft = raft;
     this.feed = feed;
@@ -70,7 +70,7 @@ final class Prober {
   /** Returns this node's vitals if it has just sent them, and otherwise null. */
   @Nullable Vitals tick() {
     long now = context.now();
-    longestStallMicros = Math.max(longestStallMicros, now - tickMicros - Context.TICK_MICROS);
+    longestStallMicros = Math.max(longestStallMicros, now - tickMicros - CoreContext.TICK_MICROS);
     tickMicros = now;
     if (!pulsing.isDue(now)) {
       return null;

@@ -1,6 +1,6 @@
 package dev.keelson.server.replication;
 
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.PeerMessage.Append;
 import dev.keelson.server.wire.PeerMessage.Relay;
 import java.util.ArrayList;
@@ -22,18 +22,18 @@ final class FeedRelay {
 
   private record Parcel(Append append, List<Integer> nodes) {}
 
-  private final Context context;
+  private final CoreContext context;
   private final Map<Key, Parcel> parcels = new LinkedHashMap<>();
 
   /** By group, the last relay. Changing it could let later messages overtake earlier ones. */
   private final int[] relays = new int[GROUPS];
 
-  FeedRelay(Context context) {
+  FeedRelay(CoreContext context) {
     this.context = context;
   }
 
   /** Passes on a message that this node has been sent for its group. */
-  static void passOn(Context context, Relay relay) {
+  static void passOn(CoreContext context, Relay relay) {
     Relay last =
         new Relay(relay.identity(), relay.term(), relay.leader(), List.of(), relay.append());
     relay.onward().forEach(node -> context.send(node, last));

@@ -1,7 +1,7 @@
 package dev.keelson.server.replication;
 
 import dev.keelson.server.limits.RaftLimits;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.LogSnapshot;
@@ -53,7 +53,7 @@ final class Leader {
     long heardMicros;
   }
 
-  private final Context context;
+  private final CoreContext context;
   private final RaftLog log;
   private final StateMachine machine;
   private final SnapshotSender snapshots;
@@ -65,7 +65,7 @@ final class Leader {
   private long extraLogWeight;
 
   Leader(
-      Context context,
+      CoreContext context,
       RaftLog log,
       StateMachine machine,
       Supplier<Supplier<LogSnapshot>> capture,

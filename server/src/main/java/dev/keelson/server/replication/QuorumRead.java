@@ -1,6 +1,6 @@
 package dev.keelson.server.replication;
 
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Hedging;
 import dev.keelson.server.wire.PeerMessage.AskPresent;
@@ -37,7 +37,7 @@ public final class QuorumRead {
 
   private record Round(long number, long startMicros, List<Runnable> tasks) {}
 
-  private final Context context;
+  private final CoreContext context;
   private final Raft raft;
   private final ArrayDeque<Round> open = new ArrayDeque<>();
 
@@ -59,7 +59,7 @@ public final class QuorumRead {
   private long retryMicros;
   private long overlapMicros = MIN_OVERLAP_MICROS;
 
-  public QuorumRead(Context context, Raft raft) {
+  public QuorumRead(CoreContext context, Raft raft) {
     this.context = context;
     this.raft = raft;
     this.lastRound = context.randomId();

@@ -3,7 +3,7 @@ package dev.keelson.server.replication;
 import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.server.limits.RaftLimits;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Waiters;
 import dev.keelson.server.wire.LogEntry;
@@ -54,7 +54,7 @@ public final class Raft {
 
   private static final long APPLY_WEIGHT = 256 << 10;
 
-  private final Context context;
+  private final CoreContext context;
   private final StateMachine machine;
   private final RaftLog log;
   private final Waiters applyWaiters = new Waiters();
@@ -76,7 +76,7 @@ public final class Raft {
   private int failedCampaigns;
   private int foreignNode;
 
-  public Raft(Context context, StateMachine machine) {
+  public Raft(CoreContext context, StateMachine machine) {
     this.context = context;
     this.machine = machine;
     this.log = new RaftLog(context);
@@ -176,7 +176,7 @@ public final class Raft {
 
   /** Appends an entry, which only the leader of that term may do, and returns its index. */
   public long propose(long term, byte[] data) {
-    check(term == log.term(), "a verdict reached in one term is never logged in another");
+    check(term == log.term(), "a commit result reached in one term is never logged in another");
     return Objects.requireNonNull(leading).append(new LogEntry.Data(data));
   }
 

@@ -2,7 +2,7 @@ package dev.keelson.server.replication;
 
 import static dev.keelson.server.support.AgentContext.check;
 
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.LogSnapshot;
 import dev.keelson.server.wire.SnapshotPiece;
@@ -18,7 +18,7 @@ final class RaftLog {
   /** An entry, with the weight of the log up to it and the voters as of it. */
   private record Slot(LogEntry entry, long weightThrough, List<Integer> voters) {}
 
-  private final Context context;
+  private final CoreContext context;
 
   /** The first slot stands for everything up to {@code baseIndex}. */
   private final ArrayList<Slot> slots = new ArrayList<>();
@@ -33,7 +33,7 @@ final class RaftLog {
   private long term;
   private long durableTerm;
 
-  RaftLog(Context context) {
+  RaftLog(CoreContext context) {
     this.context = context;
     replayBase(0, 0, List.of());
   }

@@ -1,6 +1,6 @@
 package dev.keelson.server.replication;
 
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.LogSnapshot;
 import dev.keelson.server.wire.PeerMessage.Install;
@@ -44,7 +44,7 @@ final class SnapshotSender {
     }
   }
 
-  private final Context context;
+  private final CoreContext context;
   private final RaftLog log;
   private final long identity;
   private final Supplier<Supplier<LogSnapshot>> capture;
@@ -53,7 +53,7 @@ final class SnapshotSender {
 
   /** {@code capture} takes the applied state, to be encoded later on any thread. */
   SnapshotSender(
-      Context context, RaftLog log, long identity, Supplier<Supplier<LogSnapshot>> capture) {
+      CoreContext context, RaftLog log, long identity, Supplier<Supplier<LogSnapshot>> capture) {
     this.context = context;
     this.log = log;
     this.identity = identity;

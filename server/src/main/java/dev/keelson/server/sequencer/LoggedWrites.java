@@ -4,7 +4,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.replication.Raft;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Decide;
@@ -39,7 +39,7 @@ final class LoggedWrites {
   private record Unacknowledged(
       int to, PeerMessage.CommitResult result, int[] shards, long deadlineMicros) {}
 
-  private final Context context;
+  private final CoreContext context;
   private final Raft raft;
   private final Feed feed;
   private final SpeculativeState speculative;
@@ -49,7 +49,7 @@ final class LoggedWrites {
   /** When the kept writes so far are paid for. Up to a second's worth may be owed. */
   private long paidMicros = Long.MIN_VALUE;
 
-  LoggedWrites(Context context, Raft raft, Feed feed, SpeculativeState speculative) {
+  LoggedWrites(CoreContext context, Raft raft, Feed feed, SpeculativeState speculative) {
     this.context = context;
     this.raft = raft;
     this.feed = feed;

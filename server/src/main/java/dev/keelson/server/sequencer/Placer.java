@@ -9,7 +9,7 @@ import dev.keelson.protocol.Request.Admin;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.replication.Raft;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage.ReplicaReport;
@@ -33,7 +33,7 @@ final class Placer {
 
   private record Heard(Report report, long micros) {}
 
-  private final Context context;
+  private final CoreContext context;
   private final Raft raft;
   private final SpeculativeState speculative;
   private final Ledger ledger;
@@ -42,7 +42,7 @@ final class Placer {
   private final PageNumbers pageNumbers;
   private int nextShard;
 
-  Placer(Context context, Raft raft, SpeculativeState speculative) {
+  Placer(CoreContext context, Raft raft, SpeculativeState speculative) {
     this.context = context;
     this.raft = raft;
     this.speculative = speculative;

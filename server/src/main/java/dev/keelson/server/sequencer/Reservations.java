@@ -5,7 +5,7 @@ import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.sequencer.Reservation.State;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Comparator;
@@ -48,7 +48,7 @@ final class Reservations {
     void onOutcome(boolean granted);
   }
 
-  private final Context context;
+  private final CoreContext context;
   private final Long2ObjectLinkedOpenHashMap<Reservation> byId =
       new Long2ObjectLinkedOpenHashMap<>();
   private final ReservationIndex index = new ReservationIndex();
@@ -63,7 +63,7 @@ final class Reservations {
   private long arrivals;
   private int requestCount;
 
-  Reservations(Context context) {
+  Reservations(CoreContext context) {
     this.context = context;
   }
 

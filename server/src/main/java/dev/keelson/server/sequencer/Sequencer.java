@@ -12,7 +12,7 @@ import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.replication.Raft;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Sequencer {
 
-  private final Context context;
+  private final CoreContext context;
   private final Raft raft;
   private final Feed feed;
   private final SpeculativeState speculative;
@@ -43,7 +43,7 @@ public final class Sequencer {
   private final Period expiring = new Period(50_000);
   private final Period renewing = new Period(250_000);
 
-  public Sequencer(Context context, Raft raft, Feed feed) {
+  public Sequencer(CoreContext context, Raft raft, Feed feed) {
     this.context = context;
     this.raft = raft;
     this.feed = feed;
@@ -63,7 +63,7 @@ public final class Sequencer {
   }
 
   /** Answers a request that has reached a node which is not the sequencer. */
-  public static void decline(Context context, int from, ToSequencer message) {
+  public static void decline(CoreContext context, int from, ToSequencer message) {
     Refused refusal = new Refused(Reason.UNAVAILABLE, "The sequencer is changing its leader");
     switch (message) {
       case Decide decide -> context.send(from, new CommitResult(decide.call(), 0, refusal));

@@ -7,7 +7,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.server.ledger.ChangeLog;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.replication.Raft;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage.CommitResult;
@@ -19,7 +19,7 @@ import java.util.function.LongConsumer;
 
 /**
  * The end of the log in one leader's term: a ledger that also holds what is proposed and not yet
- * durable, and the batch being filled. A verdict reached against it leaves only once what it rests
+ * durable, and the batch being filled. A commit result reached against it leaves only once what it rests
  * on is committed, which is usually everything before it, and not at all if the term ends first.
  */
 final class SpeculativeState {
@@ -29,10 +29,10 @@ final class SpeculativeState {
   private static final int BATCH_IDS = 100_000;
   private static final int RECENT_CHANGES = 1 << 18;
 
-  /** An entry, the commit number that it ends at, and the verdicts that wait for it. */
-  private record Proposed(long index, long number, List<LongConsumer> verdicts) {}
+  /** An entry, the commit number that it ends at, and the commit results that wait for it. */
+  private record Proposed(long index, long number, List<LongConsumer> waiters) {}
 
-  private final Context context;
+  private final CoreContext context;
   private final Raft raft;
   private final long term;
   private final Ledger ledger;
@@ -40,14 +40,14 @@ final class SpeculativeState {
 
   private final ArrayDeque<Proposed> proposed = new ArrayDeque<>();
   private final List<Command> commands = new ArrayList<>();
-  private List<LongConsumer> verdicts = new ArrayList<>();
+  private List<LongConsumer> waiters = new ArrayList<>();
   private long committedNumber;
   private boolean open;
   private int batchIds;
   private long batchBytes;
   private long clockMicros;
 
-  SpeculativeState(Context context, Raft raft, Ledger applied) {
+  SpeculativeState(CoreContext context, Raft raft, Ledger applied) {
     this.context = context;
     this.raft = raft;
     this.term = raft.term();
@@ -71,7 +71,7 @@ final class SpeculativeState {
 
   /**
    * Makes sure that an entry follows, and moves the ledger to its time. Call it before a check that
-   * a command depends on. It also proves that this node still led when it gave the next verdict.
+   * a command depends on. It also proves that this node still led when it gave the next commit result.
    */
   void open() {
     if (!open) {
@@ -112,15 +112,15 @@ final class SpeculativeState {
 
   /** Hands on the index of the entry that holds all that has been logged, once it is committed. */
   void whenCommitted(LongConsumer then) {
-    verdicts.add(then);
+    waiters.add(then);
     if (batchIds > BATCH_IDS) {
       propose();
     }
   }
 
   /**
-   * Gives a verdict that rests only on how these objects last changed. Most often that is committed
-   * already, and the verdict is spared a durable round.
+   * Gives a commit result that rests only on how these objects last changed. Most often that is committed
+   * already, and the commit result is spared a durable round.
    */
   void answerAbout(List<ObjectSet> objects, int to, long call, Reply reply) {
     long number = 0;
@@ -133,7 +133,7 @@ final class SpeculativeState {
     }
     for (Proposed entry : proposed) {
       if (entry.number >= number) {
-        entry.verdicts.add(sending(to, call, reply));
+        entry.waiters.add(sending(to, call, reply));
         return;
       }
     }
@@ -144,14 +144,14 @@ final class SpeculativeState {
     if (context.now() >= clockMicros + IDLE_ENTRY_MICROS) {
       open();
     }
-    if (open || !verdicts.isEmpty()) {
+    if (open || !waiters.isEmpty()) {
       propose();
     }
     while (!proposed.isEmpty() && proposed.getFirst().index <= raft.appliedIndex()) {
       Proposed committed = proposed.removeFirst();
       check(committed.number >= committedNumber, "entries commit in order of number");
       committedNumber = committed.number;
-      committed.verdicts.forEach(then -> then.accept(committed.index));
+      committed.waiters.forEach(then -> then.accept(committed.index));
     }
   }
 
@@ -167,8 +167,8 @@ final class SpeculativeState {
     if (open) {
       raft.propose(term, Batch.CODEC.encode(new Batch(ledger.timeMillis(), commands)));
     }
-    proposed.add(new Proposed(raft.lastIndex(), ledger.commitNumber(), verdicts));
-    verdicts = new ArrayList<>();
+    proposed.add(new Proposed(raft.lastIndex(), ledger.commitNumber(), waiters));
+    waiters = new ArrayList<>();
     commands.clear();
     batchIds = 0;
     batchBytes = 0;

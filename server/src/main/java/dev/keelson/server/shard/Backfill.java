@@ -8,7 +8,7 @@ import dev.keelson.server.shard.ShardHistory.Patch;
 import dev.keelson.server.shard.past.HistoryFile;
 import dev.keelson.server.shard.past.HistoryFileWriter;
 import dev.keelson.server.shard.past.Ranges;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Status;
@@ -37,7 +37,7 @@ final class Backfill {
   /** Where a shard's history breaks off. */
   private record Hole(ShardHistory shard, long through) {}
 
-  private final Context context;
+  private final CoreContext context;
   private final History history;
   private final Retention retention;
   private final ShardReader peers;
@@ -56,7 +56,7 @@ final class Backfill {
   private long savedPatches;
 
   Backfill(
-      Context context,
+      CoreContext context,
       History history,
       Retention retention,
       ShardReader peers,

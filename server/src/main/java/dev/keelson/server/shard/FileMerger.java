@@ -4,7 +4,7 @@ import dev.keelson.server.shard.past.DamagedHistoryException;
 import dev.keelson.server.shard.past.HistoryFile;
 import dev.keelson.server.shard.past.HistoryFileWriter;
 import dev.keelson.server.shard.past.MergedFiles;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -25,11 +25,11 @@ final class FileMerger {
   private static final long RETRY_MICROS = 5_000_000;
   private static final List<HistoryFile.Image> NOTHING = List.of();
 
-  private final Context context;
+  private final CoreContext context;
   private final History history;
   private long notBeforeMicros = Long.MIN_VALUE;
 
-  FileMerger(Context context, History history) {
+  FileMerger(CoreContext context, History history) {
     this.context = context;
     this.history = history;
   }

@@ -10,7 +10,7 @@ import dev.keelson.server.shard.past.HistoryFile;
 import dev.keelson.server.shard.past.HistoryFileWriter;
 import dev.keelson.server.shard.past.PastObjects;
 import dev.keelson.server.shard.past.RefCount;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -133,7 +133,7 @@ final class History {
   /** Files that were merged into another. The last checkpoint may still list them. */
   final List<HistoryFile> replaced = new ArrayList<>();
 
-  private final Context context;
+  private final CoreContext context;
   private final HistoryStore store;
   private final Map<Integer, ShardHistory> shards = new TreeMap<>();
   private final ChunkSupply chunks;
@@ -143,7 +143,7 @@ final class History {
   /** The next generation. A checkpoint makes it, since its table is too large for this thread. */
   private @Nullable Generation spare;
 
-  History(Context context, StoredObjects stored, HistoryImage image) {
+  History(CoreContext context, StoredObjects stored, HistoryImage image) {
     this.context = context;
     store = context.host().history();
     chunks = new ChunkSupply(context.host());

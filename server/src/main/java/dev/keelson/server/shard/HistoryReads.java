@@ -11,7 +11,7 @@ import dev.keelson.server.shard.past.HistoryFile;
 import dev.keelson.server.shard.past.MergedFiles;
 import dev.keelson.server.shard.past.PastObjects;
 import dev.keelson.server.shard.past.Ranges;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Status;
@@ -38,7 +38,7 @@ final class HistoryReads {
 
   private record Asked(int from, long call) {}
 
-  private final Context context;
+  private final CoreContext context;
   private final LedgerView feed;
   private final History history;
 
@@ -47,7 +47,7 @@ final class HistoryReads {
 
   private int inFlight;
 
-  HistoryReads(Context context, LedgerView feed, History history, IntToLongFunction applied) {
+  HistoryReads(CoreContext context, LedgerView feed, History history, IntToLongFunction applied) {
     this.context = context;
     this.feed = feed;
     this.history = history;

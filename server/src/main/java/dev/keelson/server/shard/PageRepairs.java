@@ -4,7 +4,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.ledger.ChangeLog;
 import dev.keelson.server.ledger.Feed;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.PeerMessage.RangeAt;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class PageRepairs {
   private static final long RETRY_MICROS = 5_000_000;
 
-  private final Context context;
+  private final CoreContext context;
   private final Feed feed;
   private final History history;
   private final ShardReader peers;
@@ -39,7 +39,7 @@ final class PageRepairs {
   private long retryMicros = Long.MIN_VALUE;
 
   PageRepairs(
-      Context context,
+      CoreContext context,
       Feed feed,
       History history,
       ShardReader peers,

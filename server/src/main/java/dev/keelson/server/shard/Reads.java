@@ -9,7 +9,7 @@ import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.limits.ShardLimits;
 import dev.keelson.server.shard.past.DamagedHistoryException;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Exactly;
@@ -53,7 +53,7 @@ final class Reads {
 
   private record Waiting(int from, Read read, long deadlineMicros) {}
 
-  private final Context context;
+  private final CoreContext context;
   private final Feed feed;
   private final History history;
   private final IntFunction<@Nullable Replica> replicas;
@@ -61,7 +61,7 @@ final class Reads {
   private final Credits credits = new Credits(SMALL_READS, BULK_READS);
   private final Map<Integer, Credits.Account> accounts = new HashMap<>();
 
-  Reads(Context context, Feed feed, History history, IntFunction<@Nullable Replica> replicas) {
+  Reads(CoreContext context, Feed feed, History history, IntFunction<@Nullable Replica> replicas) {
     this.context = context;
     this.feed = feed;
     this.history = history;

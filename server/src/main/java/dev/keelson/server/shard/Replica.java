@@ -7,7 +7,7 @@ import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Exactly;
@@ -71,7 +71,7 @@ final class Replica {
   }
 
   private final int shard;
-  private final Context context;
+  private final CoreContext context;
   private final Feed feed;
   private final History history;
   private final Staging staging;
@@ -100,7 +100,7 @@ final class Replica {
 
   Replica(
       ShardsImage.ReplicaImage image,
-      Context context,
+      CoreContext context,
       Feed feed,
       History history,
       Staging staging,

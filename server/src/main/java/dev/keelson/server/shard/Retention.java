@@ -4,7 +4,7 @@ import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.shard.ShardHistory.Patch;
 import dev.keelson.server.shard.past.HistoryFile;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -35,7 +35,7 @@ final class Retention {
   /** The budget shows what a drop has freed only after this long. */
   private static final long SETTLING_MICROS = 500_000;
 
-  private final Context context;
+  private final CoreContext context;
   private final History history;
   private final List<Span> spans;
   private final long startedMicros;
@@ -43,7 +43,7 @@ final class Retention {
   private final Set<Patch> pinnedPatches = Collections.newSetFromMap(new IdentityHashMap<>());
   private long nextDropMicros = Long.MIN_VALUE;
 
-  Retention(Context context, History history) {
+  Retention(CoreContext context, History history) {
     this.context = context;
     this.history = history;
     spans = history.spans;

@@ -11,7 +11,7 @@ import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.limits.ShardLimits;
 import dev.keelson.server.shard.ShardsImage.ReplicaImage;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.Batch;
@@ -61,7 +61,7 @@ public final class Shards implements LedgerView.Listener {
       Checkpoint.Contents contents,
       Consumer<StoredObjects> onStored) {}
 
-  private final Context context;
+  private final CoreContext context;
   private final Feed feed;
   private final ShardReader peers;
   private final History history;
@@ -92,7 +92,7 @@ public final class Shards implements LedgerView.Listener {
 
   /** Picks up from a checkpoint and the writes staged after it. The feed must be restored. */
   public Shards(
-      Context context,
+      CoreContext context,
       Feed feed,
       ShardReader peers,
       StoredObjects stored,

@@ -1,6 +1,6 @@
 package dev.keelson.server.shard;
 
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.StageAssembler;
 import dev.keelson.server.wire.StagePiece;
@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The writes on this node that are durable, or about to be, and wait for their decision. */
 final class Staging {
-  private final Context context;
+  private final CoreContext context;
   private final Int2ObjectLinkedOpenHashMap<Long2ObjectLinkedOpenHashMap<Staged>> byShard =
       new Int2ObjectLinkedOpenHashMap<>();
   private final StageAssembler pieces = new StageAssembler();
   private long bytes;
 
-  Staging(Context context) {
+  Staging(CoreContext context) {
     this.context = context;
   }
 

@@ -188,17 +188,17 @@ final class Cluster extends ScriptedNetwork<NodeCore> {
     return (Decide) request.held().getFirst().message();
   }
 
-  /** Hands the request to node 1, and returns its verdict. */
+  /** Hands the request to node 1, and returns its commit result. */
   Reply decide(Decide request) {
     deliver(STRANGER, 1, request);
-    runUntil(() -> !verdicts().isEmpty());
-    Reply verdict = verdicts().getLast();
+    runUntil(() -> !commitResults().isEmpty());
+    Reply commitResult = commitResults().getLast();
     forgetSent();
-    return verdict;
+    return commitResult;
   }
 
   /** What node 1 has answered to the requests of {@link #STRANGER}. */
-  List<Reply> verdicts() {
+  List<Reply> commitResults() {
     return sent(CommitResult.class, 1, STRANGER).stream().map(CommitResult::reply).toList();
   }
 

@@ -157,10 +157,10 @@ class CommitGuardsTest {
   }
 
   @Test
-  void commitWhoseVerdictIsLostIsResolvedAndNotAskedAgain() {
-    var verdict = cluster.hold(CommitResult.class, 1, 2);
+  void commitWhoseResultIsLostIsResolvedAndNotAskedAgain() {
+    var commitResult = cluster.hold(CommitResult.class, 1, 2);
     var commit = ann.send(ann.transaction(put(a, "1")));
-    verdict.discard();
+    commitResult.discard();
 
     assertThat(ann.await(commit)).isEqualTo(new Reply.Committed(cluster.created + 1));
     assertThat(cluster.sent(Decide.class, 2, 1)).hasSize(1);

@@ -48,7 +48,7 @@ class SequencerGuardsTest {
   }
 
   @Test
-  void verdictsWaitUntilWhatTheyRestOnIsCommitted() {
+  void commitResultsWaitUntilWhatTheyRestOnIsCommitted() {
     Decide first = stage(put(a, "1"));
     Decide inTheSameStep = stage(put(a, "2"));
     Decide later = stage(put(a, "3"));
@@ -56,10 +56,10 @@ class SequencerGuardsTest {
     cluster.node(1).logic().onMessage(STRANGER, first);
     cluster.deliver(STRANGER, 1, inTheSameStep);
     cluster.deliver(STRANGER, 1, later);
-    assertThat(cluster.verdicts()).isEmpty();
+    assertThat(cluster.commitResults()).isEmpty();
 
     acknowledgements.release();
-    assertThat(cluster.verdicts())
+    assertThat(cluster.commitResults())
         .hasExactlyElementsOfTypes(
             Reply.Committed.class, Reply.Conflict.class, Reply.Conflict.class);
   }
@@ -76,7 +76,7 @@ class SequencerGuardsTest {
     cluster.deliver(STRANGER, 1, loser);
     first.release();
 
-    assertThat(cluster.verdicts()).hasExactlyElementsOfTypes(Reply.Committed.class);
+    assertThat(cluster.commitResults()).hasExactlyElementsOfTypes(Reply.Committed.class);
   }
 
   @Test
@@ -106,7 +106,7 @@ class SequencerGuardsTest {
     cluster.deliver(STRANGER, 1, late);
     acknowledgements.release();
 
-    assertRefused(cluster.verdicts().getFirst(), Reason.TOO_OLD);
+    assertRefused(cluster.commitResults().getFirst(), Reason.TOO_OLD);
   }
 
   @Test
@@ -114,11 +114,11 @@ class SequencerGuardsTest {
     Decide late = stage(put(a, "2"));
     bob.ask(new Request.Reserve(5, ObjectSet.EMPTY, ObjectSet.of(a), 0, 1000, List.of(), false));
     cluster.deliver(STRANGER, 1, late);
-    assertThat(cluster.verdicts()).isEmpty();
+    assertThat(cluster.commitResults()).isEmpty();
     bob.ask(with(bob.transaction(put(a, "1")), "reservation", 5L));
     cluster.run(10);
 
-    assertThat(cluster.verdicts()).hasExactlyElementsOfTypes(Reply.Conflict.class);
+    assertThat(cluster.commitResults()).hasExactlyElementsOfTypes(Reply.Conflict.class);
   }
 
   @Test
@@ -255,7 +255,7 @@ class SequencerGuardsTest {
     startNewTerm();
     cluster.deliver(STRANGER, 1, request);
 
-    assertRefused(cluster.verdicts().getFirst(), Reason.UNAVAILABLE);
+    assertRefused(cluster.commitResults().getFirst(), Reason.UNAVAILABLE);
   }
 
   @Test
@@ -267,7 +267,7 @@ class SequencerGuardsTest {
   }
 
   @Test
-  void verdictOfATermThatEndedUncommittedNeverLeaves() {
+  void commitResultOfATermThatEndedUncommittedNeverLeaves() {
     Decide request = stage(put(a, "1"));
     var cut = cluster.isolate(1);
     cluster.deliver(STRANGER, 1, request);
@@ -278,7 +278,7 @@ class SequencerGuardsTest {
     cluster.run(1000);
 
     assertThat(cluster.replica(1, cluster.created + 1)).isEqualTo("0,1");
-    assertThat(cluster.verdicts()).isEmpty();
+    assertThat(cluster.commitResults()).isEmpty();
   }
 
   private Decide stage(Write write) {

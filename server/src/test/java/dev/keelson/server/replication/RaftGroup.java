@@ -7,7 +7,7 @@ import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.host.NodeLogic;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.Tuning;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.support.ScriptedNetwork;
 import dev.keelson.server.support.ScriptedNode;
@@ -28,18 +28,18 @@ final class RaftGroup extends ScriptedNetwork<RaftGroup.Member> {
 
   /** One node's logic. */
   static final class Member implements NodeLogic, StateMachine {
-    private final Context context;
+    private final CoreContext context;
     private final List<Integer> members;
     private final Raft raft;
     private final QuorumRead quorumRead;
-    private final Period ticking = new Period(Context.TICK_MICROS);
+    private final Period ticking = new Period(CoreContext.TICK_MICROS);
     private StringBuilder text = new StringBuilder();
     private long identity;
     int encodings;
 
     Member(ScriptedNode<Member> host, Recovered disk, List<Integer> members) {
       this.members = members;
-      context = new Context(host.id, TUNING, host);
+      context = new CoreContext(host.id, TUNING, host);
       raft = new Raft(context, this);
       quorumRead = new QuorumRead(context, raft);
       disk.log().forEach(raft::replay);

@@ -99,7 +99,7 @@ class ReplicationTest {
   }
 
   @Test
-  void verdictOfOneTermIsNeverLoggedInAnother() {
+  void commitResultOfOneTermIsNeverLoggedInAnother() {
     long old = group.raft(1).term();
     group.raft(1).abdicate();
     group.elect(1);

@@ -10,7 +10,7 @@ import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.shard.past.DamagedHistoryException;
-import dev.keelson.server.support.Context;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.ManualHost;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
@@ -32,7 +32,7 @@ class HistoryTest {
   private final ManualHost host = new ManualHost();
   private final Disk disk = new Disk();
   private final Map<Long, TreeMap<Long, Version>> model = new TreeMap<>();
-  private Context context;
+  private CoreContext context;
   private Stored stored = new Stored();
   private HistoryImage image = HistoryImage.EMPTY;
   private History history;

@@ -20,8 +20,8 @@ public final class ManualHost implements Host {
   public HistoryStore history = HistoryStore.NONE;
   private final SplittableRandom random = new SplittableRandom(1);
 
-  public Context context(Tuning tuning) {
-    return new Context(1, tuning, this);
+  public CoreContext context(Tuning tuning) {
+    return new CoreContext(1, tuning, this);
   }
 
   @Override

@@ -10,7 +10,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The core agent's context, which also has the host and the write-ahead log. */
-public final class Context extends AgentContext {
+public final class CoreContext extends AgentContext {
   private record AfterDurable(long ticket, Runnable task) {}
 
   private final Host host;
@@ -21,7 +21,7 @@ public final class Context extends AgentContext {
   private long durableTicket;
   private long loggedBytes;
 
-  public Context(int node, Tuning tuning, Host host) {
+  public CoreContext(int node, Tuning tuning, Host host) {
     super(node, Agent.CORE, tuning, randomId(host));
     this.host = host;
   }
@@ -35,7 +35,7 @@ public final class Context extends AgentContext {
     return host.nowMicros();
   }
 
-  /** A positive number that no other node or run will draw. */
+  /** A positive number that no other node or incarnation will draw. */
   public long randomId() {
     return randomId(host);
   }
@@ -65,7 +65,7 @@ public final class Context extends AgentContext {
     loggedBytes += bytes;
   }
 
-  /** About how much has been logged in this run. */
+  /** About how much has been logged since the node started. */
   public long loggedBytes() {
     return loggedBytes;
   }
