@@ -179,7 +179,8 @@ class ScenarioTest {
           public boolean passes(int from, int to, PeerMessage message) {
             if (message instanceof PeerMessage.Decide) {
               scene.cluster.network().cut(from, to, Cut.STALLS);
-            } else if (message instanceof PeerMessage.CommitResult commitResult && to == gateway.id()) {
+            } else if (message instanceof PeerMessage.CommitResult commitResult
+                && to == gateway.id()) {
               commitResults.add(commitResult.reply());
             }
             return true;

@@ -77,7 +77,9 @@ final class Commits {
   private final Long2ObjectLinkedOpenHashMap<Commit> inFlight =
       new Long2ObjectLinkedOpenHashMap<>();
 
-  /** By stage key, the sessions whose commits have a commit result that the feed has yet to bring. */
+  /**
+   * By stage key, the sessions whose commits have a commit result that the feed has yet to bring.
+   */
   private final Long2ObjectOpenHashMap<Session> decided = new Long2ObjectOpenHashMap<>();
 
   private final LongArrayList conflicts = new LongArrayList();

@@ -65,7 +65,8 @@ public final class Feed extends LedgerView implements StateMachine {
 
   /** A shard's decisions after a number, which must not be below the shard's floor. */
   public void replay(int shard, long after, Consumer<Decision> visitor) {
-    CoreContext.check(after >= ledger().shard(shard).floor(), "settled decisions are not asked for");
+    CoreContext.check(
+        after >= ledger().shard(shard).floor(), "settled decisions are not asked for");
     for (Unsettled entry : unsettled) {
       if (entry.throughNumber > after && Arrays.binarySearch(entry.shards, shard) >= 0) {
         for (Decision decision : entry.decisions()) {

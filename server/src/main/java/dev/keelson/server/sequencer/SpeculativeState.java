@@ -19,8 +19,9 @@ import java.util.function.LongConsumer;
 
 /**
  * The end of the log in one leader's term: a ledger that also holds what is proposed and not yet
- * durable, and the batch being filled. A commit result reached against it leaves only once what it rests
- * on is committed, which is usually everything before it, and not at all if the term ends first.
+ * durable, and the batch being filled. A commit result reached against it leaves only once what it
+ * rests on is committed, which is usually everything before it, and not at all if the term ends
+ * first.
  */
 final class SpeculativeState {
 
@@ -71,7 +72,8 @@ final class SpeculativeState {
 
   /**
    * Makes sure that an entry follows, and moves the ledger to its time. Call it before a check that
-   * a command depends on. It also proves that this node still led when it gave the next commit result.
+   * a command depends on. It also proves that this node still led when it gave the next commit
+   * result.
    */
   void open() {
     if (!open) {
@@ -119,8 +121,8 @@ final class SpeculativeState {
   }
 
   /**
-   * Gives a commit result that rests only on how these objects last changed. Most often that is committed
-   * already, and the commit result is spared a durable round.
+   * Gives a commit result that rests only on how these objects last changed. Most often that is
+   * committed already, and the commit result is spared a durable round.
    */
   void answerAbout(List<ObjectSet> objects, int to, long call, Reply reply) {
     long number = 0;

@@ -2,6 +2,7 @@ package dev.keelson.testkit.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
@@ -41,23 +42,24 @@ class MakingRoomTest {
       long parent = db.update(tx -> tx.createApart(new byte[20_000]));
       long largeParent = db.update(tx -> tx.createApart(new byte[500_000]));
       List<Long> ids = new ArrayList<>();
-      assertThatThrownBy(
-              () -> {
-                while (ids.size() < 5000) {
-                  ids.add(impatient.update(tx -> tx.create(VALUE)));
-                }
-              })
+      // A node that has just filled up drops its history, which may give it room for a moment.
+      Throwable refusal = null;
+      for (int megabytes = 1; refusal == null && megabytes <= 4; megabytes++) {
+        fill(impatient, ids);
+        long victim = ids.removeLast();
+        byte[] larger = new byte[megabytes << 20];
+        refusal =
+            catchThrowable(
+                () ->
+                    impatient.write(
+                        tx -> {
+                          tx.delete(victim);
+                          tx.put(parent, larger);
+                        }));
+      }
+      assertThat(refusal)
           .isInstanceOf(OverloadedException.class)
           .hasMessageContaining("out of disk space");
-
-      assertThatThrownBy(
-              () ->
-                  impatient.write(
-                      tx -> {
-                        tx.delete(first);
-                        tx.put(parent, new byte[1 << 20]);
-                      }))
-          .isInstanceOf(OverloadedException.class);
 
       db.write(
           tx -> {
@@ -80,6 +82,17 @@ class MakingRoomTest {
       byte[] kept = db.read(view -> view.get(ids.get(1)));
       assertThat(kept).isEqualTo(VALUE);
     }
+  }
+
+  private static void fill(Database db, List<Long> ids) {
+    assertThatThrownBy(
+            () -> {
+              while (ids.size() < 5000) {
+                ids.add(db.update(tx -> tx.create(VALUE)));
+              }
+            })
+        .isInstanceOf(OverloadedException.class)
+        .hasMessageContaining("out of disk space");
   }
 
   static String freeAddress() throws IOException {
