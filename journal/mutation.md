@@ -64,7 +64,7 @@ Each of these 233 mutants now fails a direct test. The table names one such test
 | | A start counts as rejoining | `FollowerTest.countsOnceItsOwnMarkerIsCommittedAndOnItsDisk` |
 | | Terms jump when a group re-forms | `ElectionTest.termsDoNotRepeatWhenEveryDiskIsRolledBack` |
 | | Nobody vouches for an empty disk | `ElectionTest.operatorMayVouchForADiskButNotForAnEmptyOne` |
-| | A verdict is logged only in its term | `ReplicationTest.verdictOfOneTermIsNeverLoggedInAnother` |
+| | A verdict is logged only in its term | `ReplicationTest.commitResultOfOneTermIsNeverLoggedInAnother` |
 | | A leader is established only by its first commit | `ElectionTest.restartedVoterDoesNotCountAfterAnElectionThatAMajorityWon` |
 | | Voters change one step at a time | `ReplicationTest.votersChangeOneCommittedStepAtATime` |
 | | Voters change only after the term's first commit | `ReplicationTest.newLeaderChangesNoVotersUntilItHasCommitted` |
@@ -127,7 +127,7 @@ Each of these 233 mutants now fails a direct test. The table names one such test
 | | Expired writes do not commit | `SequencerGuardsTest.commitIsRefusedOnceItsStagedWritesMayHaveBeenDropped` |
 | | **The shard did not move during staging** | `MoveGuardsTest.commitIsRefusedIfItsShardMovedDuringStaging` |
 | | The locks must be the caller's | `SequencerGuardsTest.requestOfAnUnknownClientOrInAnothersNameIsRefused` |
-| | Its locks still stand | `SequencerGuardsTest.commitIsRefusedIfItsLockLapsedDuringStaging` |
+| | Its locks still stand | `SequencerGuardsTest.commitIsRefusedIfItsLockExpiredDuringStaging` |
 | | No write to a locked object | `SequencerGuardsTest.lockTakenDuringStagingStopsWritesDeletionsAndOtherLocks` |
 | | No deletion of a locked object | `SequencerGuardsTest.lockTakenDuringStagingStopsWritesDeletionsAndOtherLocks` |
 | | Reads are checked against this term's commits | `SequencerGuardsTest.commitThatWaitedForAReservationIsValidatedAgain` |
@@ -140,7 +140,7 @@ Each of these 233 mutants now fails a direct test. The table names one such test
 | | An answer waits for an entry of its own | `SequencerGuardsTest.leaderAnswersNoQuestionWithoutAMajority` |
 | | A parked commit is validated again | `SequencerGuardsTest.commitThatWaitedForAReservationIsValidatedAgain` |
 | | Resolving logs a fence | `CommitGuardsTest.commitIsCalledAbortedOnlyOnceItIsFenced` |
-| | Resolving finds an earlier outcome | `CommitGuardsTest.commitWhoseVerdictIsLostIsResolvedAndNotAskedAgain` |
+| | Resolving finds an earlier outcome | `CommitGuardsTest.commitWhoseResultIsLostIsResolvedAndNotAskedAgain` |
 | | Only the owner or an admin resolves | `SequencerGuardsTest.onlyItsOwnerOrAnAdminFencesATransaction` |
 | | Only the owner locks | `SequencerGuardsTest.nobodyTakesReleasesOrRenewsALockInAnothersName` |
 | | An ended lock is not taken again | `SequencerGuardsTest.lateCopyOfARequestDoesNotTakeAnEndedLockAgain` |
@@ -152,7 +152,7 @@ Each of these 233 mutants now fails a direct test. The table names one such test
 | | A conflict waits for the commit that caused it | `SequencerGuardsTest.conflictDoesNotLeaveWithAnEarlierEntryThanItsCause` |
 | | A conflict waits for the right entry | `SequencerGuardsTest.conflictDoesNotLeaveWithAnEarlierEntryThanItsCause` |
 | | Proposed commits are validated against | `SequencerGuardsTest.commitThatWaitedForAReservationIsValidatedAgain` |
-| | Each term logs an epoch | `SequencerGuardsTest.verdictOfATermThatEndedUncommittedNeverLeaves` |
+| | Each term logs an epoch | `SequencerGuardsTest.commitResultOfATermThatEndedUncommittedNeverLeaves` |
 | | A pause does not advance the log's clock | `SequencerGuardsTest.leadersPauseDoesNotEndLocks` |
 | `NodeCore` | Only an established leader decides | `SequencerGuardsTest.leaderDecidesNothingUntilItHasAppliedEarlierTerms` |
 | | Staged writes are recovered | `RecoveryGuardsTest.checkpointKeepsWritesThatAreStagedAndUndecided` |
@@ -162,7 +162,7 @@ Each of these 233 mutants now fails a direct test. The table names one such test
 | | An unknown epoch is not trusted | `RecoveryGuardsTest.nodeHaltsOnASnapshotThatLacksWhatItHasApplied` |
 | | A page must have been handed out | `CommitGuardsTest.malformedCommitIsRefusedBeforeItIsStaged` |
 | | A shard's first pages are reserved | `CommitGuardsTest.malformedCommitIsRefusedBeforeItIsStaged` |
-| | Locks lapse on the log's clock | `SequencerGuardsTest.commitIsRefusedIfItsLockLapsedDuringStaging` |
+| | Locks lapse on the log's clock | `SequencerGuardsTest.commitIsRefusedIfItsLockExpiredDuringStaging` |
 | | A snapshot holds the locks | `RecoveryGuardsTest.checkpointKeepsOutcomesLocksAndRevocations` |
 | | A snapshot holds the revocations | `RecoveryGuardsTest.checkpointKeepsOutcomesLocksAndRevocations` |
 | `Clients` | An older outcome is unknown, not aborted | `SequencerGuardsTest.forgottenOutcomeIsUnknownAndNeverAborted` |
@@ -181,7 +181,7 @@ Each of these 233 mutants now fails a direct test. The table names one such test
 | | Every written shard needs its majority | `CommitGuardsTest.everyWrittenShardNeedsItsOwnMajority` |
 | | An acknowledgement counts for its own shard | `CommitGuardsTest.everyWrittenShardNeedsItsOwnMajority` |
 | | A lost link takes a staged commit back | `CommitGuardsTest.lostLinksVoidAMajorityThatWaitsForALeader` |
-| | The sequencer is asked once | `CommitGuardsTest.commitWhoseVerdictIsLostIsResolvedAndNotAskedAgain` |
+| | The sequencer is asked once | `CommitGuardsTest.commitWhoseResultIsLostIsResolvedAndNotAskedAgain` |
 | | The sequencer checks from where the gateway stopped | `CommitGuardsTest.readThatIsReplacedWhileTheWritesAreStagedConflicts` |
 | | The answer waits for the feed | `CommitGuardsTest.acknowledgementWaitsUntilTheGatewayHasAppliedTheCommit` |
 | | Silence is resolved, not called an abort | `CommitGuardsTest.commitIsCalledAbortedOnlyOnceItIsFenced` |
