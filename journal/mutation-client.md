@@ -100,7 +100,7 @@ late answers from a dropped connection, and nearly all of a transaction's own ru
 | `Run` | A deletion conflicts with a blind write | **survived** | `CommitGuardsTest.aBlindWriteIsDoomedByADeletionAndByNothingElse` |
 | `Run` | A blind write conflicts with nothing else | **survived** | `CommitGuardsTest.aBlindWriteIsDoomedByADeletionAndByNothingElse` |
 | `Tx` | A transaction without writes syncs | caught | `ConsistencyTest.aReadOfAPageThatHasBeenEvictedStillConflicts` |
-| `Tx` | A stale transaction is not sent | caught | `OutcomeTest.aWriterOfAHotObjectTakesItsTurnBeforeItCommitsAndKeepsItForTheRerun` |
+| `Tx` | A stale transaction is not sent | caught | `OutcomeTest.aWriterOfAHotObjectReservesItBeforeItCommitsAndKeepsItForTheRerun` |
 | `Tx` | `put` reads its object | caught | `OutcomeTest.aCommitThatIsKnownToBeDoomedIsNotSent` |
 | `Tx` | `delete` reads its object | **survived** | `CommitGuardsTest.onlyAnObjectThatExistsCanBeWritten` |
 | `Tx` | `overwrite` needs an object | **survived** | `CommitGuardsTest.onlyAnObjectThatExistsCanBeWritten` |
