@@ -486,5 +486,6 @@ class ScenarioTest {
     assertThat(scene.total("sessions")).isZero();
     scene.world.run(11 * SECONDS);
     assertThat(gauges).allMatch(gauge -> scene.total(gauge) == 0);
+    assertThat(scene.total("history_bytes")).isZero();
   }
 }
