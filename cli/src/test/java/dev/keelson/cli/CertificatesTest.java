@@ -129,17 +129,7 @@ class CertificatesTest {
     Path old = cluster.folder().authority().issueNode(9, "127.0.0.1").writeTo(scratch.resolve("9"));
     Path before = issue("bea", "bea", DAY);
     revoke("node-9", "--unlisted");
-    Path after = scratch.resolve("abe");
-    keelson(
-            "credentials",
-            "issue",
-            "--folder",
-            cluster.folder().path(),
-            "--name=abe",
-            "--role=reader",
-            "--out",
-            after)
-        .succeeds();
+    Path after = Clusters.issue(cluster, "abe", "reader", scratch.resolve("abe"));
     String address = LocalCluster.freeAddresses().findFirst().orElseThrow();
     List<Request> heard = new CopyOnWriteArrayList<>();
     try (ServerSocket server =

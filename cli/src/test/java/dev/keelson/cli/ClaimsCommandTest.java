@@ -58,20 +58,7 @@ class ClaimsCommandTest {
   }
 
   private Path issue(LocalCluster cluster, String name, String role) {
-    Path folder = scratch.resolve(name);
-    keelson(
-            "credentials",
-            "issue",
-            "--folder",
-            cluster.folder().path(),
-            "--name",
-            name,
-            "--role",
-            role,
-            "--out",
-            folder)
-        .succeeds();
-    return folder;
+    return Clusters.issue(cluster, name, role, scratch.resolve(name));
   }
 
   private static List<String> at(LocalCluster cluster, Path credentials) {

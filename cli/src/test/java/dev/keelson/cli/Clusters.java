@@ -24,6 +24,24 @@ final class Clusters {
     return cluster;
   }
 
+  /** Issues credentials by the command, and returns their folder. */
+  static Path issue(LocalCluster cluster, String name, String role, Path out) {
+    Path folder = cluster.folder().path();
+    Run.keelson(
+            "credentials",
+            "issue",
+            "--folder",
+            folder,
+            "--name",
+            name,
+            "--role",
+            role,
+            "--out",
+            out)
+        .succeeds();
+    return out;
+  }
+
   /** The command-line options that reach the cluster as its admin. */
   static List<String> at(LocalCluster cluster) {
     String nodes = "--cluster=" + String.join(",", cluster.addresses());

@@ -130,19 +130,7 @@ class OperationsTest {
   }
 
   private ClientOptions as(LocalCluster cluster, String name, String role) {
-    Path out = scratch.resolve(name);
-    keelson(
-            "credentials",
-            "issue",
-            "--folder",
-            cluster.folder().path(),
-            "--name",
-            name,
-            "--role",
-            role,
-            "--out",
-            out)
-        .succeeds();
+    Path out = Clusters.issue(cluster, name, role, scratch.resolve(name));
     return cluster.clientOptions().withCredentials(out);
   }
 

@@ -162,6 +162,7 @@ public class Sequencing {
         0,
         id.client(),
         new long[0],
+        "",
         List.of());
   }
 }

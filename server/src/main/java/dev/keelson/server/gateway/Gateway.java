@@ -375,7 +375,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     }
   }
 
-  /** An update costs nothing while it waits for a grant, and its commit needs no pass. */
+  /** An update costs nothing while it waits for a grant, and its commit needs no permit. */
   private void reserve(Session session, long call, Request.Reserve request) {
     if (admission.takeKept(session) instanceof Admission.Permit kept) {
       admission.release(kept);

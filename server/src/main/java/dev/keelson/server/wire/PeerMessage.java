@@ -177,35 +177,6 @@ public sealed interface PeerMessage {
       String message,
       List<Write> unstaged)
       implements ToSequencer {
-    public Decide(
-        long call,
-        String name,
-        Command.Commit commit,
-        long checkedThrough,
-        ObjectSet reads,
-        ObjectSet blind,
-        long expiryMillis,
-        long placements,
-        long reservation,
-        long lockingClient,
-        long[] locks,
-        List<Write> unstaged) {
-      this(
-          call,
-          name,
-          commit,
-          checkedThrough,
-          reads,
-          blind,
-          expiryMillis,
-          placements,
-          reservation,
-          lockingClient,
-          locks,
-          "",
-          unstaged);
-    }
-
     @Override
     public boolean bulk() {
       return reads.pageCount() > BULK_PAGES;

@@ -7,7 +7,6 @@ import dev.keelson.bench.store.Client;
 import dev.keelson.bench.store.StoreException;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a script against a client and checks every answer. Reusable, and allocates only what it
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>The run that commits must see nothing older than the ledger held before it began.
  * </ul>
  */
-final class CheckedTransaction implements Job {
+final class CheckedTransaction extends CheckedJob {
   /** What the application does between reading and writing. */
   interface Compute {
     void run(long nanos, boolean isRerun);
@@ -31,12 +30,6 @@ final class CheckedTransaction implements Job {
 
   final Script script = new Script();
 
-  private final Ship ship;
-  private final int run;
-  private final Ledger ledger;
-  private final Findings findings;
-  private final Compute compute;
-  private final RandomGenerator random;
   private final byte[][] objectBuffers;
   private final byte[][] planBuffers;
   private final int[] lengths = new int[Ship.SLOTS];
@@ -46,12 +39,6 @@ final class CheckedTransaction implements Job {
   private int[] witnessed = new int[0];
   private int[] seen = new int[0];
 
-  private final PlanLosses planLosses = new PlanLosses();
-  private int attempts;
-  private long computedNanos;
-  private boolean judgeEveryRun;
-  private @Nullable String flaw;
-
   CheckedTransaction(
       Ship ship,
       int run,
@@ -59,19 +46,10 @@ final class CheckedTransaction implements Job {
       Findings findings,
       Compute compute,
       RandomGenerator random) {
-    this.ship = ship;
-    this.run = run;
-    this.ledger = ledger;
-    this.findings = findings;
-    this.compute = compute;
-    this.random = random;
+    super(ship, run, ledger, findings, compute, random);
     int batch = Math.clamp(BATCH_BYTES / ship.objectBytes(), 1, Ship.SLOTS);
     objectBuffers = new byte[batch][ship.objectBytes()];
     planBuffers = new byte[1][ship.planBytes()];
-  }
-
-  RandomGenerator random() {
-    return random;
   }
 
   @Override
@@ -87,21 +65,6 @@ final class CheckedTransaction implements Job {
       bytes += objects * ship.objectBytesIn(script.reads.assembly(visit));
     }
     return bytes;
-  }
-
-  @Override
-  public int attempts() {
-    return attempts;
-  }
-
-  @Override
-  public PlanLosses planLosses() {
-    return planLosses;
-  }
-
-  @Override
-  public long computedNanos() {
-    return computedNanos;
   }
 
   @Override
@@ -246,13 +209,6 @@ final class CheckedTransaction implements Job {
     Footprint reads = script.reads;
     for (int visit = 0; visit < reads.visits() && reads.assembly(visit) < ship.plans(); visit++) {
       ledger.raise(reads.objectAt(visit), seen[visit]);
-    }
-  }
-
-  private void reportFlaw() {
-    if (flaw != null) {
-      findings.violation(flaw);
-      flaw = null;
     }
   }
 }

@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a walk through a linked ship, with the checks of {@link CheckedTransaction}. In addition,
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An object's <em>position</em> is its visit's index times {@link Graph#SLOTS} plus its slot.
  */
-final class CheckedWalk implements Job {
+final class CheckedWalk extends CheckedJob {
   /** As a version, passes every check. */
   private static final int UNREAD = Integer.MAX_VALUE;
 
@@ -29,13 +28,7 @@ final class CheckedWalk implements Job {
 
   final Walk walk = new Walk();
 
-  private final Ship ship;
   private final Graph graph;
-  private final int run;
-  private final Ledger ledger;
-  private final Findings findings;
-  private final CheckedTransaction.Compute compute;
-  private final RandomGenerator random;
 
   private final Head head = new Head();
   private final long[] wantedIds = new long[Head.MAX_PARTS];
@@ -56,13 +49,8 @@ final class CheckedWalk implements Job {
   private long[] links = new long[0];
 
   private int positions;
-  private final PlanLosses planLosses = new PlanLosses();
-  private int attempts;
-  private long computedNanos;
   private long bytesRead;
   private long bytesUncached;
-  private boolean judgeEveryRun;
-  private @Nullable String flaw;
 
   CheckedWalk(
       Ship ship,
@@ -71,37 +59,13 @@ final class CheckedWalk implements Job {
       Findings findings,
       CheckedTransaction.Compute compute,
       RandomGenerator random) {
-    this.ship = ship;
-    this.run = run;
-    this.ledger = ledger;
-    this.findings = findings;
-    this.compute = compute;
-    this.random = random;
+    super(ship, run, ledger, findings, compute, random);
     graph = new Graph(ship);
-  }
-
-  RandomGenerator random() {
-    return random;
   }
 
   @Override
   public Kind kind() {
     return walk.kind;
-  }
-
-  @Override
-  public int attempts() {
-    return attempts;
-  }
-
-  @Override
-  public PlanLosses planLosses() {
-    return planLosses;
-  }
-
-  @Override
-  public long computedNanos() {
-    return computedNanos;
   }
 
   @Override
@@ -344,13 +308,6 @@ final class CheckedWalk implements Job {
       if (Ship.assemblyOf(objectAt(first)) < ship.plans() && seen[first] != UNREAD) {
         ledger.raise(objectAt(first), seen[first]);
       }
-    }
-  }
-
-  private void reportFlaw() {
-    if (flaw != null) {
-      findings.violation(flaw);
-      flaw = null;
     }
   }
 }

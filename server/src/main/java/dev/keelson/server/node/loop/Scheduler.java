@@ -124,7 +124,7 @@ public final class Scheduler {
         thread.start(); // Only it can free its loop.
       }
       seat.own.loop.execute(() -> {});
-      joinUninterruptibly(thread);
+      Threads.joinUninterruptibly(thread);
     }
     main.loop.stop();
     seats.forEach(seat -> seat.runner.closeStrayChannels());
@@ -223,19 +223,5 @@ public final class Scheduler {
 
   private boolean isApart(Seat seat) {
     return seat.runner.loop().equals(seat.own.loop) && !seat.own.recalled;
-  }
-
-  private static void joinUninterruptibly(Thread thread) {
-    boolean interrupted = false;
-    while (thread.isAlive()) {
-      try {
-        thread.join();
-      } catch (InterruptedException e) {
-        interrupted = true;
-      }
-    }
-    if (interrupted) {
-      Thread.currentThread().interrupt();
-    }
   }
 }

@@ -7,7 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A greeted connection, on the logic's thread. All that a step sends on it is gathered, and leaves
+ * A greeted connection, on its agent's thread. All that a step sends on it is gathered, and leaves
  * in one system call.
  */
 abstract class Connection extends ChannelInboundHandlerAdapter implements Frames.Sink {
