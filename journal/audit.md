@@ -1,6 +1,6 @@
 # Audit
 
-A separate check of the promises, written from the brief, the user docs and the public signatures, without the code or the torture
+A separate check of the promises, written from the requirements, the user docs and the public signatures, without the code or the torture
 checker. Its programs are not in the repository. This is the third audit; what the earlier ones found is at the end.
 
 **The commit checked is `3a0013a`, and every check passed.** Only tests and documents changed after it. The same script had passed at `6607fae`, with 999,213 calls.
@@ -55,7 +55,7 @@ No wrong result. The documents now state each of these, and the product was left
 - **The documents had weakened promise 4** to a request made after the transaction began. The product kept the stronger one.
 - **An offline view can lose an object** between two calls, while other threads move the cache.
 
-A second reviewer found that `98a68fe` had loosened `aWarmReadUsuallyCostsOneSync`, which would then have passed with refreshes alone. It now demands one sync for each read.
+A second check found that `98a68fe` had loosened `aWarmReadUsuallyCostsOneSync`, which would then have passed with refreshes alone. It now demands one sync for each read.
 
 ## The check of the fixes after 0.1.0
 

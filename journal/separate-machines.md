@@ -13,7 +13,7 @@ So not all of the gain is ours. What we changed is in [refreshes.md](refreshes.m
 **Growth.** A saturated 2-core server spends 0.75 of a core in its tunnel and 0.35 in Keelson's thread, so messages are the cost. A commit takes 2.2 socket writes on
 3 servers and 3.4 on 24. From six nodes up the leader serves no writers, so the first doubling can give 1.67 at most. On 24 the leader was the busiest node, and its
 host also took a quarter of a core away. Turns of 1 or 2 ms instead of 0.25 changed nothing (65,000 to 72,000 in every slot), and nor did admitting 256 updates.
-Validation was a tenth of a core. The leader sends 23 copies of the feed, about 60 MB/s, and is a replica too. Relaying the feed is the next step, and was not built.
+Validation was a tenth of a core. The leader sends 23 copies of the feed, about 60 MB/s, and is a replica too. The feed has since been [relayed](feed-relay.md), which these runs do not include.
 
 **The limits in `peak-a`.** A read takes two network round trips, or three with the deck plan, which is 4 to 5 ms before any queueing. With each workstation in its own JVM, and
 no optimizing compiler, a transaction also takes 1.4 ms of CPU on a machine shared with 124 others. That missed the limits in every run. The same load from 48 processes held them, narrowly.

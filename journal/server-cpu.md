@@ -41,7 +41,7 @@ latency and went in `64d7f15`.
 ## The collector
 
 ZGC's heap is shared memory, which gets no huge pages on a stock kernel. At 30,000 a second it used 3.10 cores against 2.42 for G1 with huge
-pages (the ZGC run, `3676696`, was also the first in its sandbox, which flatters G1). G1 pauses a node for 4 to 10 ms every few seconds.
+pages (the ZGC run, `3676696`, was also the first on its machine, which flatters G1). G1 pauses a node for 4 to 10 ms every few seconds.
 
 ## The workstations set the ceiling
 

@@ -34,7 +34,7 @@ update that wrote what it returned could lose another's update.
 
 | a nested `read` could | but |
 |---|---|
-| be refused | programs that call a helper which reads would stop working |
+| be refused | programs that call a method which reads would stop working |
 | join the outer transaction | it would show uncommitted writes, also to unrelated tasks that a waiting pool thread runs |
 | run alone, and add its reads to the outer update's | chosen: it returns what it did before, and the commit is validated |
 

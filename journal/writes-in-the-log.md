@@ -20,7 +20,7 @@ Where the voters are the shard's replicas, committing the entry is the majority'
 half a second at the peak, and a node that paused for longer would need a snapshot and lose its sessions. A node that gets such an entry late repairs from a peer, as if it had missed a stage.
 
 Elsewhere every node pays for each byte, so only hot objects' writes go in, up to 1 MB a second. The log keeps them until their shards have checkpointed. The commit is visible at once, and the next writer can start.
-It is acknowledged, and resolved, only when a majority of the shard's replicas hold its entry. The design proposed staging it as well. That is needless, since every node writes the log to its disk anyway.
+It is acknowledged, and resolved, only when a majority of the shard's replicas hold its entry. We first meant to stage it as well. That is needless, since every node writes the log to its disk anyway.
 
 We had noted that this would help only the smallest clusters, and be worth under a tenth. For CPU that was right. The gain is latency.
 
