@@ -4,12 +4,19 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.ObjectSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Which reservations want which objects, by page. */
 final class ReservationIndex {
+  /**
+   * How many of a page's readers another reader is compared with. The earliest come first, and they
+   * are the holders. Comparing with all would make a backlog's cost grow with its square.
+   */
+  private static final int MAX_FELLOWS_SEEN = 64;
+
   /** The slots of one page that a reservation reads, and those that it writes. */
   record Entry(Reservation reservation, Page page, long shared, long exclusive) {
     boolean clashesWith(Entry other) {
@@ -84,7 +91,9 @@ final class ReservationIndex {
   boolean isCovered(Reservation reader, Predicate<Reservation> test) {
     for (Entry entry : reader.entries) {
       long left = entry.shared;
-      for (Entry other : entry.page.reading) {
+      Iterator<Entry> others = entry.page.reading.iterator();
+      for (int seen = 0; seen < MAX_FELLOWS_SEEN && left != 0 && others.hasNext(); seen++) {
+        Entry other = others.next();
         if ((left & other.shared) != 0 && test.test(other.reservation)) {
           left &= ~other.shared;
         }
@@ -124,7 +133,9 @@ final class ReservationIndex {
 
   private static void forEachSharing(
       Entry entry, ArrayDeque<Entry> others, Consumer<Reservation> visitor) {
-    for (Entry other : others) {
+    Iterator<Entry> each = others.iterator();
+    for (int seen = 0; seen < MAX_FELLOWS_SEEN && each.hasNext(); seen++) {
+      Entry other = each.next();
       if ((entry.shared & other.shared) != 0) {
         visitor.accept(other.reservation);
       }
