@@ -67,3 +67,20 @@ Sleeping and waking was only 2% of the CPU in both. So batches are at most 550 Â
   the page cache (up to 8% of `peak-b` where memory is touched for the first time), and a gateway's ledger without outcomes (about 1.5%).
 - The split lost a write. A replica that a batch placed replayed the log's decisions before that batch had joined them. The guard scripts and 300 simulation seeds passed;
   seed 315 did not. `FeedTest` now holds it.
+
+## On separate machines
+
+Single runs with TLS and 3,000 workstations. Every answer was right, and no run held the limits.
+
+| servers | build | traffic | carried | per core | p50, p99 in ms |
+|---|---|---|---|---|---|
+| 3 of 8 cores | `a0f1930` | `peak-b --hot-rate 0` at 24,000 | all | 4,273 | update 15, 365 |
+| | | the same at 40,000 | 28,498 | 4,040 | seconds |
+| 6 of 8 cores, least round trip 3 ms, up to 23% of a machine stolen | `154b83b1` | `peak-a` at 40,000 | all; the plan 51 a second | 6,299 | read 15, 59 |
+| | `2506db9` | the same | all; the plan 39 a second, 357 starved | 7,431 | read 13, 71 |
+| | `154b83b1` | `peak-b` at 25,000 | 18,184 | 1,694 | seconds |
+
+At 40,000 on three servers half of the cores were idle, and nearly every update waited for admission. Its floor was then raised, and that run was not repeated.
+
+In the last row the leader's core was 91% busy, mostly outside the kernel, while its machine sent little. Reading the code showed that each waiting reader of the deck plan was compared with all the
+others, a fault that [the earlier reservations](overload.md) also had at first. `ed51f337` bounds that. We have no profile of that leader and no run since, so it is a likely cause, not a proven one.
