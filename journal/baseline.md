@@ -1,7 +1,7 @@
 # The baseline
 
 `94c6dad` is the first commit that did the main job: real nodes committing the benchmark's transactions, with every answer checked. Its figures beside today's are in
-[docs/performance.md](../docs/performance.md#against-the-peers). Each commit runs its own benchmark code, at its own highest rate within the limits, and work per core rises
+[release-figures.md](release-figures.md). Each commit runs its own benchmark code, at its own highest rate within the limits, and work per core rises
 with load. So the ratios of 1.7 and 1.9 are not those of the servers at equal load, and the baseline's update p99 is the lower.
 
 Medians of three alternating rounds on 32-vCPU virtual machines, per server core:
