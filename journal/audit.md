@@ -1,65 +1,78 @@
 # Audit
 
-A separate check of the promises, written from the requirements, the user docs and the public signatures, without the code or the torture
-checker. Its programs are not in the repository. This is the third audit; what the earlier ones found is at the end.
+A separate check of the promises, written by a model from the user docs and the public signatures, without the torture checker. Its programs
+are not in the repository. This is the fourth audit; the earlier ones follow it.
 
-**The commit checked is `3a0013a`, and every check passed.** Only tests and documents changed after it. The same script had passed at `6607fae`, with 999,213 calls.
+**The commit checked is `ed51f337`, and every check passed.** The same checks had passed at `7ac69ed0`. Power cuts on separate machines were
+not run, since no machines could be had.
 
 ## Method
 
-Five client processes recorded every call and every run of a body, over TLS. Each value names the run that wrote it. The checker takes the commit numbers as a
-claimed serial order, replays it, and holds every read and the clock against it. A proxy before each node holds or delays bytes by sender and receiver. Each run
-ends with kill -9 of all nodes and a full scan. Six doctored records were each caught: a lost commit, a stale read, a lost update, an aborted value, a mixed
-picture and a commit while cut off.
+Four client processes recorded every call and every run of a body, over TLS. Their caches held 150 kB to 64 MB, three had cache files, and two had timeouts of
+0.7 and 1.5 s. Each value names the run that wrote it, and all its bytes are verified. The checker takes the commit numbers as a claimed serial order, replays it, and
+holds every answer and the clock against it. Each node drew `dedicated`, `restless` or `shared` threading at each start.
 
-- **Nodes** were killed, frozen, wiped, rolled back and isolated, leaders and followers, and all at once. Others lost the only further copies of the newest commits.
-- **Gateways** were isolated or made to lag, with a client that could reach no other node.
-- **Clients** were cut off, denied replies, killed, frozen and restarted on their cache files, and 80 started cold at once.
+- **The load** had three hot objects of up to 50 kB, small commits, blind writes, write skew, creations and deletions, commits of up to 10 MB or 600 objects, values that
+  differ in a few bytes, and walks that invite reading ahead. Counters showed commits in one round, reservations, deltas and hand-overs. None shows that pages were read ahead or partly cached.
+- **Nodes** were killed, stopped, frozen, slowed to a seventh, wiped and rolled back. Two were killed in a row, and all at once, also with one behind and one wiped.
+- **Clients** were frozen for up to 9 s, and killed and restarted on their cache files.
+- **Power cuts** were on one machine. Each node had its own ext4 on a loop device, which was shut down without a flush at each kill. An unsynced file proved each cut. Direct writes may survive it.
+
+The checker can fail. It caught seven doctored records: a stale read, a mixed picture, a lost update, an aborted commit that applied, a lost commit, an ignored lock and an incomplete restore.
+Nodes whose fsync was made to do nothing did not recover from the first power cut.
 
 ## Runs
 
-The pause is the longest of any client over the faults that callers should not notice. The overrun is the longest wait past the timeout outside bodies, and may be 2 s.
+All on one busy 32-core machine. There was no violation and no halt.
 
-| run | calls | commits with writes | faults | pause | overrun |
-|---|---|---|---|---|---|
-| 72 objects, 3 nodes | 222,144 | 63,864 | 19 | 1.22 s | 1.00 s |
-| the same on 5 replicas, two nodes struck at once | 172,771 | 49,512 | 18 | 2.62 s | 0.01 s |
-| 60 MB with checkpoints and merges, 3 nodes | 176,065 | 59,699 | 13 | 2.06 s | 0.00 s |
-| the same on 7 nodes | 115,328 | 39,187 | 12 | 1.10 s | 0.01 s |
-| 3,000 threads on one client, with a 3 s timeout | 219,271 | 63,604 | 2 | | 0.01 s |
+| run | commits with writes | values checked | faults | commits in doubt |
+|---|---|---|---|---|
+| 3 nodes with power cuts, begun on 0.1.0, killed under load and upgraded | 89,809 | 544,896 | 18 | 22 |
+| 5 nodes with power cuts | 19,997 | 319,274 | 21 | 12 |
+| 3 nodes, with a full and an incremental backup under faults | 15,157 | 240,617 | 13 | 8 |
+| Their restore, interrupted once, then used with the old cache files | 2,444 | 39,925 | 1 | 0 |
 
-88 single checks covered leases, rights, limits and the cache file. At the same commit, `./keelson torture --faults all --nodes 5 --seconds 150` had 562,674
-transactions, 52 faults, a longest pause of 0.89 s and no violation, and 3,000 new seeds of the simulation passed.
+At the same commit, `./keelson torture --faults all --nodes 5` had 335,307 transactions, 32 faults, a longest pause of 1.04 s and no violation.
+`./keelson simulate --seeds 3000 --from 710001` passed. Five replicas on five nodes passed at `480fb911`, with 15,032 commits, 18 faults and power cuts.
+
+## The promises
 
 | promise | checked by |
 |---|---|
-| 1. Acknowledged commits survive, whole | The final scan equals the replay |
-| 2. Strict serializability | Every read against the order and real time, across gateways, with hot objects and updates that write nothing or throw. No run, snapshot or offline view is mixed |
-| 3. No effects without a commit | No aborted value is read, and each commit in doubt resolves in agreement with the data |
-| 4. No commit while cut off, and leases | Bodies that ended inside a cut. Locks lapsed within 7.2 s |
-| 5. Overload | The flood, which recovered unaided. In the last run nothing was refused |
-| Locks, reservations' progress, watches, backup, rights, limits | The same records, and the single checks |
-| The cache file | After changes, deletes, checkpoints, restarts, wipes, damage, a rollback of all disks and a restore |
+| An acknowledged commit survives, whole: crashes of any nodes and clients, and a minority's lost or old disks | The final scan and the log of commits equal the replay |
+| An update's reads are current at its commit, even if it writes nothing. So are those of `begin` and a session's save | Each read against the order |
+| A transaction sees every commit acknowledged before it began, and so does a body that throws | Each read, snapshot and commit against real time |
+| A `read` never conflicts, and a transaction sees its own writes | Every call |
+| A run that is thrown away, and `offline`, is never mixed | Every run fits one commit number |
+| An aborted transaction leaves nothing, and what it created leads nowhere | No such value is read or logged |
+| A commit in doubt resolves truly, from any process | Resolved by its client and again at the end, against the data |
+| A client that is cut off cannot commit | No call began and succeeded while all nodes were dead. Cut links: the torture run |
+| A lock or claim keeps other writers out, and has one holder | Every write and every other hold during one |
+| A claim outlives its client and all nodes, until it is released | Listed after restarts and releases. Breaking: the torture run |
+| A silent client's lock ends within 10 s | The torture run only: 6.8 s at most |
+| A watch reports true values in commit order, and misses no last change | Every report, and the end state |
+| `asOf`, `versions`, `changes` and `follow` are exact, and the history survives faults | Each against the replay |
+| Undo puts back exactly one commit, and never later work | Replayed from the checker's own earlier values |
+| A backup is the database at one commit during the call | The restored scan against every point of the replay |
+| A restore serves nothing unfinished, and old cache files do not leak into it | The run on the restored cluster, and its oldest commit |
+| What 0.1.0 stored opens whole, and its commits in doubt resolve | The upgraded run, which is one record across both versions |
+| Large commits wait or are refused, and stay right | The same records. A flood was not run |
+| One faulty node gives callers no error, and the cluster recovers unaided | The clients with the default timeout. Every node counts again within a minute |
 
-Not checked: fsync, separate machines, full or damaged disks, one-way cuts, changing the cluster, salvage, import, typed objects, the limit on reads, the caps on snapshots,
-the servers' memory, a leader stuck in fsync, and any speed.
+Not checked by this audit: separate machines, floods, typed objects and indexes, roots, import and export, rights, limits, a claim's expiry, the history's expiry, salvage and any speed.
+Partitions, full or damaged disks and changes of the cluster were left to the torture run.
 
 ## What it found
 
-No wrong result. The documents now state each of these, and the product was left as it is.
+- **A restored database's history held the restore's own commits.** So `asOf` could name a half-loaded database, and `undo` a commit that loaded objects. Fixed in `d09a0fb7`.
+- **A message that an edit set was dropped** when its session was saved. Fixed in `a851b1fd`.
 
-- **Two silent nodes of five pause a client for 2.6 s,** in about one write of six. The second audit saw this too. It fits the client's rule: 0.75 s for its own gateway, and
-  twice that for the next. The doubling keeps clients from churning a slow cluster.
-- **A gateway whose feed is 0.9 s late** paused its clients' updates for 2.06 s. They stay, since it answers.
-- **A call can overrun its timeout by 1 s,** the time that an unanswered commit gets to be resolved.
-- **The documents had weakened promise 4** to a request made after the transaction began. The product kept the stronger one.
-- **An offline view can lose an object** between two calls, while other threads move the cache.
-
-A second check found that `98a68fe` had loosened `aWarmReadUsuallyCostsOneSync`, which would then have passed with refreshes alone. It now demands one sync for each read.
+Four alarms were the audit's own. Twice the checker could not place the last commit of a killed client, which the record showed was in flight. Once a power cut emptied the
+driver's unsynced copy of a data folder, and the node rightly refused it. Once a frozen node exited on SIGHUP as the driver's shell ended.
 
 ## The check of the fixes after 0.1.0
 
-A separate check read the fixes, and tried the gaps that they admitted and inputs of the same kinds. The sections above are older.
+A separate check read the fixes, and tried the gaps that they admitted and inputs of the same kinds.
 
 | tried | outcome |
 |---|---|
@@ -87,6 +100,62 @@ Left as they are:
   thread's write. An inherited thread-local would miss pools, and would refuse the unrelated work of a thread that a body happened to start.
 - **A damaged index or log** still stops the node.
 - **A program that gives only the rehearsal's address** gets the rehearsal.
+
+## The third audit
+
+It checked `3a0013a`, before 0.1.0, and every check passed. The same script had passed at `6607fae`, with 999,213 calls.
+
+### Method
+
+Five client processes recorded every call and every run of a body, over TLS. Each value names the run that wrote it. The checker takes the commit numbers as a
+claimed serial order, replays it, and holds every read and the clock against it. A proxy before each node holds or delays bytes by sender and receiver. Each run
+ends with kill -9 of all nodes and a full scan. Six doctored records were each caught: a lost commit, a stale read, a lost update, an aborted value, a mixed
+picture and a commit while cut off.
+
+- **Nodes** were killed, frozen, wiped, rolled back and isolated, leaders and followers, and all at once. Others lost the only further copies of the newest commits.
+- **Gateways** were isolated or made to lag, with a client that could reach no other node.
+- **Clients** were cut off, denied replies, killed, frozen and restarted on their cache files, and 80 started cold at once.
+
+### Runs
+
+The pause is the longest of any client over the faults that callers should not notice. The overrun is the longest wait past the timeout outside bodies, and may be 2 s.
+
+| run | calls | commits with writes | faults | pause | overrun |
+|---|---|---|---|---|---|
+| 72 objects, 3 nodes | 222,144 | 63,864 | 19 | 1.22 s | 1.00 s |
+| the same on 5 replicas, two nodes struck at once | 172,771 | 49,512 | 18 | 2.62 s | 0.01 s |
+| 60 MB with checkpoints and merges, 3 nodes | 176,065 | 59,699 | 13 | 2.06 s | 0.00 s |
+| the same on 7 nodes | 115,328 | 39,187 | 12 | 1.10 s | 0.01 s |
+| 3,000 threads on one client, with a 3 s timeout | 219,271 | 63,604 | 2 | | 0.01 s |
+
+88 single checks covered leases, rights, limits and the cache file. At the same commit, `./keelson torture --faults all --nodes 5 --seconds 150` had 562,674
+transactions, 52 faults, a longest pause of 0.89 s and no violation, and 3,000 new seeds of the simulation passed.
+
+| promise | checked by |
+|---|---|
+| 1. Acknowledged commits survive, whole | The final scan equals the replay |
+| 2. Strict serializability | Every read against the order and real time, across gateways, with hot objects and updates that write nothing or throw. No run, snapshot or offline view is mixed |
+| 3. No effects without a commit | No aborted value is read, and each commit in doubt resolves in agreement with the data |
+| 4. No commit while cut off, and leases | Bodies that ended inside a cut. Locks lapsed within 7.2 s |
+| 5. Overload | The flood, which recovered unaided. In the last run nothing was refused |
+| Locks, reservations' progress, watches, backup, rights, limits | The same records, and the single checks |
+| The cache file | After changes, deletes, checkpoints, restarts, wipes, damage, a rollback of all disks and a restore |
+
+Not checked: fsync, separate machines, full or damaged disks, one-way cuts, changing the cluster, salvage, import, typed objects, the limit on reads, the caps on snapshots,
+the servers' memory, a leader stuck in fsync, and any speed.
+
+### What it found
+
+No wrong result. The documents now state each of these, and the product was left as it is.
+
+- **Two silent nodes of five pause a client for 2.6 s,** in about one write of six. The second audit saw this too. It fits the client's rule: 0.75 s for its own gateway, and
+  twice that for the next. The doubling keeps clients from churning a slow cluster.
+- **A gateway whose feed is 0.9 s late** paused its clients' updates for 2.06 s. They stay, since it answers.
+- **A call can overrun its timeout by 1 s,** the time that an unanswered commit gets to be resolved.
+- **The documents had weakened promise 4** to a request made after the transaction began. The product kept the stronger one.
+- **An offline view can lose an object** between two calls, while other threads move the cache.
+
+A second check found that `98a68fe` had loosened `aWarmReadUsuallyCostsOneSync`, which would then have passed with refreshes alone. It now demands one sync for each read.
 
 ## What the second audit found
 
