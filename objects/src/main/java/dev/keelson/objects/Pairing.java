@@ -67,14 +67,17 @@ final class Pairing {
 
   /**
    * Refuses a new order that may be something else. Arithmetic can give one: symmetric points that
-   * are mirrored equal those points reversed. So records of numbers alone count as reordered only
-   * if the program hands back the instances that it read.
+   * are mirrored equal those points reversed, and evenly spaced ones that are moved by one step and
+   * lose the last equal those points without the first. So records of numbers alone count as
+   * reordered only if the program hands back the instances that it read.
    */
   void checkReordering(Predicate<RecordBinding> reusesEvery) {
-    if (collection.isSet() || keepsOrder()) {
+    boolean reordered = !collection.isSet() && !keepsOrder();
+    if (reordered) {
+      refuseIfAnythingIsHidden(lookalikes);
+    } else if (!closesAGap()) {
       return;
     }
-    refuseIfAnythingIsHidden(lookalikes);
     List<Integer> paired = Arrays.stream(partner).filter(from -> from != UNPAIRED).boxed().toList();
     for (PartlyKnown record : inventory(paired).partlyKnown()) {
       RecordBinding kind = record.binding();
@@ -183,6 +186,13 @@ final class Pairing {
   private boolean keepsOrder() {
     int[] order = Arrays.stream(partner).filter(from -> from != UNPAIRED).toArray();
     return IntStream.range(1, order.length).allMatch(i -> order[i - 1] < order[i]);
+  }
+
+  /** Whether a removal may have left some element in the place of another. */
+  private boolean closesAGap() {
+    return written.size() < stored.size()
+        && IntStream.range(0, partner.length)
+            .anyMatch(to -> partner[to] != UNPAIRED && (collection.isSet() || partner[to] != to));
   }
 
   private boolean areIdentical(List<Integer> positions) {

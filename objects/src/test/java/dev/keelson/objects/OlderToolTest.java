@@ -189,6 +189,19 @@ class OlderToolTest {
   }
 
   @Test
+  void shiftedPointsAreNotTakenForARemoval() {
+    New.Route even = route(0, 0, 10, 1, 0, 20, 2, 0, 30);
+    var shift =
+        points(all -> all.stream().limit(2).map(p -> new Old.Point(p.x() + 1, p.y())).toList());
+    assertRefused("points.z", even, Old.Route.class, shift);
+
+    Ref<New.Route> ref = store(even);
+    Ref<Old.Route> old = ref.as(Old.Route.class);
+    db.write(tx -> tx.put(old, points(all -> all.subList(1, 3)).apply(tx.get(old))));
+    assertThat(read(ref)).isEqualTo(route(1, 0, 20, 2, 0, 30));
+  }
+
+  @Test
   void racingOverwritesDoNotConflict() {
     Ref<New.Tag> tag = store(new New.Tag("a", "red"));
     IntStream.range(0, 100)
