@@ -36,7 +36,7 @@ The first guess was that an unchanged element is always certain. It is not:
   instances that it read. Records with text are exempt, or a tool that rebuilds its list from its own model could never sort it.
 - A removal is certain only if nothing of that type appears elsewhere in the object, nor in another object of the transaction unless its key differs.
 
-Evenly spaced points that are shifted and lose the last equal a removal of the first, so that too needs the instances that were read.
+Evenly spaced points that are shifted and lose the last equal a removal of the first, and those shifted back with a new last one equal an insertion. So these too need the instances that were read. An insertion makes new records anyway, so it is refused only if one of them equals a record that was read and left out; records with array fields are never equal, and escape that.
 
 Some doubt remains. Any other edit that yields exactly the value of a plain removal, insertion or no change is taken for that, and
 the property test skips those. A record that is moved across two transactions is a removal and a new record.

@@ -1,5 +1,8 @@
 package dev.keelson.objects;
 
+import static java.util.function.Predicate.not;
+import static java.util.stream.Collectors.toSet;
+
 import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -17,11 +20,25 @@ import org.jspecify.annotations.Nullable;
 record Edit(RecordBinding type, Supplier<@Nullable Object> before, Object after) {
   /** Whether the edit made no record of this kind, and only passed on those that it was given. */
   boolean reusesEvery(RecordBinding kind) {
-    Set<Object> given = Collections.newSetFromMap(new IdentityHashMap<>());
-    Set<Object> written = Collections.newSetFromMap(new IdentityHashMap<>());
-    collect(type, before.get(), kind, given);
-    collect(type, after, kind, written);
-    return given.containsAll(written);
+    return instances(before.get(), kind).containsAll(instances(after, kind));
+  }
+
+  /** Whether the edit made a record of this kind that equals one that it was given and left out. */
+  boolean rebuildsAny(RecordBinding kind) {
+    Object read = before.get();
+    if (read == null) {
+      return true;
+    }
+    Set<Object> given = instances(read, kind);
+    Set<Object> written = instances(after, kind);
+    Set<Object> leftOut = given.stream().filter(not(written::contains)).collect(toSet());
+    return written.stream().filter(not(given::contains)).anyMatch(leftOut::contains);
+  }
+
+  private Set<Object> instances(@Nullable Object value, RecordBinding kind) {
+    Set<Object> found = Collections.newSetFromMap(new IdentityHashMap<>());
+    collect(type, value, kind, found);
+    return found;
   }
 
   private static void collect(

@@ -27,10 +27,16 @@ final class Merge {
   private final Inventory added = new Inventory();
 
   private final Predicate<RecordBinding> reusesEvery;
+  private final Predicate<RecordBinding> rebuildsAny;
 
   private Merge(Edit edit) {
+    reusesEvery = memoize(edit::reusesEvery);
+    rebuildsAny = memoize(edit::rebuildsAny);
+  }
+
+  private static Predicate<RecordBinding> memoize(Predicate<RecordBinding> question) {
     Map<RecordBinding, Boolean> answers = new HashMap<>();
-    reusesEvery = kind -> answers.computeIfAbsent(kind, edit::reusesEvery);
+    return kind -> answers.computeIfAbsent(kind, question::test);
   }
 
   /** The fields to store for an object. See {@link ObjectCodec#encodeOver}. */
@@ -159,7 +165,7 @@ final class Merge {
     }
     Binding element = collection.element();
     Pairing pairing = new Pairing(collection, stored, written, path);
-    pairing.checkReordering(reusesEvery);
+    pairing.checkReordering(reusesEvery, rebuildsAny);
     ArrayNode merged = JsonNodeFactory.instance.arrayNode(written.size());
     for (int to = 0; to < written.size(); to++) {
       List<JsonNode> partners = pairing.partnersOf(to);

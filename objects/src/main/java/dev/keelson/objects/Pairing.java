@@ -71,17 +71,19 @@ final class Pairing {
    * lose the last equal those points without the first. So records of numbers alone count as
    * reordered only if the program hands back the instances that it read.
    */
-  void checkReordering(Predicate<RecordBinding> reusesEvery) {
+  void checkReordering(Predicate<RecordBinding> reusesEvery, Predicate<RecordBinding> rebuildsAny) {
     boolean reordered = !collection.isSet() && !keepsOrder();
     if (reordered) {
       refuseIfAnythingIsHidden(lookalikes);
-    } else if (!closesAGap()) {
+    } else if (!shiftsAny()) {
       return;
     }
+    Predicate<RecordBinding> isDoubtful =
+        written.size() > stored.size() && !reordered ? rebuildsAny : reusesEvery.negate();
     List<Integer> paired = Arrays.stream(partner).filter(from -> from != UNPAIRED).boxed().toList();
     for (PartlyKnown record : inventory(paired).partlyKnown()) {
       RecordBinding kind = record.binding();
-      if (!kind.hasKey() && isAllNumbers(kind.view(record.stored())) && !reusesEvery.test(kind)) {
+      if (!kind.hasKey() && isAllNumbers(kind.view(record.stored())) && isDoubtful.test(kind)) {
         throw record.uncertainMatch();
       }
     }
@@ -188,9 +190,9 @@ final class Pairing {
     return IntStream.range(1, order.length).allMatch(i -> order[i - 1] < order[i]);
   }
 
-  /** Whether a removal may have left some element in the place of another. */
-  private boolean closesAGap() {
-    return written.size() < stored.size()
+  /** Whether an insertion or removal may have left some element in the place of another. */
+  private boolean shiftsAny() {
+    return written.size() != stored.size()
         && IntStream.range(0, partner.length)
             .anyMatch(to -> partner[to] != UNPAIRED && (collection.isSet() || partner[to] != to));
   }

@@ -202,6 +202,20 @@ class OlderToolTest {
   }
 
   @Test
+  void shiftedPointsAreNotTakenForAnInsertion() {
+    New.Route even = route(1, 0, 10, 2, 0, 20);
+    var shiftAndAppend =
+        points(all -> List.of(new Old.Point(0, 0), new Old.Point(1, 0), new Old.Point(2, 0)));
+    assertRefused("points.z", even, Old.Route.class, shiftAndAppend);
+
+    Ref<New.Route> ref = store(even);
+    Ref<Old.Route> old = ref.as(Old.Route.class);
+    var insert = points(all -> List.of(new Old.Point(0, 0), all.get(0), all.get(1)));
+    db.write(tx -> tx.put(old, insert.apply(tx.get(old))));
+    assertThat(read(ref)).isEqualTo(route(0, 0, 0, 1, 0, 10, 2, 0, 20));
+  }
+
+  @Test
   void racingOverwritesDoNotConflict() {
     Ref<New.Tag> tag = store(new New.Tag("a", "red"));
     IntStream.range(0, 100)
