@@ -16,6 +16,7 @@ import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -40,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  * call is lost, and its caller decides whether it may be sent again (I7).
  */
 public final class Session {
+  private static final System.Logger LOG = System.getLogger(Session.class.getName());
+
   /** Leaves room for heartbeats and the client's own calls. */
   private static final int MAX_SENT = Limits.CALLS_IN_FLIGHT - 256;
 
@@ -455,6 +458,7 @@ public final class Session {
     denial = null;
     movedAtNanos = platform.nanoTime();
     counters.onSession();
+    LOG.log(Level.DEBUG, "{0} has a session with {1}", hello.name(), from.address);
     learn(from, welcome.gateways());
     tenants.forEach(Tenant::onOpened);
     if (counters.sessions() > 1) {
@@ -473,6 +477,7 @@ public final class Session {
     gone.link.close();
     counters.retire(gone.link);
     trouble = gone.address + ": " + reason;
+    LOG.log(Level.DEBUG, "{0} leaves {1}", hello.name(), trouble);
     denial = denied ? trouble : denial;
     probing = false;
     if (gone.open) {
