@@ -61,4 +61,7 @@ refused a write to a deleted id that the transaction had read.
 ## What went wrong
 
 - **A gap of one commit had no length,** since that number can be read again at once. The record of commits would have skipped it silently. Ranges now join only where they share a number.
+- **A node reported a full disk while it still had history to drop.** One thread measured the disk, another dropped history, and two more deleted and merged. A margin of a
+  twentieth was meant to let them keep up, and on a busy machine they did not. No margin could: the verdict now counts as room all that can be cleared, as a page cache is counted as free memory,
+  and writes that outrun the clearing wait for it. Pins had the same race, and now go only once merging has nothing left to do.
 - **A repaired block stays in every old picture,** where a merge would stop at it for days. After a repair a node now drops its spans and fetches them again.

@@ -67,6 +67,11 @@ public interface Host {
   /** Whether so little disk is left that new writes must be refused. */
   boolean diskIsFull();
 
+  /** The same in more detail, for a host that takes time to make room. */
+  default DiskSpace diskSpace() {
+    return diskIsFull() ? DiskSpace.FULL : DiskSpace.ENOUGH;
+  }
+
   /** An estimate of the stored bytes of a shard. */
   long storedBytes(int shard);
 

@@ -4,6 +4,7 @@ import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Agent;
 import dev.keelson.server.host.Batching;
 import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Host;
@@ -156,7 +157,12 @@ final class RealHost implements Host, Closeable {
 
   @Override
   public boolean diskIsFull() {
-    return disk.isFull();
+    return disk.space().isFull();
+  }
+
+  @Override
+  public DiskSpace diskSpace() {
+    return disk.space();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.keelson.server.shard;
 
+import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.shard.ShardHistory.Patch;
@@ -42,6 +43,7 @@ final class Retention {
   private final Set<Span> pinned = new LinkedHashSet<>();
   private final Set<Patch> pinnedPatches = Collections.newSetFromMap(new IdentityHashMap<>());
   private long nextDropMicros = Long.MIN_VALUE;
+  private long unpinMicros = Long.MAX_VALUE;
 
   Retention(CoreContext context, History history) {
     this.context = context;
@@ -56,8 +58,10 @@ final class Retention {
     findPinned(pins);
     freeMemory();
     HistoryStore.Budget budget = context.host().history().budget();
-    if (context.host().diskIsFull()) {
-      makeRoom(budget);
+    DiskSpace space = context.host().diskSpace();
+    unpinIfNeeded(space.state());
+    if (space.isShort()) {
+      dropClosedBy(Long.MAX_VALUE);
     } else if (context.now() - startedMicros > STARTING_MICROS || budget.spareBytes() < 0) {
       dropClosedBy(context.host().wallMillis() - budget.keepMillis());
       while (((context.now() >= nextDropMicros && isOver(budget, 1))
@@ -81,16 +85,19 @@ final class Retention {
         || history.fileBytes() + budget.snapshotBytes() > budget.shareBytes() * ofShare;
   }
 
-  /** Pinned history goes too, if that would let writes in again. */
-  private void makeRoom(HistoryStore.Budget budget) {
-    if (closingTimes().findAny().isPresent()) {
-      nextDropMicros = context.now() + YOUNG_MICROS;
-    } else if (context.now() >= nextDropMicros
-        && history.fileBytes() + budget.snapshotBytes() > Math.max(0, -budget.spareBytes())) {
-      pinned.clear();
-      pinnedPatches.clear();
+  /** Pinned history goes only if that makes room, and once the young spans have had their turn. */
+  private void unpinIfNeeded(DiskSpace.State state) {
+    switch (state) {
+      case ENOUGH, FULL -> unpinMicros = Long.MAX_VALUE;
+      case CLEARING -> {}
+      case HELD_BY_HISTORY -> {
+        unpinMicros = Math.min(unpinMicros, context.now() + YOUNG_MICROS + SETTLING_MICROS);
+        if (context.now() >= unpinMicros) {
+          pinned.clear();
+          pinnedPatches.clear();
+        }
+      }
     }
-    dropClosedBy(Long.MAX_VALUE);
   }
 
   private void findPinned(List<Long> pins) {
@@ -170,7 +177,9 @@ final class Retention {
 
   private boolean mayDrop(Span span) {
     return !pinned.contains(span)
-        && (span.generation == null || context.now() - span.closedMicros > YOUNG_MICROS);
+        && (span.generation == null
+            || context.now() - span.closedMicros > YOUNG_MICROS
+            || context.host().diskSpace().overdrawn());
   }
 
   private void join(HistoryStore.Budget budget) {

@@ -5,6 +5,7 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
@@ -238,7 +239,8 @@ public final class Shards implements LedgerView.Listener {
     }
     reads.step();
     credits.step(
-        history.unsavedBytes() + staging.bytes() < context.tuning().checkpointBytes() * 3 / 2);
+        history.unsavedBytes() + staging.bytes() < context.tuning().checkpointBytes() * 3 / 2
+            && !context.host().diskSpace().overdrawn());
   }
 
   public void tick() {
@@ -265,6 +267,10 @@ public final class Shards implements LedgerView.Listener {
 
   /** Whether so much waits for a decision or for the disk that no more writes should come. */
   public boolean isBusy() {
+    return isBehind() || context.host().diskSpace().overdrawn();
+  }
+
+  private boolean isBehind() {
     return staging.bytes() > context.tuning().stagedBytes()
         || !hasRoom(2)
         || context.host().logBacklogBytes() > ShardLimits.MAX_LOG_BACKLOG_BYTES;
@@ -282,9 +288,9 @@ public final class Shards implements LedgerView.Listener {
         || backfill.needsCheckpoint()
         || repairs.needsCheckpoint()) {
       return true;
-    } else if (history.unsavedBytes() > 0
+    } else if ((history.unsavedBytes() > 0 || !history.replaced.isEmpty())
         && context.now() - cutMicros > FULL_DISK_CHECKPOINT_MICROS
-        && context.host().diskIsFull()) {
+        && context.host().diskSpace().isShort()) {
       return true;
     }
     for (Replica replica : replicas.values()) {
@@ -464,10 +470,12 @@ public final class Shards implements LedgerView.Listener {
   private Status admit(long identity, Staged staged, boolean makesRoom) {
     if (!hosts(staged.shard()) || identity != feed.identity()) {
       return Status.NOT_READY;
-    } else if (context.host().diskIsFull() && !makesRoom && !onlyDeletes(staged)) {
-      return Status.DISK_FULL;
     }
-    return isBusy() ? Status.BUSY : Status.OK;
+    DiskSpace space = context.host().diskSpace();
+    if ((space.isFull() || space.overdrawn()) && !makesRoom && !onlyDeletes(staged)) {
+      return space.isFull() ? Status.DISK_FULL : Status.BUSY;
+    }
+    return isBehind() ? Status.BUSY : Status.OK;
   }
 
   /** A replica that does not count yet still keeps the writes, which saves fetching them. */

@@ -59,6 +59,12 @@ class ReplicaGuardsTest {
   }
 
   @Test
+  void delaysWritesThatOutrunTheClearingOfItsDisk() {
+    three.diskOverdrawn = true;
+    assertThat(cluster.probe(3)).isEqualTo(Status.BUSY);
+  }
+
+  @Test
   void doesNotServeACommitThatItsFeedHasNotBrought() {
     cluster.hold(Append.class, 1, 3);
     long number = writer.commit(put(a, "1"));

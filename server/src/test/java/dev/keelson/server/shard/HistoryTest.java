@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
+import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.StoredObjects;
@@ -15,6 +16,7 @@ import dev.keelson.server.support.ManualHost;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
@@ -136,13 +138,30 @@ class HistoryTest {
   @Test
   void onAFullDiskAPinGivesWayOnlyIfThatMakesRoom() {
     writeGenerations(3, 7);
-    host.full = true;
-    disk.budget = new HistoryStore.Budget(ROOMY, ROOMY, 0, -100_000);
-    writeGenerations(3, 7);
-    assertReadsAsItWas(7);
-    disk.budget = new HistoryStore.Budget(ROOMY, ROOMY, 200_000, -100_000);
+    for (var state : List.of(DiskSpace.State.FULL, DiskSpace.State.CLEARING)) {
+      host.space = new DiskSpace(state, false);
+      writeGenerations(3, 7);
+      assertReadsAsItWas(7);
+      assertThat(disk.files).hasSize(1);
+    }
+    host.space = new DiskSpace(DiskSpace.State.HELD_BY_HISTORY, false);
     collect(7);
+    assertReadsAsItWas(7);
+    writeGenerations(1, 7);
     assertThat(history.at(0, 7)).isNull();
+  }
+
+  @Test
+  void theLastSecondsOfHistoryGoOnlyOnceWritesWaitForRoom() {
+    write(ID, 1000);
+    write(ID, 1000);
+    checkpoint();
+    host.space = new DiskSpace(DiskSpace.State.CLEARING, false);
+    retention.collect(List.of());
+    assertReadsAsItWas(1);
+    host.space = new DiskSpace(DiskSpace.State.CLEARING, true);
+    retention.collect(List.of());
+    assertThat(disk.files).isEmpty();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.keelson.server.support;
 
 import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Host;
 import dev.keelson.server.host.Mailbox;
@@ -16,7 +17,7 @@ import java.util.random.RandomGenerator;
 /** A host with a clock that the test moves, for parts that need nothing else. */
 public final class ManualHost implements Host {
   public long now;
-  public boolean full;
+  public DiskSpace space = DiskSpace.ENOUGH;
   public HistoryStore history = HistoryStore.NONE;
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -71,7 +72,12 @@ public final class ManualHost implements Host {
 
   @Override
   public boolean diskIsFull() {
-    return full;
+    return space.isFull();
+  }
+
+  @Override
+  public DiskSpace diskSpace() {
+    return space;
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.host.Agent;
 import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.host.Host;
 import dev.keelson.server.host.Mailbox;
 import dev.keelson.server.host.NodeLogic;
@@ -44,6 +45,7 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
   public boolean workersStalled;
 
   public boolean diskFull;
+  public boolean diskOverdrawn;
 
   /** While set, the node takes no steps, and its messages wait. */
   public boolean paused;
@@ -218,6 +220,11 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
   @Override
   public boolean diskIsFull() {
     return diskFull;
+  }
+
+  @Override
+  public DiskSpace diskSpace() {
+    return diskOverdrawn ? new DiskSpace(DiskSpace.State.CLEARING, true) : Host.super.diskSpace();
   }
 
   @Override

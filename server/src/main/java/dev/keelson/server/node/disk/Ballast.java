@@ -35,7 +35,7 @@ final class Ballast {
   void adjust(Space space, long largestTableBytes) throws IOException {
     long wanted = Math.min(MAX_BYTES, 2 * largestTableBytes); // A checkpoint, and then a rewrite.
     long bytes = Files.exists(file) ? Files.size(file) : 0;
-    callsWithoutRoom = space.freeBytes() < bytes && space.isFull() ? callsWithoutRoom + 1 : 0;
+    callsWithoutRoom = space.freeBytes() < bytes && space.isShort() ? callsWithoutRoom + 1 : 0;
     if (callsWithoutRoom >= PATIENCE_CALLS) {
       Files.delete(file);
     } else if (bytes < wanted && space.roomBytes() > wanted - bytes + STEP_BYTES) {

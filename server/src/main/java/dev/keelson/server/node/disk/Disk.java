@@ -3,6 +3,7 @@ package dev.keelson.server.node.disk;
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.DamagedBlockException;
+import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
@@ -73,6 +74,7 @@ public final class Disk implements Closeable {
   private final AtomicLong checkpointNanos = new AtomicLong();
   private @Nullable Job unsubmitted;
   private volatile Space space;
+  private volatile DiskSpace verdict = DiskSpace.ENOUGH;
   private volatile List<Measure> storeGauges = List.of();
   private volatile long joinedDatabase;
 
@@ -98,7 +100,7 @@ public final class Disk implements Closeable {
             StoreLimits.ofThisProcess().openTables() / 4);
     recoveredLog = new RecoveredLog(folder.log(), store.last().cut());
     log = new WriteAheadLog(folder.log(), recoveredLog, settings.layout(), onDurable, halt);
-    space = measureSpace();
+    space = review();
     checkpointing = new Worker("keelson-checkpoint", this::storeCheckpoints, halt);
     merging = new Worker("keelson-merge", this::merge, halt);
     scrubbing = new Worker("keelson-scrub", new Scrubber(store)::run, halt);
@@ -187,8 +189,8 @@ public final class Disk implements Closeable {
     return history;
   }
 
-  public boolean isFull() {
-    return space.isFull() || store.isCrowded();
+  public DiskSpace space() {
+    return store.isCrowded() ? DiskSpace.FULL : verdict;
   }
 
   public long storedBytes(int shard) {
@@ -218,7 +220,7 @@ public final class Disk implements Closeable {
     gauges.add(new Measure("wal_backlog_bytes", log.backlogBytes()));
     gauges.add(new Measure("disk_used_bytes", space.usedBytes()));
     gauges.add(new Measure("disk_free_bytes", space.freeBytes()));
-    gauges.add(new Measure("disk_full", isFull() ? 1 : 0));
+    gauges.add(new Measure("disk_full", space().isFull() ? 1 : 0));
     return gauges;
   }
 
@@ -286,16 +288,34 @@ public final class Disk implements Closeable {
         log.totals().bytes() - storedLogBytes);
   }
 
+  /** Measures the folder, and judges what that means for new writes and for the history. */
+  private Space review() throws IOException {
+    // Before and after, so that no file which comes or goes meanwhile is taken for data.
+    Space.Clearable before = clearable();
+    Space now = measureSpace();
+    Space.Clearable clearable = before.max(clearable());
+    long totalBytes = Math.min(settings.limitBytes(), device.getTotalSpace());
+    verdict = now.judge(verdict, clearable, totalBytes);
+    history.adjust(now, totalBytes);
+    if (now.isShort() && !clearable.onlyHistory()) {
+      store.wakeMerging();
+    }
+    return now;
+  }
+
+  private Space.Clearable clearable() {
+    return store.clearable().plus(history.clearable());
+  }
+
   private void watch() throws IOException, InterruptedException {
     Ballast ballast = new Ballast(folder.path());
     for (boolean wasFull = false; ; Thread.sleep(WATCH_PERIOD)) {
       history.sweep();
-      Space now = measureSpace();
+      Space now = review();
       space = now;
-      history.adjust(now, Math.min(settings.limitBytes(), device.getTotalSpace()));
       ballast.adjust(now, store.largestTableBytes());
-      boolean full = isFull();
-      if (full && !wasFull && !now.isFull()) {
+      boolean full = space().isFull();
+      if (full && !wasFull && !verdict.isFull()) {
         LOG.warn(
             "Node {} refuses new writes: its heap is too small for this much data. Delete some,"
                 + " add a node, or give it more memory",

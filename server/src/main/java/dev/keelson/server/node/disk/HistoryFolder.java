@@ -42,7 +42,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
   private final Queue<Long> unwanted = new ConcurrentLinkedQueue<>();
   private final Queue<ByteBuffer> buffers = new ConcurrentLinkedQueue<>();
   private volatile Budget budget = new Budget(Long.MAX_VALUE, Long.MAX_VALUE, 0, 0);
-  private volatile boolean full;
+  private volatile boolean isShort;
 
   HistoryFolder(Path folder, ObjectStore store, HistoryLimits limits, int mostOpen)
       throws IOException {
@@ -78,7 +78,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
 
   @Override
   public boolean write(long file, Consumer<Sink> contents) {
-    if (full) {
+    if (isShort) {
       return false;
     }
     try {
@@ -123,6 +123,10 @@ final class HistoryFolder implements HistoryStore, Closeable {
     return files.values().stream().mapToLong(Table::bytes).sum();
   }
 
+  Space.Clearable clearable() {
+    return new Space.Clearable(bytes(), unwanted.isEmpty());
+  }
+
   /** Deletes what the logic has let go of. */
   void sweep() throws IOException {
     while (unwanted.poll() instanceof Long file) {
@@ -135,7 +139,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
 
   /** Sets the budget, given what the folder may take in all. */
   void adjust(Space space, long totalBytes) {
-    full = space.isFull();
+    isShort = space.isShort();
     budget =
         new Budget(
             limits.keepMillis(),

@@ -91,8 +91,13 @@ final class MergePlanner {
   /** What could go if there were no snapshots: what higher tiers hide, and dropped shards. */
   long snapshotBytes() {
     return bytesOf(used)
-        - stacks.stream().mapToLong(this::mergedBytes).sum()
+        - liveBytes()
         - tiers.stream().mapToLong(tier -> bytesOf(tier) - mergedBytes(tier)).sum();
+  }
+
+  /** What the newest version of each object takes. */
+  long liveBytes() {
+    return stacks.stream().mapToLong(this::mergedBytes).sum();
   }
 
   /** How many runs too many the deepest tier has. */

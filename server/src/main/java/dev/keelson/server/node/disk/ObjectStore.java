@@ -75,7 +75,14 @@ final class ObjectStore implements Closeable {
   private volatile CheckpointRecord last = CheckpointRecord.NONE;
   private volatile Manifest manifest = Manifest.EMPTY;
   private volatile SnapshotCost snapshotCost = new SnapshotCost(null, 0);
+  private volatile long liveBytes;
   private final Map<Long, StoredObjects> recovered = new HashMap<>();
+
+  /** Counts the checkpoints and the released snapshots, either of which may leave waste. */
+  private final AtomicLong version = new AtomicLong();
+
+  /** The version at which a disk that was short of room had nothing left to clear, or -1. */
+  private volatile long clearedVersion = -1;
 
   /** The table of the checkpoint under way, which no manifest has yet, or 0. */
   private volatile long uncommittedTable;
@@ -141,6 +148,13 @@ final class ObjectStore implements Closeable {
     return cost.oldest != null && snapshots.contains(cost.oldest) ? cost.bytes : 0;
   }
 
+  /** Any thread may ask. Until merging has run out of work, it errs on the high side. */
+  Space.Clearable clearable() {
+    return clearedVersion == version.get()
+        ? new Space.Clearable(snapshotBytes(), true)
+        : new Space.Clearable(Math.max(0, bytes() - liveBytes), false);
+  }
+
   /** Stores a checkpoint durably, however long the disk is full or merging is behind. */
   void store(Checkpoint checkpoint, LogPosition cut) throws IOException, InterruptedException {
     IoRateLimiter rateLimiter =
@@ -164,7 +178,7 @@ final class ObjectStore implements Closeable {
     FullDisk.outlast("a checkpoint", () -> commit(checkpoint.droppedShards(), runs, cut, state));
     warm(runs);
     storedNanos = System.nanoTime();
-    changes.release();
+    onChange();
   }
 
   /**
@@ -173,12 +187,17 @@ final class ObjectStore implements Closeable {
    * @throws DamagedBlockException if the merge must wait until a repair has hidden that block
    */
   boolean merge(Space.Gauge gauge) throws IOException, InterruptedException {
+    long seen = version.get();
     for (Table table : unusedTables()) {
       tables.retire(table);
     }
-    tables.trimSpares(Math.clamp(gauge.measure().roomBytes() / 8, 0, MAX_SPARE_BYTES));
+    Space space = gauge.measure();
+    reclaiming |= space.isShort();
+    tables.trimSpares(Math.clamp(space.roomBytes() / 8, 0, MAX_SPARE_BYTES));
+    boolean merged = false;
     try {
-      return archive() || merge(gauge.measure());
+      merged = archive() || merge(gauge.measure());
+      return merged;
     } catch (DamagedBlockException e) {
       onDamaged(e);
       lag = 0; // The checkpoint with the repair must not wait for this merge.
@@ -192,6 +211,8 @@ final class ObjectStore implements Closeable {
       }
       lag = 0;
       return false; // Something else took the room. The next plan allows for that.
+    } finally {
+      clearedVersion = space.isShort() && !merged ? seen : -1;
     }
   }
 
@@ -212,6 +233,10 @@ final class ObjectStore implements Closeable {
 
   List<Long> takeDamagedPages() {
     return Stream.generate(damagedPages::pollFirst).takeWhile(Objects::nonNull).toList();
+  }
+
+  void wakeMerging() {
+    changes.release();
   }
 
   /** Waits until a merge may be due. */
@@ -301,7 +326,7 @@ final class ObjectStore implements Closeable {
     MergePlanner planner = planner(space);
     snapshotCost = new SnapshotCost(oldest, planner.snapshotBytes());
     List<Merge> due = planner.next(mergedExtent);
-    reclaiming |= space.isFull();
+    liveBytes = planner.liveBytes();
     List<Merge> merges = due.isEmpty() && reclaiming ? planner.reclaim() : due;
     if (merges.isEmpty()) {
       reclaiming = false;
@@ -434,7 +459,12 @@ final class ObjectStore implements Closeable {
 
   void onRelease(StoreSnapshot snapshot) {
     snapshots.remove(snapshot);
-    changes.release();
+    onChange();
+  }
+
+  private void onChange() {
+    version.incrementAndGet();
+    wakeMerging();
   }
 
   private static Path recordIn(Path folder) {

@@ -1,5 +1,6 @@
 package dev.keelson.server.node.disk;
 
+import dev.keelson.server.host.DiskSpace;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.FileVisitResult;
@@ -12,11 +13,27 @@ import java.util.Set;
 /**
  * How much room a data folder takes and has.
  *
- * @param roomBytes how much it may grow before it counts as full
+ * @param roomBytes how much it may grow before it uses its reserve or passes its limit
  */
 record Space(long usedBytes, long freeBytes, long roomBytes) {
   interface Gauge {
     Space measure() throws IOException;
+  }
+
+  /**
+   * What a folder takes beyond the newest version of each object.
+   *
+   * @param bytes no less than can be cleared
+   * @param onlyHistory whether all else has been cleared
+   */
+  record Clearable(long bytes, boolean onlyHistory) {
+    Clearable plus(Clearable other) {
+      return new Clearable(bytes + other.bytes, onlyHistory && other.onlyHistory);
+    }
+
+    Clearable max(Clearable other) {
+      return new Clearable(Math.max(bytes, other.bytes), onlyHistory && other.onlyHistory);
+    }
   }
 
   private static final long MAX_RESERVE_BYTES = 2L << 30;
@@ -43,15 +60,33 @@ record Space(long usedBytes, long freeBytes, long roomBytes) {
     long free = disk.getUsableSpace();
     long total = disk.getTotalSpace();
     long reserve =
-        Math.min(MAX_RESERVE_BYTES, total / 10)
-            + Math.min(store.largestTableBytes(), total / 4)
-            + unstoredBytes;
+        leastReserve(total) + Math.min(store.largestTableBytes(), total / 4) + unstoredBytes;
     return new Space(used, free, Math.min(free - reserve, limitBytes - used));
   }
 
-  /** Whether new writes must be refused, so that what was accepted can still be stored. */
-  boolean isFull() {
+  boolean isShort() {
     return roomBytes < 0;
+  }
+
+  /**
+   * Whether new writes may go on. A full disk stays so until it is known to have room, since each
+   * checkpoint counts as clearable until a merge has looked at it.
+   *
+   * @param totalBytes what the folder may take in all
+   */
+  DiskSpace judge(DiskSpace last, Clearable clearable, long totalBytes) {
+    if (!isShort()) {
+      return DiskSpace.ENOUGH;
+    } else if (roomBytes + clearable.bytes < 0 || (last.isFull() && !clearable.onlyHistory)) {
+      return DiskSpace.FULL;
+    }
+    return new DiskSpace(
+        clearable.onlyHistory ? DiskSpace.State.HELD_BY_HISTORY : DiskSpace.State.CLEARING,
+        -roomBytes > leastReserve(totalBytes) / 2);
+  }
+
+  private static long leastReserve(long totalBytes) {
+    return Math.min(MAX_RESERVE_BYTES, totalBytes / 10);
   }
 
   private static long sizeOf(Path folder, Set<Path> except) throws IOException {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.fail;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.node.disk.CheckpointRecord.Place;
@@ -61,6 +62,7 @@ class ObjectStoreTest {
   @TempDir Path folder;
   private final SplittableRandom random = new SplittableRandom(7);
   private ObjectStore store;
+  private DiskSpace verdict = DiskSpace.ENOUGH;
 
   @BeforeEach
   void create() throws IOException {
@@ -511,10 +513,57 @@ class ObjectStoreTest {
       model.putAll(changes);
       store.store(checkpoint("", List.of(), changes), CUT);
       do {
-        assertThat(gauge.measure().isFull()).as("full in round %d", round).isFalse();
+        assertThat(gauge.measure().isShort()).as("full in round %d", round).isFalse();
       } while (store.merge(gauge));
     }
     assertShows(store.snapshot(), model);
+  }
+
+  @Test
+  void historyAndWasteNeverFillTheDiskHoweverLateTheyAreCleared() throws Exception {
+    store.store(checkpoint("", List.of(), ship(1, 1, 1)), CUT);
+    long limit = 3 * store.bytes();
+    List<StoreSnapshot> history = new ArrayList<>();
+    for (int round = 2; round < 8; round++) {
+      history.add(store.snapshot());
+      history.getLast().keepAs(round);
+      store.store(checkpoint("", List.of(), ship(round, 1, 1)), CUT);
+      assertThat(judge(limit).isFull()).isFalse();
+    }
+    assertThat(judge(limit)).isEqualTo(new DiskSpace(DiskSpace.State.CLEARING, true));
+    mergeWithin(limit);
+    assertThat(judge(limit).state()).isEqualTo(DiskSpace.State.HELD_BY_HISTORY);
+
+    history.forEach(StoreSnapshot::release);
+    assertThat(judge(limit).state()).isEqualTo(DiskSpace.State.CLEARING);
+    mergeWithin(limit);
+    assertThat(judge(limit)).isEqualTo(DiskSpace.ENOUGH);
+  }
+
+  @Test
+  void dataThatDoesNotFitFillsTheDiskUntilThereIsRoomAgain() throws Exception {
+    store.store(checkpoint("", List.of(), ship(1, 1, 1)), CUT);
+    long limit = store.bytes() - 1;
+    mergeWithin(limit);
+    assertThat(judge(limit)).isEqualTo(DiskSpace.FULL);
+    store.store(checkpoint("", List.of(), ship(2, 1, 1)), CUT);
+    assertThat(judge(limit)).isEqualTo(DiskSpace.FULL);
+    assertThat(judge(store.bytes())).isEqualTo(DiskSpace.ENOUGH);
+  }
+
+  private DiskSpace judge(long limit) {
+    verdict = within(limit).judge(verdict, store.clearable(), limit);
+    return verdict;
+  }
+
+  private void mergeWithin(long limit) throws Exception {
+    while (store.merge(() -> within(limit))) {
+      assertThat(judge(limit).isFull()).isFalse();
+    }
+  }
+
+  private Space within(long limit) {
+    return new Space(store.bytes(), 1L << 30, limit - store.bytes());
   }
 
   @Test
