@@ -83,6 +83,10 @@ final class Scene {
   }
 
   Scene(int nodes, int rememberedChanges) {
+    this(nodes, rememberedChanges, Conditions.CALM, 1 << 20);
+  }
+
+  Scene(int nodes, int rememberedChanges, Conditions conditions, long retainedLogBytes) {
     long second = World.SECONDS;
     Tuning tuning =
         new Tuning(
@@ -91,7 +95,7 @@ final class Scene {
             1 << 24,
             2 * second,
             rememberedChanges,
-            1 << 20,
+            retainedLogBytes,
             1 << 24,
             1 << 20,
             1 << 30,
@@ -99,7 +103,7 @@ final class Scene {
             64,
             nodes > 3 ? 64 << 10 : 0,
             1);
-    cluster = new Cluster(world, Conditions.CALM, tuning);
+    cluster = new Cluster(world, conditions, tuning);
     cluster.found(nodes, 2, 3);
     await(
         "readiness",
@@ -116,6 +120,12 @@ final class Scene {
 
   User connect(Machine gateway, UnaryOperator<ClientOptions> settings) {
     return new User(gateway, settings);
+  }
+
+  /** Connects with every node's address, so that the client follows referrals. */
+  User connectAnywhere() {
+    String[] all = cluster.machines().stream().map(Machine::address).toArray(String[]::new);
+    return connect(leader(), _ -> ClientOptions.of(all).withCacheBytes(1 << 22));
   }
 
   Machine leader() {
