@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.client.ClientStats;
 import dev.keelson.client.Database;
-import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.NodeStatus;
-import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.io.IOException;
@@ -67,18 +65,20 @@ class FlowControlTest {
   void clientsThatDoNotReadTheirAnswersGiveWayToOneThatDoes() throws Exception {
     start(small(1));
     long id = create(1, 16 * MB)[0];
-    PageQuery query = new PageQuery(Ids.page(id), Ids.bit(id), 0, false);
-    for (int i = 0; i < 4; i++) {
-      RawClient deaf = keep(new RawClient(cluster.address(1), null));
-      Request fetch = new Request.Fetch(deaf.open(), List.of(query));
-      for (int call = 0; call < 20; call++) {
-        deaf.send(fetch);
-      }
+    // Three such answers take all the credit of a node with this heap.
+    for (int i = 0; i < 3; i++) {
+      DeafClient deaf = keep(new DeafClient(cluster.address(1), id));
+      deaf.fetch(1);
+      deaf.awaitAnswer();
+      deaf.fetch(19);
     }
+    assertThat(measure("connections_dropped")).as("while nobody else waits").isZero();
+    keep(new DeafClient(cluster.address(1), id)).fetch(1);
 
     assertThat(connect().<Integer>read(view -> view.get(id).length)).isEqualTo(16 * MB);
 
     assertThat(measure("client_backlog_bytes")).isLessThan(50 * MB);
+    assertThat(measure("sessions_lapsed")).isZero();
     assertThat(cluster.logFile(1)).content().contains("too slow to use it");
   }
 

@@ -42,7 +42,7 @@ final class RawClient implements AutoCloseable {
     return call(new Request.Open(0, 0, 0)).changes().through();
   }
 
-  void send(Request request) throws IOException {
+  synchronized void send(Request request) throws IOException {
     Output frame = new Output();
     Wire.CALL.writeFrame(new Call(++lastCall, request), frame);
     socket.getOutputStream().write(frame.toArray());
@@ -60,6 +60,13 @@ final class RawClient implements AutoCloseable {
 
   Answer read() throws IOException {
     return Wire.ANSWER.decode(in.readNBytes(in.readInt()));
+  }
+
+  /** Skips whole answers until one of at least this size begins, and leaves that one unread. */
+  void awaitAnswerOf(int bytes) throws IOException {
+    for (int length = in.readInt(); length < bytes; length = in.readInt()) {
+      in.skipNBytes(length);
+    }
   }
 
   Certificate nodeCertificate() throws IOException {
