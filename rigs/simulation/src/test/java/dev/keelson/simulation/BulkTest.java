@@ -76,6 +76,24 @@ class BulkTest {
   }
 
   @Test
+  void aBulkCommitThatSlowDisksKeepTakingIsSentOnce() {
+    List<Reply> replies = scene.repliesTo(Request.Commit.class);
+    Supplier<long[]> load = startLoad(scene.leader());
+    scene.await("pieces", () -> writesInPieces() > 0);
+
+    for (int stall = 0; stall < 3; stall++) {
+      nodes.forEach(node -> node.setDiskStuck(true));
+      scene.world.run(1500 * World.MILLIS);
+      nodes.forEach(node -> node.setDiskStuck(false));
+      long before = writesInPieces();
+      scene.await("progress", () -> writesInPieces() > before || !replies.isEmpty());
+    }
+
+    assertWhole(scene.leader(), load.get());
+    assertThat(replies).singleElement().isInstanceOf(Reply.Committed.class);
+  }
+
+  @Test
   void aReplicaThatMissesAPieceKeepsNoneOfTheWrites() {
     Machine unlucky = scene.followers().getFirst();
     scene.cluster.addTap(

@@ -2,6 +2,7 @@ package dev.keelson.server.gateway;
 
 import dev.keelson.server.gateway.Stager.Part;
 import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.PeerMessage;
@@ -108,6 +109,12 @@ final class BulkStager {
         }
       }
       sendPieces();
+    }
+
+    /** Whether some replica has lately made a piece durable. */
+    boolean isMoving() {
+      long since = context.now() - GatewayLimits.STAGING_MICROS;
+      return targets.values().stream().anyMatch(target -> target.progressMicros > since);
     }
 
     void close() {

@@ -334,7 +334,7 @@ final class Commits {
         if (now >= deadlineMicros || session.closed) {
           giveUp(Reason.OVERLOADED, "The cluster cannot take writes as fast as they come");
         }
-      } else if (now >= deadlineMicros) {
+      } else if (now >= deadlineMicros && !isUploading()) {
         String what =
             parts.stream()
                 .filter(part -> !part.isDurable())
@@ -348,6 +348,11 @@ final class Commits {
         resendMicros = now + RESEND_MICROS + Staged.transferMicros(bytes);
         parts.stream().filter(part -> !part.isDurable()).forEach(Part::sendToThoseLacking);
       }
+    }
+
+    /** A slow disk is no missing majority, and a refusal would only have the writes sent again. */
+    private boolean isUploading() {
+      return upload != null && upload.isMoving() && feed.ledger().timeMillis() < expiryMillis;
     }
 
     void onLinkDown(int node) {
