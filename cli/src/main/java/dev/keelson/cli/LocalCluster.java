@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import dev.keelson.server.node.net.LoopbackPorts;
 import com.sun.management.OperatingSystemMXBean;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.FoundingTicket;
@@ -34,11 +35,6 @@ import org.jspecify.annotations.Nullable;
  * when this process does. Its files stay until {@link #delete}. Any thread may use it.
  */
 public final class LocalCluster implements AutoCloseable {
-  /** Below the range from which the system numbers outgoing connections, which would take them. */
-  private static final int LOWEST_PORT = 12_000;
-
-  private static final int HIGHEST_PORT = 32_000;
-
   /** What to run. Start from {@link #of} and change what differs; each change gives a copy. */
   public static final class Spec {
     final int nodes;
@@ -229,38 +225,16 @@ public final class LocalCluster implements AutoCloseable {
   private static NodeConfig newConfig(Spec spec, int node, List<NodeConfig> others) {
     Set<String> taken = others.stream().map(NodeConfig::listen).collect(Collectors.toSet());
     int port = spec.firstPort + node - 1;
-    if (spec.firstPort != 0 && !isFree(port)) {
+    if (spec.firstPort != 0 && !LoopbackPorts.isFree(port)) {
       throw new CommandException("Port " + port + " is not free. Choose others with --port.");
     }
     String listen =
         spec.firstPort != 0
-            ? loopback(port)
-            : freeAddresses().filter(address -> !taken.contains(address)).findFirst().orElseThrow();
+            ? LoopbackPorts.address(port)
+            : Stream.generate(LoopbackPorts::reserve).filter(address -> !taken.contains(address)).findFirst().orElseThrow();
     return NodeConfig.of(node, listen, ClusterFolder.DEFAULT_DATA)
         .withAdvertise(spec.advertise.apply(listen))
         .withDiskLimitBytes(spec.diskLimitBytes);
-  }
-
-  /** Different loopback addresses at which nothing listens just now. */
-  static Stream<String> freeAddresses() {
-    return ThreadLocalRandom.current()
-        .ints(HIGHEST_PORT - LOWEST_PORT, LOWEST_PORT, HIGHEST_PORT)
-        .distinct()
-        .filter(LocalCluster::isFree)
-        .mapToObj(LocalCluster::loopback);
-  }
-
-  private static String loopback(int port) {
-    return "127.0.0.1:" + port;
-  }
-
-  private static boolean isFree(int port) {
-    try {
-      new ServerSocket(port, 1, InetAddress.ofLiteral("127.0.0.1")).close();
-      return true;
-    } catch (IOException inUse) {
-      return false;
-    }
   }
 
   /** Starts every node that is not running, without waiting for it. */

@@ -86,7 +86,7 @@ class ArchitectureTest {
   @Test
   void otherModulesUseOnlyTheNodesEntryPoints() {
     String entryPoints =
-        "node.(Node|NodeConfig|StartupException|health.*|net.Addresses)"
+        "node.(Node|NodeConfig|StartupException|health.*|net.(Addresses|LoopbackPorts))"
             + "|node.disk.(Disk|DurableFiles|HistoryLimits)"
             + "|core.(Genesis|Salvage)|host.(Tuning|DamagedBlockException)|wire.(Command|Topology)";
     noClasses()

@@ -8,6 +8,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.server.node.net.LoopbackPorts;
 import dev.keelson.cli.deploy.CertificateAuthority.Role;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Admin;
@@ -130,7 +131,7 @@ class CertificatesTest {
     Path before = issue("bea", "bea", DAY);
     revoke("node-9", "--unlisted");
     Path after = Clusters.issue(cluster, "abe", "reader", scratch.resolve("abe"));
-    String address = LocalCluster.freeAddresses().findFirst().orElseThrow();
+    String address = LoopbackPorts.reserve();
     List<Request> heard = new CopyOnWriteArrayList<>();
     try (ServerSocket server =
         Credentials.load(old).context().getServerSocketFactory().createServerSocket()) {

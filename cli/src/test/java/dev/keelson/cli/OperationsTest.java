@@ -7,6 +7,8 @@ import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.Stream;
+import dev.keelson.server.node.net.LoopbackPorts;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.keelson.client.AccessDeniedException;
@@ -28,7 +30,7 @@ class OperationsTest {
 
   @Test
   void aSecuredClusterIsRestartedGrownAndMendedWithNoFailedCall() throws Exception {
-    List<String> sites = LocalCluster.freeAddresses().limit(5).toList();
+    List<String> sites = Stream.generate(LoopbackPorts::reserve).limit(5).toList();
     Path folder = scratch.resolve("cluster");
     keelson("init", "--folder", folder, sites.subList(0, 3)).succeeds();
     try (LocalCluster first = LocalCluster.open(folder, small(3))) {

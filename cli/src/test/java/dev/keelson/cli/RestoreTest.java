@@ -4,6 +4,8 @@ import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.Stream;
+import dev.keelson.server.node.net.LoopbackPorts;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.FoundingTicket;
 import dev.keelson.client.AccessDeniedException;
@@ -305,6 +307,6 @@ class RestoreTest {
   }
 
   private static List<String> addresses(int count) {
-    return LocalCluster.freeAddresses().limit(count).toList();
+    return Stream.generate(LoopbackPorts::reserve).limit(count).toList();
   }
 }

@@ -1,5 +1,6 @@
 package dev.keelson.testkit;
 
+import dev.keelson.server.node.net.LoopbackPorts;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.server.host.Tuning;
@@ -34,7 +35,6 @@ import java.util.stream.Stream;
  * }
  */
 public final class TestDatabase implements AutoCloseable {
-  private static final String HOST = "127.0.0.1";
   private static final int SHARDS = 4;
   private static final long MAX_NODE_HEAP_BYTES = 512 << 20;
   private static final long CLIENT_CACHE_BYTES = 64 << 20;
@@ -139,9 +139,8 @@ public final class TestDatabase implements AutoCloseable {
   }
 
   private void found(int nodes) {
-    for (int port : freePorts(nodes)) {
-      int node = configs.size() + 1;
-      configs.add(NodeConfig.of(node, HOST + ":" + port, folder.resolve("node-" + node)));
+    for (int node = 1; node <= nodes; node++) {
+      configs.add(NodeConfig.of(node, LoopbackPorts.reserve(), folder.resolve("node-" + node)));
     }
     List<Topology.Node> members =
         configs.stream().map(c -> new Topology.Node(c.node(), c.advertise(), "", false)).toList();
@@ -149,26 +148,6 @@ public final class TestDatabase implements AutoCloseable {
     configs.forEach(config -> startNode(config.node()));
     for (String address : addresses()) {
       Database.connect(ClientOptions.of(address).withCacheBytes(0)).close();
-    }
-  }
-
-  /** Below the ports that outgoing connections get, so that a stopped node's port stays free. */
-  private static int[] freePorts(int count) {
-    return ThreadLocalRandom.current()
-        .ints(10_000, 32_000)
-        .distinct()
-        .filter(TestDatabase::isFree)
-        .limit(count)
-        .toArray();
-  }
-
-  private static boolean isFree(int port) {
-    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.ofLiteral(HOST))) {
-      return true;
-    } catch (BindException taken) {
-      return false;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.keelson.peers;
 
+import dev.keelson.server.node.net.Addresses;
+import dev.keelson.server.node.net.LoopbackPorts;
 import dev.keelson.bench.store.ServerSpec;
 import dev.keelson.bench.store.Servers;
 import java.io.IOException;
@@ -44,15 +46,11 @@ public final class ServerProcesses implements Servers {
   }
 
   /** Chooses a free port for each node. */
-  private ServerProcesses(Path folder, ServerSpec spec) throws IOException {
+  private ServerProcesses(Path folder, ServerSpec spec) {
     this.folder = folder;
     this.spec = spec;
     while (ports.size() < spec.nodes()) {
-      try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
-        if (!ports.contains(socket.getLocalPort())) {
-          ports.add(socket.getLocalPort());
-        }
-      }
+      ports.add(Addresses.parse(LoopbackPorts.reserve()).getPort());
     }
   }
 

@@ -2,6 +2,7 @@ package dev.keelson.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.server.node.net.LoopbackPorts;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.NodeStatus;
@@ -73,11 +74,7 @@ final class Puppet implements NodeLogic, GatewayLogic, AutoCloseable {
 
   /** Settings for a node on a free port, with its data under this folder. */
   static NodeConfig config(int node, Path folder) {
-    try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
-      return NodeConfig.of(node, "127.0.0.1:" + probe.getLocalPort(), folder.resolve("n" + node));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return NodeConfig.of(node, LoopbackPorts.reserve(), folder.resolve("n" + node));
   }
 
   /** Has the logic do this in its next step. */

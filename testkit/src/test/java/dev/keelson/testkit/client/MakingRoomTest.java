@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.keelson.server.node.net.LoopbackPorts;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.OverloadedException;
@@ -30,8 +31,8 @@ class MakingRoomTest {
   @TempDir Path folder;
 
   @Test
-  void deletingIsAllowedOnAFullDiskAndMakesRoomForNewWrites() throws IOException {
-    NodeConfig config = NodeConfig.of(1, freeAddress(), folder).withDiskLimitBytes(32 << 20);
+  void deletingIsAllowedOnAFullDiskAndMakesRoomForNewWrites() {
+    NodeConfig config = NodeConfig.of(1, LoopbackPorts.reserve(), folder).withDiskLimitBytes(32 << 20);
     Node.found(config, List.of(new Topology.Node(1, config.advertise(), "", false)), 4, 1);
     ClientOptions options = ClientOptions.of(config.advertise()).withCacheBytes(0);
     try (Node _ = Node.start(config, Tuning.forHeap(64 << 20));
@@ -93,11 +94,5 @@ class MakingRoomTest {
             })
         .isInstanceOf(OverloadedException.class)
         .hasMessageContaining("out of disk space");
-  }
-
-  static String freeAddress() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return "127.0.0.1:" + socket.getLocalPort();
-    }
   }
 }

@@ -2,6 +2,7 @@ package dev.keelson.testkit.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.server.node.net.LoopbackPorts;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
@@ -43,7 +44,7 @@ class ScrubTest {
   void damageIsRepairedFromAPeerWhetherTheScrubOrAReadFindsIt(boolean read) throws Exception {
     List<NodeConfig> configs = new ArrayList<>();
     for (int node = 1; node <= 3; node++) {
-      configs.add(NodeConfig.of(node, MakingRoomTest.freeAddress(), folder.resolve("n" + node)));
+      configs.add(NodeConfig.of(node, LoopbackPorts.reserve(), folder.resolve("n" + node)));
     }
     Node.found(
         configs.getFirst(),
