@@ -1,6 +1,5 @@
 package dev.keelson.cli;
 
-import dev.keelson.server.node.net.LoopbackPorts;
 import com.sun.management.OperatingSystemMXBean;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.FoundingTicket;
@@ -10,12 +9,11 @@ import dev.keelson.client.ClientOptions;
 import dev.keelson.server.core.Genesis;
 import dev.keelson.server.node.NodeConfig;
 import dev.keelson.server.node.health.Health;
+import dev.keelson.server.node.net.LoopbackPorts;
 import dev.keelson.server.wire.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,7 +22,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -231,7 +228,10 @@ public final class LocalCluster implements AutoCloseable {
     String listen =
         spec.firstPort != 0
             ? LoopbackPorts.address(port)
-            : Stream.generate(LoopbackPorts::reserve).filter(address -> !taken.contains(address)).findFirst().orElseThrow();
+            : Stream.generate(LoopbackPorts::reserve)
+                .filter(address -> !taken.contains(address))
+                .findFirst()
+                .orElseThrow();
     return NodeConfig.of(node, listen, ClusterFolder.DEFAULT_DATA)
         .withAdvertise(spec.advertise.apply(listen))
         .withDiskLimitBytes(spec.diskLimitBytes);

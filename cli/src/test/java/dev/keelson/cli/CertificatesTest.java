@@ -8,7 +8,6 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keelson.server.node.net.LoopbackPorts;
 import dev.keelson.cli.deploy.CertificateAuthority.Role;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Admin;
@@ -24,6 +23,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.node.net.Addresses;
+import dev.keelson.server.node.net.LoopbackPorts;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.ServerSocket;

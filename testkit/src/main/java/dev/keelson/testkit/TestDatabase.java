@@ -1,17 +1,14 @@
 package dev.keelson.testkit;
 
-import dev.keelson.server.node.net.LoopbackPorts;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.node.Node;
 import dev.keelson.server.node.NodeConfig;
+import dev.keelson.server.node.net.LoopbackPorts;
 import dev.keelson.server.wire.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
 /**

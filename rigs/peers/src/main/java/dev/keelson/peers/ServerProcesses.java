@@ -1,14 +1,12 @@
 package dev.keelson.peers;
 
-import dev.keelson.server.node.net.Addresses;
-import dev.keelson.server.node.net.LoopbackPorts;
 import dev.keelson.bench.store.ServerSpec;
 import dev.keelson.bench.store.Servers;
+import dev.keelson.server.node.net.Addresses;
+import dev.keelson.server.node.net.LoopbackPorts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -98,7 +98,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
             affinity,
             new CommitRoute(context, feed, hot));
     this.deltaWrites = new DeltaWrites(context, feed, values, commits::bytesInFlight);
-    this.readIndex = new ReadIndex(context, core, sessions, admission::onSynced);
+    this.readIndex = new ReadIndex(context, core, feed, sessions, admission::onSynced);
     this.heartbeats = new Heartbeats(context, feed, sessions, forwarder);
     feed.subscribe(this);
   }

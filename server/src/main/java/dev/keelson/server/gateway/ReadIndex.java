@@ -1,16 +1,18 @@
 package dev.keelson.server.gateway;
 
+import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
 
 /**
  * Serves the sessions' read index requests, and closes the sessions when it cannot reach a
- * majority.
+ * majority. A cluster's only node keeps them, since they could only come back.
  */
 final class ReadIndex {
   private static final long PROBE_MICROS = 100_000;
@@ -24,6 +26,7 @@ final class ReadIndex {
 
   private final AgentContext context;
   private final CoreLink core;
+  private final LedgerView feed;
   private final Sessions sessions;
 
   /** Hears how many microseconds each wait for the present took. */
@@ -39,10 +42,16 @@ final class ReadIndex {
 
   private long startingUntilMicros;
 
-  ReadIndex(AgentContext context, CoreLink core, Sessions sessions, LongConsumer onSynced) {
+  ReadIndex(
+      AgentContext context,
+      CoreLink core,
+      LedgerView feed,
+      Sessions sessions,
+      LongConsumer onSynced) {
     this.onSynced = onSynced;
     this.context = context;
     this.core = core;
+    this.feed = feed;
     this.sessions = sessions;
     this.startingUntilMicros = context.now() + STARTING_MICROS;
   }
@@ -103,6 +112,7 @@ final class ReadIndex {
   private boolean isStalled(long now) {
     return now > startingUntilMicros
         && probeMicros < now - GatewayLimits.CUT_OFF_MICROS
-        && (probeMicros < now - GatewayLimits.STALLED_MICROS || core.isCutOff());
+        && (probeMicros < now - GatewayLimits.STALLED_MICROS || core.isCutOff())
+        && !feed.members().equals(List.of(context.node()));
   }
 }

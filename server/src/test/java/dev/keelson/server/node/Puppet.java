@@ -2,7 +2,6 @@ package dev.keelson.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.server.node.net.LoopbackPorts;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.NodeStatus;
@@ -14,12 +13,9 @@ import dev.keelson.server.host.Host;
 import dev.keelson.server.host.NodeLogic;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.node.loop.Threading;
+import dev.keelson.server.node.net.LoopbackPorts;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.WalRecord;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,17 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.keelson.server.node.net.LoopbackPorts;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.OverloadedException;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.node.Node;
 import dev.keelson.server.node.NodeConfig;
+import dev.keelson.server.node.net.LoopbackPorts;
 import dev.keelson.server.wire.Topology;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,7 +29,8 @@ class MakingRoomTest {
 
   @Test
   void deletingIsAllowedOnAFullDiskAndMakesRoomForNewWrites() {
-    NodeConfig config = NodeConfig.of(1, LoopbackPorts.reserve(), folder).withDiskLimitBytes(32 << 20);
+    NodeConfig config =
+        NodeConfig.of(1, LoopbackPorts.reserve(), folder).withDiskLimitBytes(32 << 20);
     Node.found(config, List.of(new Topology.Node(1, config.advertise(), "", false)), 4, 1);
     ClientOptions options = ClientOptions.of(config.advertise()).withCacheBytes(0);
     try (Node _ = Node.start(config, Tuning.forHeap(64 << 20));

@@ -2,7 +2,6 @@ package dev.keelson.testkit.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.server.node.net.LoopbackPorts;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
@@ -10,6 +9,7 @@ import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.node.Node;
 import dev.keelson.server.node.NodeConfig;
+import dev.keelson.server.node.net.LoopbackPorts;
 import dev.keelson.server.wire.Topology;
 import java.io.IOException;
 import java.io.RandomAccessFile;

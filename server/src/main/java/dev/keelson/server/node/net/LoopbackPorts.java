@@ -52,7 +52,9 @@ public final class LoopbackPorts {
     }
   }
 
-  /** The reservation comes first, since probing a port that is another's could keep its node out. */
+  /**
+   * The reservation comes first, since probing a port that is another's could keep its node out.
+   */
   static synchronized boolean tryReserve(int port) {
     DatagramSocket reservation;
     try {

@@ -1,0 +1,61 @@
+package dev.keelson.server.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.server.host.Mailbox;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.limits.GatewayLimits;
+import dev.keelson.server.shard.ShardReader;
+import dev.keelson.server.support.AgentContext;
+import dev.keelson.server.support.ManualHost;
+import dev.keelson.server.wire.Topology;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A gateway whose core answers no read index. */
+class ReadIndexTest {
+  private static final long LONG_AFTER_THE_START = 60_000_000;
+
+  @Test
+  void sessionsAreSentToOtherNodes() {
+    assertThat(sessionAfterAStall(3).closed).isTrue();
+  }
+
+  @Test
+  void aClustersOnlyNodeKeepsItsSessions() {
+    assertThat(sessionAfterAStall(1).closed).isFalse();
+  }
+
+  private static Session sessionAfterAStall(int nodes) {
+    AgentContext context = new ManualHost().context(Tuning.forHeap(1 << 30));
+    List<Topology.Node> members =
+        IntStream.rangeClosed(1, nodes)
+            .mapToObj(node -> new Topology.Node(node, "node" + node + ":7400", "", false))
+            .toList();
+    LedgerView feed = new LedgerView(64);
+    feed.skipTo(new Ledger(Ledger.Image.founded(77, new Topology(members, List.of(), 0))));
+    Values values = new Values(context, feed, new HotObjects(feed), new ShardReader(context, feed));
+    Sessions sessions = new Sessions(context, feed, values);
+    Session session = sessions.connect(TestSessions.unheard(1).link);
+    session.open = true;
+    ReadIndex readIndex =
+        new ReadIndex(context, new CoreLink(context, new DeafCore()), feed, sessions, _ -> {});
+
+    readIndex.tick(LONG_AFTER_THE_START, true);
+    readIndex.tick(LONG_AFTER_THE_START + GatewayLimits.STALLED_MICROS + 1, true);
+    return session;
+  }
+
+  private static final class DeafCore implements Mailbox<ToCore> {
+    @Override
+    public void send(ToCore message) {}
+
+    @Override
+    public boolean isFull() {
+      return false;
+    }
+  }
+}
