@@ -76,9 +76,7 @@ final class Fetches {
     if (request.queries().size() > Limits.FETCH_PAGES) {
       sessions.refuse(
           session, call, Reason.LIMIT, "A fetch may name " + Limits.FETCH_PAGES + " pages at most");
-    } else if (!isKnown(request.snapshot())
-        || !request.queries().stream()
-            .allMatch(query -> Ids.isValidPage(query.page()) && query.since() >= 0)) {
+    } else if (!isKnown(request.snapshot()) || !areValid(request.queries())) {
       sessions.refuse(
           session, call, Reason.INVALID, "The fetch names a page or a commit that cannot exist");
     } else if (request.snapshot() < feed.ledger().restoredAt()) {
@@ -148,6 +146,15 @@ final class Fetches {
     return snapshot >= 0 && snapshot <= feed.ledger().commitNumber();
   }
 
+  private static boolean areValid(List<PageQuery> queries) {
+    for (PageQuery query : queries) {
+      if (!Ids.isValidPage(query.page()) || query.since() < 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private static Reply.Refused refusal(int shard, ReadResult result) {
     return switch (result.status()) {
       case TOO_OLD ->
@@ -174,7 +181,7 @@ final class Fetches {
 
     private Reply.@Nullable Refused failure;
     private int awaited;
-    private long localBytes;
+    private long sentBytes;
 
     /** The size of the shards' answers that were too large for the credit. */
     private long uncoveredBytes;
@@ -191,6 +198,7 @@ final class Fetches {
       // One object that has changed lately may be hot, so everyone shares one read of it.
       if (queries.size() == 1
           && queries.getFirst().wantsOneSlot()
+          && isWorthSharing(queries.getFirst())
           && changed(queries.getFirst()) instanceof List<Version> marks
           && !marks.isEmpty()
           && values.filled(marks.getFirst(), Integer.MAX_VALUE).kind() == Version.Kind.WITHHELD) {
@@ -204,9 +212,15 @@ final class Fetches {
       }
     }
 
+    /** An ordinary object of this node's replicas is read on the spot, unless a delta may pay. */
+    private boolean isWorthSharing(PageQuery query) {
+      return query.since() > 0
+          || !localReplicas.holds(query.page())
+          || values.isHot(Ids.of(query.page(), Long.numberOfTrailingZeros(query.mask())));
+    }
+
     private void plan() {
-      Map<Integer, List<Integer>> byShard = new TreeMap<>();
-      List<PageQuery> fromShards = new ArrayList<>();
+      List<PageQuery> unanswered = new ArrayList<>(queries.size());
       long bytes = 0;
       for (PageQuery query : queries) {
         // Searching the feed for each object of a batch would cost more than reading it here.
@@ -214,24 +228,17 @@ final class Fetches {
             queries.size() > 1 && query.since() == 0 && localReplicas.holds(query.page());
         List<Version> versions = atHand || bytes >= Limits.FETCH_BYTES ? null : fromMemory(query);
         if (versions == null) {
-          byShard
-              .computeIfAbsent(Ids.shardOfPage(query.page()), _ -> new ArrayList<>())
-              .add(results.size());
-          fromShards.add(query);
+          unanswered.add(query);
         } else {
           bytes += ReadResult.valueBytes(versions);
         }
         results.add(versions);
       }
-      byShard.keySet().removeIf(shard -> !feed.ledger().topology().hasShard(shard));
-      context.count(Counter.PAGES_FROM_MEMORY, queries.size() - fromShards.size());
-
-      awaited = byShard.size();
-      if (awaited == 0) {
+      context.count(Counter.PAGES_FROM_MEMORY, queries.size() - unanswered.size());
+      if (unanswered.isEmpty()) {
         finish();
       } else {
-        credit.start(
-            bytes + ReadCredits.likelyBytes(fromShards), () -> byShard.forEach(this::read));
+        credit.start(bytes + ReadCredits.likelyBytes(unanswered), this::read);
       }
     }
 
@@ -255,44 +262,63 @@ final class Fetches {
       if (marks == null || marks.size() > FROM_MEMORY_OBJECTS) {
         return null;
       }
-      List<Version> versions =
-          marks.stream()
-              .map(mark -> values.filled(mark, query.longestValue()))
-              .sorted(Comparator.comparingLong(Version::id))
-              .toList();
-      return versions.stream().anyMatch(version -> version.kind() == Version.Kind.WITHHELD)
-          ? null
-          : versions;
+      for (int i = 0; i < marks.size(); i++) {
+        marks.set(i, values.filled(marks.get(i), query.longestValue()));
+        if (marks.get(i).kind() == Version.Kind.WITHHELD) {
+          return null;
+        }
+      }
+      marks.sort(Comparator.comparingLong(Version::id));
+      return marks;
     }
 
     /** Looks for copies only now, since the fetches queued before it may have brought them. */
-    private void read(int shard, List<Integer> wanted) {
-      List<Integer> places = new ArrayList<>();
-      int local = 0;
-      for (int place : wanted) {
-        PageQuery query = queries.get(place);
-        List<Version> copy =
-            localBytes < LOCAL_BYTES ? localReplicas.tryRead(query, snapshot) : null;
-        if (copy == null) {
-          copy = remotePages.answer(query, snapshot);
+    private void read() {
+      readLocally();
+      Map<Integer, List<Integer>> byShard = new TreeMap<>();
+      for (int place = 0; place < queries.size(); place++) {
+        int shard = Ids.shardOfPage(queries.get(place).page());
+        if (results.get(place) != null || !feed.ledger().topology().hasShard(shard)) {
+          continue;
+        }
+        results.set(place, remotePages.answer(queries.get(place), snapshot));
+        if (results.get(place) == null) {
+          byShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(place);
         } else {
-          local++;
-          countIfHot(query, copy);
-          for (Version version : copy) {
-            localBytes += version.bytes().length;
-          }
-        }
-        results.set(place, copy);
-        if (copy == null) {
-          places.add(place);
+          context.count(Counter.PAGES_FROM_MEMORY);
         }
       }
-      context.count(Counter.PAGES_FROM_MEMORY, wanted.size() - places.size() - local);
-      context.count(Counter.PAGES_FROM_SHARDS, places.size() + local);
-      if (places.isEmpty()) {
-        onShardDone();
-        return;
+      awaited = byShard.size();
+      if (awaited == 0) {
+        finish();
+      } else {
+        byShard.forEach(this::readFromShard);
       }
+    }
+
+    private void readLocally() {
+      int[] places = new int[queries.size()];
+      List<PageQuery> local = new ArrayList<>(queries.size());
+      for (int place = 0; place < queries.size(); place++) {
+        if (results.get(place) == null && localReplicas.holds(queries.get(place).page())) {
+          places[local.size()] = place;
+          local.add(queries.get(place));
+        }
+      }
+      List<@Nullable List<Version>> answers = localReplicas.tryRead(local, snapshot, LOCAL_BYTES);
+      int answered = 0;
+      for (int i = 0; i < local.size(); i++) {
+        if (answers.get(i) instanceof List<Version> versions) {
+          answered++;
+          countIfHot(local.get(i), versions);
+          results.set(places[i], versions);
+        }
+      }
+      context.count(Counter.PAGES_FROM_SHARDS, answered);
+    }
+
+    private void readFromShard(int shard, List<Integer> places) {
+      context.count(Counter.PAGES_FROM_SHARDS, places.size());
       reader.read(
           shard,
           new PeerMessage.PagesAt(snapshot, places.stream().map(queries::get).toList()),
@@ -362,39 +388,58 @@ final class Fetches {
         credit.startAgain(size, this::plan);
         return;
       }
-      List<PageImage> images = new ArrayList<>(queries.size());
-      long bytes = 0;
-      for (int i = 0; i < queries.size(); i++) {
-        PageQuery query = queries.get(i);
-        List<Version> versions =
-            new ArrayList<>(Objects.requireNonNullElse(results.get(i), List.of()));
-        for (int at = 0; at < versions.size(); at++) {
-          Version version = versions.get(at);
-          boolean tooLarge = guess && version.bytes().length > Limits.SMALL_OBJECT_BYTES;
-          if ((tooLarge || bytes >= Limits.FETCH_BYTES) && version.kind() == Version.Kind.VALUE) {
-            versions.set(at, Version.withheld(version.id(), version.number()));
-          } else if (query.wantsOneSlot()) {
-            versions.set(at, values.shortened(version, query.since()));
-          }
-          bytes += versions.get(at).bytes().length;
-        }
-        boolean tracked =
-            query.track()
-                && snapshot >= feed.changes().floor()
-                && sessions.interest().track(session, query.page(), query.mask());
-        List<Version> later = new ArrayList<>(0);
-        if (tracked) {
-          feed.changes().newest(query.page(), query.mask(), snapshot, Long.MAX_VALUE, later);
-        } else if (query.track()) {
-          context.count(Counter.PAGES_NOT_TRACKED);
-        }
-        images.add(new PageImage(query.page(), versions, tracked, later));
-      }
-
+      List<PageImage> images = trackAndShow();
       // A fetch that queued is in the old generation, from where it would keep these alive.
       results.clear();
       credit.answer(new Reply.Pages(images));
       shareTrends(images);
+    }
+
+    private List<PageImage> trackAndShow() {
+      boolean mayTrack = snapshot >= feed.changes().floor();
+      boolean[] changedLater = new boolean[queries.size()];
+      for (int i = 0; i < queries.size() && snapshot < feed.ledger().commitNumber(); i++) {
+        changedLater[i] = feed.changes().mayHaveChanged(queries.get(i).page(), snapshot);
+      }
+      sessions.interest().expect(queries.size(), i -> queries.get(i).page());
+      List<PageImage> images = new ArrayList<>(queries.size());
+      for (int i = 0; i < queries.size(); i++) {
+        PageQuery query = queries.get(i);
+        boolean tracked =
+            query.track()
+                && mayTrack
+                && sessions.interest().track(session, query.page(), query.mask());
+        List<Version> later = List.of();
+        if (tracked && changedLater[i]) {
+          later = new ArrayList<>();
+          feed.changes().newest(query.page(), query.mask(), snapshot, Long.MAX_VALUE, later);
+        } else if (query.track() && !tracked) {
+          context.count(Counter.PAGES_NOT_TRACKED);
+        }
+        List<Version> versions = Objects.requireNonNullElse(results.get(i), List.of());
+        images.add(new PageImage(query.page(), toSend(query, versions), tracked, later));
+      }
+      return images;
+    }
+
+    /** Withholds the values that do not fit, and shortens one that the client has a base for. */
+    private List<Version> toSend(PageQuery query, List<Version> versions) {
+      List<Version> sent = versions;
+      for (int at = 0; at < versions.size(); at++) {
+        Version version = versions.get(at);
+        boolean tooLarge = guess && version.bytes().length > Limits.SMALL_OBJECT_BYTES;
+        if ((tooLarge || sentBytes >= Limits.FETCH_BYTES) && version.kind() == Version.Kind.VALUE) {
+          version = Version.withheld(version.id(), version.number());
+        } else if (query.wantsOneSlot()) {
+          version = values.shortened(version, query.since());
+        }
+        if (version.kind() != versions.get(at).kind()) {
+          sent = new ArrayList<>(sent);
+          sent.set(at, version);
+        }
+        sentBytes += version.bytes().length;
+      }
+      return sent;
     }
 
     private void shareTrends(List<PageImage> images) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,7 +87,16 @@ final class Interest {
     return true;
   }
 
+  /** Makes it quicker to track or forget these pages next. */
+  void expect(int count, IntToLongFunction pages) {
+    if (count > 1 && !parts.isEmpty()) {
+      parts.load(count, pages);
+    }
+  }
+
   void forget(Session session, Request.Forget request) {
+    expect(request.pages().length, i -> request.pages()[i]);
+    expect(request.objects().pageCount(), request.objects()::page);
     for (long page : request.pages()) {
       forget(session, page, Ids.ALL_SLOTS);
     }

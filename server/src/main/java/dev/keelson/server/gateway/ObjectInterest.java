@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 
 /**
  * Which sessions track only some of a page's objects, and which. A workstation that caches objects
@@ -23,6 +24,9 @@ final class ObjectInterest {
   private final Long2ObjectOpenHashMap<long[]> byPage = new Long2ObjectOpenHashMap<>();
   private long weight;
 
+  @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from dropping the loads.
+  private long loaded;
+
   ObjectInterest() {
     byPage.defaultReturnValue(NOBODY);
   }
@@ -33,6 +37,19 @@ final class ObjectInterest {
 
   boolean isEmpty() {
     return weight == 0;
+  }
+
+  /**
+   * Brings these pages' holders into the processor's cache, with loads that do not wait for one
+   * another. Changing them one by one would take the misses in turn.
+   */
+  void load(int count, IntToLongFunction pages) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      long[] holders = byPage.get(pages.applyAsLong(i));
+      sum += holders[0] + holders[holders.length / 2];
+    }
+    loaded = sum;
   }
 
   long slots(int session, long page) {

@@ -80,6 +80,10 @@ final class Values {
     return small || hot.isHot(id) ? PUSHED_BYTES : Limits.SMALL_OBJECT_BYTES;
   }
 
+  boolean isHot(long id) {
+    return hot.isHot(id);
+  }
+
   /** The version as a delta from one that the client holds, if that is at hand and pays. */
   Version shortened(Version version, long heldNumber) {
     if (heldNumber == 0 || version.bytes().length <= PUSHED_BYTES) {

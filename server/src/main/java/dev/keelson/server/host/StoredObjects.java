@@ -22,13 +22,11 @@ public interface StoredObjects {
   }
 
   /**
-   * Like {@link #scanNewer} for some slots of a page, but in any order and without waiting. It may
-   * be called after {@link #release} too.
-   *
-   * @return whether it got through them all. If not, what it visited is still right.
+   * Shows each lookup the slots that it misses, or has it give up if that would mean waiting. It
+   * may be called after {@link #release} too.
    */
-  default boolean tryRead(long page, long slots, long since, ObjectVisitor visitor) {
-    return false;
+  default void tryRead(List<? extends PageLookup> lookups) {
+    lookups.forEach(PageLookup::giveUp);
   }
 
   /** The pages in which the store has come upon damage since the last call. Never waits. */

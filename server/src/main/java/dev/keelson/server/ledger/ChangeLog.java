@@ -63,6 +63,11 @@ public final class ChangeLog {
     }
   }
 
+  /** False only if the page has no known change after this number. Touches one cache line. */
+  public boolean mayHaveChanged(long page, long after) {
+    return buckets[bucketOf(page)] > after;
+  }
+
   /**
    * Adds to {@code out}, without values, the newest known version of each of these objects among
    * those after one number and up to another. Returns the slots that had one.

@@ -4,6 +4,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Version;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,14 +34,16 @@ public final class LocalReplicas {
   }
 
   /**
-   * What a replica would answer, or null. It is null if that would wait for the disk, and if one of
-   * the objects has changed since the snapshot.
+   * By query, what a replica would answer, or null. It is null if that would wait for the disk or
+   * pass this many bytes, and if one of the objects has changed since the snapshot.
+   *
+   * @param queries of pages that it {@link #holds}
    */
-  public @Nullable List<Version> tryRead(PageQuery query, long snapshot) {
-    if (newest == null || snapshot > number || !holds(query.page())) {
-      return null;
-    }
-    return newest.page(query.page()).tryReadUnchanged(query, snapshot);
+  public List<@Nullable List<Version>> tryRead(
+      List<PageQuery> queries, long snapshot, long maxBytes) {
+    return newest == null || snapshot > number
+        ? Collections.<@Nullable List<Version>>nCopies(queries.size(), null)
+        : PageSource.tryRead(newest, queries, Long.MAX_VALUE, snapshot, maxBytes);
   }
 
   boolean shows(int[] otherShards, long otherNumber) {

@@ -121,25 +121,25 @@ final class Reads {
   }
 
   private void readPages(Waiting request, PagesAt pages, History.ReadView view) {
-    List<PageSource> sources =
-        pages.queries().stream().map(query -> view.page(query.page())).toList();
     int objects = pages.queries().stream().mapToInt(PageQuery::likelyObjects).sum();
     if (objects <= OBJECTS_ON_THE_SPOT
-        && tryGatherPages(pages, sources) instanceof List<Version> versions) {
+        && tryGatherPages(pages, view) instanceof List<Version> versions) {
       context.send(request.from, new ReadResult(request.read.call(), Status.OK, versions, 0));
       view.close();
     } else {
+      List<PageSource> sources =
+          pages.queries().stream().map(query -> view.page(query.page())).toList();
       run(request, sources.size(), List.of(view), () -> gatherPages(request.read, pages, sources));
     }
   }
 
   /** Null if that would wait for the disk, or the values are many bytes. */
-  private static @Nullable List<Version> tryGatherPages(PagesAt pages, List<PageSource> sources) {
-    PageSource.Budget budget = new PageSource.Budget(PageSource.QUICK_BYTES);
+  private static @Nullable List<Version> tryGatherPages(PagesAt pages, History.ReadView view) {
     List<Version> versions = new ArrayList<>();
-    for (int i = 0; i < sources.size(); i++) {
-      List<Version> some = sources.get(i).tryRead(pages.queries().get(i), pages.snapshot(), budget);
-      if (some == null || budget.isSpent()) {
+    for (List<Version> some :
+        PageSource.tryRead(
+            view, pages.queries(), pages.snapshot(), pages.snapshot(), Limits.BULK_BYTES)) {
+      if (some == null) {
         return null;
       }
       versions.addAll(some);

@@ -4,6 +4,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.host.PageLookup;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.wire.WalRecord;
@@ -171,7 +172,15 @@ public final class Disk {
     }
 
     @Override
-    public boolean tryRead(long page, long slots, long since, ObjectVisitor visitor) {
+    public void tryRead(List<? extends PageLookup> lookups) {
+      for (PageLookup lookup : lookups) {
+        if (!tryRead(lookup.page(), lookup.missing(), lookup)) {
+          lookup.giveUp();
+        }
+      }
+    }
+
+    private boolean tryRead(long page, long slots, ObjectVisitor visitor) {
       if (released || !warm || (page + objects.size()) % 4 == 0) {
         return false;
       }

@@ -100,17 +100,17 @@ final class Manifest {
     }
   }
 
-  boolean tryRead(long page, long slots, long since, ObjectVisitor visitor) {
-    long extent = Run.extentOf(Ids.of(page, 0));
+  /** The runs to read for an extent's versions after a number, or null if that needs the disk. */
+  @Nullable List<Run> cachedStack(long extent, long since) {
     Predicate<Place> wanted = place -> place.newest() > since;
     List<Run> stack = stack(extent);
     if (wantedArchive(extent, wanted) instanceof DeletionArchive archive) {
       if (!(archive.cachedRun(extent) instanceof Run archived)) {
-        return false;
+        return null;
       }
       stack = concat(stack, List.of(archived));
     }
-    return MappedReader.tryRead(downToLast(wanted, stack), page, slots, since, visitor);
+    return downToLast(wanted, stack);
   }
 
   /** Puts runs on top of their stacks, the last one first. */
@@ -182,7 +182,7 @@ final class Manifest {
     while (end > 0 && !wanted.test(stack.get(end - 1).place())) {
       end--;
     }
-    return stack.subList(0, end);
+    return end == stack.size() ? stack : stack.subList(0, end);
   }
 
   private static boolean replace(Map<Long, List<Run>> stacks, List<Run> old, List<Run> made) {

@@ -6,8 +6,8 @@ import dev.keelson.server.node.disk.CheckpointRecord.Kind;
 import dev.keelson.server.node.disk.CheckpointRecord.Place;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Where the blocks of a {@link Run} are, and which objects each holds. It never changes.
@@ -19,7 +19,7 @@ import java.util.List;
  * number (8) and page (2).
  */
 final class RunIndex {
-  /** What a block takes in memory, and took on disk in format 3. */
+  /** What a block took on disk in format 3. */
   static final int BLOCK_BYTES = 3 * Long.BYTES + Character.BYTES;
 
   private static final int OVERHEAD_BYTES = 208;
@@ -35,12 +35,16 @@ final class RunIndex {
     }
   }
 
-  /** One longer than the others, to end the last block. */
-  private final long[] offsets;
+  // A block's numbers lie side by side, so that a read finds them in one cache line. The first is
+  // its offset times the pages of an extent, plus its page.
+  private static final int MASK = 1;
+  private static final int NEWEST = 2;
+  private static final int ENTRY_LONGS = 3;
 
-  private final long[] masks;
-  private final long[] newest;
-  private final char[] pages;
+  private final int blocks;
+
+  /** One more offset follows the last block's numbers, to end it. */
+  private final long[] entries;
 
   /**
    * For each 64 pages, a mask of those that have blocks and then the first such block. Most runs of
@@ -50,10 +54,8 @@ final class RunIndex {
 
   private RunIndex(int blocks) {
     groups = new long[groupLongs(blocks)];
-    offsets = new long[blocks + 1];
-    masks = new long[blocks];
-    newest = new long[blocks];
-    pages = new char[blocks];
+    this.blocks = blocks;
+    entries = new long[blocks * ENTRY_LONGS + 1];
   }
 
   static RunIndex read(Table table, Place place) throws IOException {
@@ -65,8 +67,8 @@ final class RunIndex {
       index.decode(new Input(bytes, 0, bytes.length), place.offset());
     }
     for (int block = index.groups.length == 0 ? -1 : index.blocks() - 1; block >= 0; block--) {
-      int group = index.pages[block] / Long.SIZE * 2;
-      index.groups[group] |= 1L << index.pages[block];
+      int group = index.page(block) / Long.SIZE * 2;
+      index.groups[group] |= 1L << index.page(block);
       index.groups[group + 1] = block;
     }
     return index;
@@ -94,47 +96,52 @@ final class RunIndex {
   }
 
   static long heapBytes(int blocks) {
-    return OVERHEAD_BYTES + (long) blocks * BLOCK_BYTES + (long) groupLongs(blocks) * Long.BYTES;
+    return OVERHEAD_BYTES + ((long) blocks * ENTRY_LONGS + groupLongs(blocks)) * Long.BYTES;
   }
 
   int blocks() {
-    return pages.length;
+    return blocks;
   }
 
   long offset(int block) {
-    return offsets[block];
+    return entries[block * ENTRY_LONGS] / Run.EXTENT_PAGES;
   }
 
   /** It is 0 if all the block's objects were deleted by one commit, its newest. */
   int length(int block) {
-    return (int) (offsets[block + 1] - offsets[block]);
+    return (int) (offset(block + 1) - offset(block));
   }
 
   long mask(int block) {
-    return masks[block];
+    return entries[block * ENTRY_LONGS + MASK];
   }
 
   /** The highest commit number in the block, so that checking a cached page needs no read. */
   long newest(int block) {
-    return newest[block];
+    return entries[block * ENTRY_LONGS + NEWEST];
   }
 
   long newest() {
-    return Arrays.stream(newest).max().orElse(0);
+    return IntStream.range(0, blocks).mapToLong(this::newest).max().orElse(0);
   }
 
   /** Counted from the start of the extent. */
   int page(int block) {
-    return pages[block];
+    return (int) entries[block * ENTRY_LONGS] & (Run.EXTENT_PAGES - 1);
   }
 
   /** The first block of this page or of a later one, or else the number of blocks. */
   int firstBlockFrom(int page) {
-    int block = Arrays.binarySearch(pages, (char) page);
-    while (block > 0 && pages[block - 1] == page) {
-      block--;
+    int low = 0;
+    for (int high = blocks; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (page(middle) < page) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
     }
-    return block < 0 ? ~block : block;
+    return low;
   }
 
   /** The first block of this page. If it has none, any block of another page, or past the last. */
@@ -148,7 +155,7 @@ final class RunIndex {
     }
     int block =
         (int) groups[page / Long.SIZE * 2 + 1] + Long.bitCount(present & ((1L << page) - 1));
-    while (pages[block] < page) {
+    while (page(block) < page) {
       block++;
     }
     return block;
@@ -159,7 +166,7 @@ final class RunIndex {
   }
 
   private void decode(Input in, long firstOffset) {
-    offsets[0] = firstOffset;
+    long offset = firstOffset;
     long page = 0;
     long number = 0;
     for (int block = 0; block < blocks(); ) {
@@ -170,22 +177,24 @@ final class RunIndex {
       for (long end = block + in.readVarLong(); block < end; block++) {
         page += pageStep;
         number += newestStep;
-        offsets[block + 1] = offsets[block] + length;
-        masks[block] = mask;
-        newest[block] = number;
-        pages[block] = (char) page;
+        set(block, offset, mask, number, (int) page);
+        offset += length;
       }
     }
+    entries[blocks * ENTRY_LONGS] = offset * Run.EXTENT_PAGES;
   }
 
   private void decodeFormat3(ByteBuffer in, long endOffset) {
     for (int block = 0; block < blocks(); block++) {
-      offsets[block] = in.getLong();
-      masks[block] = in.getLong();
-      newest[block] = in.getLong();
-      pages[block] = in.getChar();
+      set(block, in.getLong(), in.getLong(), in.getLong(), in.getChar());
     }
-    offsets[blocks()] = endOffset;
+    entries[blocks * ENTRY_LONGS] = endOffset * Run.EXTENT_PAGES;
+  }
+
+  private void set(int block, long offset, long mask, long newest, int page) {
+    entries[block * ENTRY_LONGS] = offset * Run.EXTENT_PAGES + page;
+    entries[block * ENTRY_LONGS + MASK] = mask;
+    entries[block * ENTRY_LONGS + NEWEST] = newest;
   }
 
   /** Makes numbers near zero short, such as the mask of a full page. */

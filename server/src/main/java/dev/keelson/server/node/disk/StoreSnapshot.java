@@ -2,6 +2,7 @@ package dev.keelson.server.node.disk;
 
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.host.PageLookup;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.node.disk.CheckpointRecord.Place;
 import java.io.UncheckedIOException;
@@ -84,8 +85,8 @@ final class StoreSnapshot implements StoredObjects {
   }
 
   @Override
-  public boolean tryRead(long page, long slots, long since, ObjectVisitor visitor) {
-    return manifest.tryRead(page, slots, since, visitor);
+  public void tryRead(List<? extends PageLookup> lookups) {
+    MappedReader.tryRead(manifest, lookups);
   }
 
   @Override

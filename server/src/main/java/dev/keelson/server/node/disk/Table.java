@@ -2,7 +2,6 @@ package dev.keelson.server.node.disk;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.ClosedChannelException;
@@ -29,10 +28,6 @@ final class Table implements Closeable {
   /** The JDK keeps, for each thread, a native buffer as large as its largest read. */
   static final int READ_BYTES = 256 << 10;
 
-  interface MappingUser {
-    boolean use(MemorySegment mapped) throws IOException;
-  }
-
   private final long number;
   private final Path path;
   private final long bytes;
@@ -58,20 +53,6 @@ final class Table implements Closeable {
 
   long bytes() {
     return bytes;
-  }
-
-  /** Lends part of the mapping. Returns what its user does, or false if that would have to wait. */
-  boolean useMapped(long offset, long length, MappingUser user) {
-    if (!(retainIfOpen() instanceof OpenTable open)) {
-      return false;
-    }
-    try {
-      return user.use(open.mapped(bytes).asSlice(offset, length));
-    } catch (IOException | InternalError leftToTheRead) { // The latter is a fault in the mapping.
-      return false;
-    } finally {
-      open.release();
-    }
   }
 
   /** Fills the start of an array. */
@@ -118,7 +99,8 @@ final class Table implements Closeable {
     handle.clear();
   }
 
-  private @Nullable OpenTable retainIfOpen() {
+  /** Never waits. The caller must release it. */
+  @Nullable OpenTable retainIfOpen() {
     return handle.get() instanceof OpenTable open && open.tryRetain() ? open : null;
   }
 
@@ -146,7 +128,7 @@ final class Table implements Closeable {
       return kept;
     }
     checkExists();
-    OpenTable open = new OpenTable(FileChannel.open(path));
+    OpenTable open = new OpenTable(FileChannel.open(path), bytes);
     var _ = open.tryRetain();
     handle.put(open, 1);
     return open;

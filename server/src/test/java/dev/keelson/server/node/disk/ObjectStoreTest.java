@@ -10,10 +10,11 @@ import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.host.PageLookup;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.node.disk.CheckpointRecord.Place;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
+import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -236,7 +237,7 @@ class ObjectStoreTest {
               () -> {
                 do {
                   asking.countDown();
-                } while (table.useMapped(0, table.bytes(), MemorySegment::isLoaded));
+                } while (isResident(table));
               });
       asking.await();
       table.close();
@@ -355,7 +356,7 @@ class ObjectStoreTest {
     StoredObjects snapshot = store.snapshot();
     for (long id : model.keySet()) {
       scan(snapshot, id, id + 1);
-      assertThat(snapshot.tryRead(Ids.page(id), Ids.ALL_SLOTS, 0, into(new TreeMap<>()))).isTrue();
+      assertThat(tryRead(snapshot, Ids.page(id), Ids.ALL_SLOTS, 0, new TreeMap<>())).isTrue();
     }
     String prefix = folder.toRealPath().resolve("table-").toString();
     assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
@@ -422,14 +423,22 @@ class ObjectStoreTest {
       store.store(checkpoint("", List.of(), rows), CUT);
     }
     StoredObjects snapshot = store.snapshot();
-    for (int trial = 0; trial < 500; trial++) {
-      long page = random.nextLong(1, trial % 2 == 0 ? 4 : 320);
-      long slots = trial % 3 == 0 ? random.nextLong() : 1L << trial | 1L << random.nextInt();
-      Map<Long, Row> expected = scan(snapshot, Ids.of(page, 0), Ids.of(page + 1, 0));
-      expected.keySet().removeIf(id -> (slots & Ids.bit(id)) == 0);
-      Map<Long, Row> got = new TreeMap<>();
-      assertThat(snapshot.tryRead(page, slots, 0, into(got))).isTrue();
-      assertThat(got).isEqualTo(expected);
+    for (int trial = 0; trial < 100; trial++) {
+      List<Lookup> batch = new ArrayList<>();
+      for (int i = trial; i <= trial + trial % 20; i++) {
+        long page = random.nextLong(1, i % 2 == 0 ? 4 : 320);
+        long slots = i % 3 == 0 ? random.nextLong() : 1L << i | 1L << random.nextInt();
+        batch.add(new Lookup(page, slots, 0, new TreeMap<>(), new AtomicBoolean()));
+      }
+      batch.forEach(lookup -> scan(snapshot, Ids.of(lookup.page, 0), Ids.of(lookup.page + 1, 0)));
+      snapshot.tryRead(batch);
+      for (Lookup lookup : batch) {
+        Map<Long, Row> expected =
+            scan(snapshot, Ids.of(lookup.page, 0), Ids.of(lookup.page + 1, 0));
+        expected.keySet().removeIf(id -> (lookup.missing & Ids.bit(id)) == 0);
+        assertThat(lookup.gaveUp).isFalse();
+        assertThat(lookup.rows).isEqualTo(expected);
+      }
     }
   }
 
@@ -442,14 +451,14 @@ class ObjectStoreTest {
     store.store(checkpoint("", List.of(), rows), CUT);
     StoredObjects snapshot = store.snapshot();
     scan(snapshot, 64, 128);
-    assertThat(snapshot.tryRead(1, 1, 0, into(new TreeMap<>()))).isTrue();
+    assertThat(tryRead(snapshot, 1, 1, 0, new TreeMap<>())).isTrue();
 
     try (var files = Files.newDirectoryStream(folder, "table-*")) {
       flip(files.iterator().next(), 100);
     }
     Map<Long, Row> got = new TreeMap<>();
-    assertThat(snapshot.tryRead(1, 1, 0, into(got))).isFalse();
-    assertThat(snapshot.tryRead(1, Ids.ALL_SLOTS, 0, into(got))).isFalse();
+    assertThat(tryRead(snapshot, 1, 1, 0, got)).isFalse();
+    assertThat(tryRead(snapshot, 1, Ids.ALL_SLOTS, 0, got)).isFalse();
     assertThat(got).isEmpty();
   }
 
@@ -459,9 +468,9 @@ class ObjectStoreTest {
     store.store(checkpoint("", List.of(), rows), CUT);
     StoredObjects snapshot = store.snapshot();
     assertThat(scan(snapshot, 0, END)).isEqualTo(rows);
-    assertThat(snapshot.tryRead(1, Ids.ALL_SLOTS, 0, into(new TreeMap<>()))).isTrue();
-    assertThat(snapshot.tryRead(2, Ids.ALL_SLOTS, 0, into(new TreeMap<>()))).isFalse();
-    assertThat(snapshot.tryRead(2, Ids.ALL_SLOTS, 1, into(new TreeMap<>())))
+    assertThat(tryRead(snapshot, 1, Ids.ALL_SLOTS, 0, new TreeMap<>())).isTrue();
+    assertThat(tryRead(snapshot, 2, Ids.ALL_SLOTS, 0, new TreeMap<>())).isFalse();
+    assertThat(tryRead(snapshot, 2, Ids.ALL_SLOTS, 1, new TreeMap<>()))
         .as("checking it reads nothing")
         .isTrue();
   }
@@ -840,6 +849,40 @@ class ObjectStoreTest {
     snapshot.scan(from, to, into(rows));
     assertThat(List.copyOf(rows.keySet())).isSorted();
     return rows;
+  }
+
+  private static boolean isResident(Table table) {
+    if (!(table.retainIfOpen() instanceof OpenTable open)) {
+      return false;
+    }
+    try {
+      return open.mapped().isLoaded();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      open.release();
+    }
+  }
+
+  private record Lookup(
+      long page, long missing, long since, Map<Long, Row> rows, AtomicBoolean gaveUp)
+      implements PageLookup {
+    @Override
+    public boolean visit(long id, long number, byte[] bytes, int offset, int length) {
+      return into(rows).visit(id, number, bytes, offset, length);
+    }
+
+    @Override
+    public void giveUp() {
+      gaveUp.set(true);
+    }
+  }
+
+  private static boolean tryRead(
+      StoredObjects snapshot, long page, long slots, long since, Map<Long, Row> rows) {
+    Lookup lookup = new Lookup(page, slots, since, rows, new AtomicBoolean());
+    snapshot.tryRead(List.of(lookup));
+    return !lookup.gaveUp.get();
   }
 
   private static ObjectVisitor into(Map<Long, Row> rows) {
