@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.cachefile;
 
+import dev.keelson.client.internal.cachefile.RecordFile.Skimmed;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Version;
 import java.io.IOException;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The contents of a cache file: a log of {@link SavedPages}, and where each page's last record
  * lies. It may hold more pages than memory does, so a run with a small cache loses none.
+ *
+ * <p>Most of a file may be replaced records, so opening it only skims them. A record is checked when
+ * its page is read.
  */
 final class PageLog implements AutoCloseable {
   static final Codec<SavedPages> CODEC = Codec.of(SavedPages.class);
@@ -24,8 +28,15 @@ final class PageLog implements AutoCloseable {
   /** Where the cache stood when a record was written. */
   record Stamp(long identity, long epoch, long through) {}
 
-  /** Where a page's last record lies, and what is known of it. */
-  private record Located(long position, int bytes, long fingerprint, long verified) {}
+  /**
+   * Where a page's last record lies, and what a later index says of it: that the page is verified
+   * up to this number, if the record has this fingerprint.
+   */
+  private record Located(long position, int bytes, long fingerprint, long verified) {
+    Located(long position, int bytes) {
+      this(position, bytes, 0, 0);
+    }
+  }
 
   private final Path path;
   private RecordFile file;
@@ -44,7 +55,7 @@ final class PageLog implements AutoCloseable {
   PageLog(Path path, long cacheBytes) throws IOException {
     this.path = path;
     this.file = new RecordFile(path);
-    file.replay((record, position) -> note(CODEC.decode(record), position, record.length));
+    recover(file.skim(SavedPages.START_BYTES));
     capacityBytes = Math.max(capacityBytes, cacheBytes);
   }
 
@@ -60,9 +71,9 @@ final class PageLog implements AutoCloseable {
   /** A page as of the file's last record, or null if it is damaged or not there. */
   SavedPages.@Nullable Heads read(long id) throws IOException {
     if (pages.get(id) instanceof Located located
-        && file.read(located.position) instanceof byte[] record
-        && CODEC.decode(record) instanceof SavedPages.Heads one) {
-      return SavedPages.of(stamp, id, located.verified, one.known(), one.versions());
+        && readAt(located.position) instanceof SavedPages.Heads one) {
+      long indexed = located.fingerprint == fingerprintOf(one) ? located.verified : 0;
+      return SavedPages.of(stamp, id, Math.max(one.verified(), indexed), one.known(), one.versions());
     }
     return null;
   }
@@ -71,7 +82,8 @@ final class PageLog implements AutoCloseable {
     byte[] record = CODEC.encode(page);
     long position = file.size();
     file.append(record);
-    note(page, position, record.length);
+    stamp = stampOf(page);
+    pages.putFirst(page.page(), new Located(position, record.length));
   }
 
   /** Appends an index of the pages in memory and then of as many others as the capacity allows. */
@@ -128,7 +140,7 @@ final class PageLog implements AutoCloseable {
       for (Map.Entry<Long, Located> entry : pages.entrySet()) {
         if (read(entry.getKey()) instanceof SavedPages.Heads page) {
           byte[] record = CODEC.encode(page);
-          copied.put(page.page(), locate(page, to.size(), record.length));
+          copied.put(page.page(), new Located(to.size(), record.length));
           to.append(record);
         }
       }
@@ -137,12 +149,32 @@ final class PageLog implements AutoCloseable {
     return copied;
   }
 
-  private void note(SavedPages record, long position, int bytes) {
-    stamp = stampOf(record);
-    switch (record) {
-      case SavedPages.Heads one -> pages.putFirst(one.page(), locate(one, position, bytes));
-      case SavedPages.Index index -> capacityBytes = promote(index);
+  /** Each index lists every page before it, so only the last intact one is read. */
+  private void recover(List<Skimmed> records) throws IOException {
+    SavedPages last = null;
+    SavedPages.Index index = null;
+    int indexAt = records.size();
+    while (index == null && --indexAt >= 0) {
+      Skimmed record = records.get(indexAt);
+      if (last == null || SavedPages.pageOf(record.start()).isEmpty()) {
+        SavedPages intact = readAt(record.position());
+        last = last == null ? intact : last;
+        index = intact instanceof SavedPages.Index found ? found : null;
+      }
     }
+    stamp = last == null ? stamp : stampOf(last);
+    for (int i = 0; i < records.size(); i++) {
+      Skimmed record = records.get(i);
+      SavedPages.pageOf(record.start())
+          .ifPresent(page -> pages.putFirst(page, new Located(record.position(), record.length())));
+      if (index != null && i == indexAt) {
+        capacityBytes = promote(index);
+      }
+    }
+  }
+
+  private @Nullable SavedPages readAt(long position) throws IOException {
+    return file.read(position) instanceof byte[] record ? CODEC.decode(record) : null;
   }
 
   /** Puts the pages of an index first, with its verified numbers, and returns their size. */
@@ -150,10 +182,10 @@ final class PageLog implements AutoCloseable {
     long bytes = 0;
     for (int i = index.pages().length - 1; i >= 0; i--) {
       Located old = pages.get(index.pages()[i]);
-      if (old != null && old.fingerprint == index.fingerprints()[i]) {
-        long verified = Math.max(old.verified, index.verified()[i]);
+      if (old != null) {
         pages.putFirst(
-            index.pages()[i], new Located(old.position, old.bytes, old.fingerprint, verified));
+            index.pages()[i],
+            new Located(old.position, old.bytes, index.fingerprints()[i], index.verified()[i]));
         bytes += old.bytes;
       }
     }
@@ -170,10 +202,9 @@ final class PageLog implements AutoCloseable {
         of.values().stream().mapToLong(Located::verified).toArray());
   }
 
-  private static Located locate(SavedPages.Heads page, long position, int bytes) {
+  private static long fingerprintOf(SavedPages.Heads page) {
     long newest = page.versions().stream().mapToLong(Version::number).max().orElse(0);
-    return new Located(
-        position, bytes, SavedPages.fingerprint(page.known(), newest), page.verified());
+    return SavedPages.fingerprint(page.known(), newest);
   }
 
   private static Stamp stampOf(SavedPages record) {

@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.cachefile;
 
+import java.util.List;
+import java.util.ArrayList;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -9,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
-import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ final class RecordFile implements AutoCloseable {
 
   private static final int START = MAGIC.length + 1;
   private static final int HEAD_BYTES = 12;
+
+  /** A record whose first bytes have been read, and not checked. */
+  record Skimmed(long position, int length, int checksum, byte[] start) {}
 
   private final RandomAccessFile file;
   private long size;
@@ -82,30 +86,28 @@ final class RecordFile implements AutoCloseable {
     return size;
   }
 
-  /** Visits each intact record with its position, and cuts off what cannot be followed. */
-  void replay(ObjLongConsumer<byte[]> visitor) throws IOException {
-    size = START;
-    for (int length = lengthAt(size); length >= 0; length = lengthAt(size)) {
-      byte[] record = read(size);
-      if (record != null) {
-        visitor.accept(record, size);
-      }
-      size += HEAD_BYTES + length;
+  /** Finds the records without reading them whole, and cuts off what cannot be followed. */
+  List<Skimmed> skim(int startBytes) throws IOException {
+    List<Skimmed> found = new ArrayList<>();
+    long position = START;
+    for (Skimmed next; (next = skimAt(position, startBytes)) != null; ) {
+      found.add(next);
+      position += HEAD_BYTES + next.length;
     }
+    size = position;
     file.setLength(size);
+    return found;
   }
 
   /** The record at a position, or null if it is damaged. */
   byte @Nullable [] read(long position) throws IOException {
-    int length = lengthAt(position);
-    if (length < 0) {
+    Skimmed head = skimAt(position, 0);
+    if (head == null) {
       return null;
     }
-    byte[] checksum = new byte[Integer.BYTES];
-    byte[] record = new byte[length];
-    file.readFully(checksum);
+    byte[] record = new byte[head.length];
     file.readFully(record);
-    return ByteBuffer.wrap(checksum).getInt() == checksum(record) ? record : null;
+    return head.checksum == checksum(record) ? record : null;
   }
 
   void append(byte[] record) throws IOException {
@@ -127,17 +129,21 @@ final class RecordFile implements AutoCloseable {
     file.close();
   }
 
-  /** The length of the record that starts here, or -1. Leaves the file at its checksum. */
-  private int lengthAt(long position) throws IOException {
-    long room = file.length() - position - HEAD_BYTES;
+  /** The record that starts here, or null. Leaves the file after what it has read. */
+  private @Nullable Skimmed skimAt(long position, int startBytes) throws IOException {
+    long room = size - position - HEAD_BYTES;
     if (room < 0) {
-      return -1;
+      return null;
     }
-    ByteBuffer head = ByteBuffer.allocate(2 * Integer.BYTES);
+    ByteBuffer head = ByteBuffer.allocate(HEAD_BYTES + (int) Math.min(startBytes, room));
     file.seek(position);
     file.readFully(head.array());
     int length = head.getInt();
-    return length == ~head.getInt() && length >= 0 && length <= room ? length : -1;
+    if (length != ~head.getInt() || length < 0 || length > room) {
+      return null;
+    }
+    byte[] start = Arrays.copyOfRange(head.array(), HEAD_BYTES, head.capacity());
+    return new Skimmed(position, length, head.getInt(), start);
   }
 
   private static int checksum(byte[] record) {

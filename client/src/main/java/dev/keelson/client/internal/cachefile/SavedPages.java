@@ -1,5 +1,8 @@
 package dev.keelson.client.internal.cachefile;
 
+import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.Input;
+import java.util.OptionalLong;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Tag;
 import dev.keelson.protocol.Version;
@@ -7,6 +10,11 @@ import java.util.List;
 
 /** A record of the cache file, with the place at which the cache stood when it was written. */
 public sealed interface SavedPages {
+  int INDEX_TAG = 2;
+
+  /** Enough of a record for {@link #pageOf}: a tag and four numbers. */
+  int START_BYTES = 41;
+
   long identity();
 
   long epoch();
@@ -17,6 +25,22 @@ public sealed interface SavedPages {
   static long fingerprint(long known, long newest) {
     long mixed = ~known * 0x9E3779B97F4A7C15L;
     return newest + (mixed ^ mixed >>> 32) * 0x9E3779B97F4A7C15L;
+  }
+
+  /** The page of the record that starts so. Empty for an index. Damage may give any answer. */
+  static OptionalLong pageOf(byte[] start) {
+    try {
+      Input in = new Input(start, 0, start.length);
+      if (in.readByte() == INDEX_TAG) {
+        return OptionalLong.empty();
+      }
+      in.readVarLong(); // The identity, the epoch and the number come first.
+      in.readVarLong();
+      in.readVarLong();
+      return OptionalLong.of(in.readVarLong());
+    } catch (MalformedException damaged) {
+      return OptionalLong.empty();
+    }
   }
 
   static Heads of(PageLog.Stamp at, long page, long verified, long known, List<Version> versions) {
@@ -64,7 +88,7 @@ public sealed interface SavedPages {
    * The pages that were cached, the most recently used first. One whose {@link #fingerprint} is
    * still the one given here is verified up to the number given here, without being written again.
    */
-  @Tag(2)
+  @Tag(INDEX_TAG)
   record Index(
       long identity, long epoch, long through, long[] pages, long[] fingerprints, long[] verified)
       implements SavedPages {}
