@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import dev.keelson.server.node.Preloading;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.node.StartupException;
@@ -57,6 +58,9 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    if (arguments.length > 0 && arguments[0].equals("node")) {
+      Preloading.start();
+    }
     System.exit(commandLine().execute(arguments));
   }
 

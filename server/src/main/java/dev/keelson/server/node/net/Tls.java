@@ -1,5 +1,7 @@
 package dev.keelson.server.node.net;
 
+import javax.net.ssl.SSLSocketFactory;
+import java.util.List;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Renewable;
@@ -45,6 +47,11 @@ public final class Tls {
    */
   public static Tls load(Path folder, int node) throws IOException {
     return new Tls(new Renewable<>(folder, _ -> contextsOf(folder, node)));
+  }
+
+  /** Loads the libraries that {@link #load} and the first handshake need. */
+  public static List<Object> preload() {
+    return List.of(SSLSocketFactory.getDefault(), SslContext.defaultServerProvider());
   }
 
   private static Contexts contextsOf(Path folder, int node) throws IOException {

@@ -1,0 +1,33 @@
+package dev.keelson.server.node;
+
+import dev.keelson.protocol.Wire;
+import dev.keelson.server.core.NodeImage;
+import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.node.net.Tls;
+import dev.keelson.server.node.net.Transport;
+import dev.keelson.server.wire.Batch;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.WalRecord;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Most of a node's start goes on loading libraries and deriving codecs. This does that on the other
+ * cores, ahead of the thread that needs them. If it fails, so does that thread, which reports it.
+ */
+public final class Preloading {
+  private Preloading() {}
+
+  /** Returns at once. The earlier in the process's life, the more it saves. */
+  public static void start() {
+    inBackground(Tls::preload);
+    inBackground(Transport::handlers);
+    inBackground(() -> List.of(WalRecord.CODEC, NodeImage.CODEC, Feed.CODEC, Batch.CODEC));
+    inBackground(() -> List.of(Wire.CALL, PeerMessage.CODEC));
+  }
+
+  @SuppressWarnings("ReturnValueIgnored") // Only the loading is wanted.
+  private static void inBackground(Supplier<?> classes) {
+    Thread.ofPlatform().name("keelson-preload").daemon().start(classes::get);
+  }
+}
