@@ -1,8 +1,8 @@
 package dev.keelson.cli;
 
-import dev.keelson.server.node.Preloading;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.server.host.DamagedBlockException;
+import dev.keelson.server.node.Preloading;
 import dev.keelson.server.node.StartupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -22,8 +22,19 @@ final class Judge {
   private static final long FSYNC_MARGIN_MICROS = 30_000;
   private static final long FEED_MARGIN_MICROS = 20_000;
 
-  /** Long enough to hear that the peers have slowed down too. */
+  /** Two more pulses, to hear whether the peers have slowed down too. */
+  private static final long PROMPT_EVIDENCE_MICROS = 150_000;
+
+  /** The same for figures that are sampled less often. */
   private static final long EVIDENCE_MICROS = 300_000;
+
+  /**
+   * Peers whose timers run later than this are struggling too. Each node then stands out now and
+   * then, and moving its work adds to the trouble, so each further millisecond takes more evidence.
+   */
+  private static final long CALM_STALL_MICROS = 5_000;
+
+  private static final int EVIDENCE_PER_STALL = 300;
 
   /** A majority gets by without one disk, and disks often stall for a moment. */
   private static final long DISK_EVIDENCE_MICROS = 1_000_000;
@@ -33,7 +44,7 @@ final class Judge {
 
   private static final long BUSY_EVIDENCE_MICROS = 5_000_000;
 
-  /** A busy node that is this young is compiling and taking in workstations, which slows all. */
+  /** A busy node that is this young is compiling and catching up, and reads its sockets late. */
   private static final long WARM_UP_MICROS = 30_000_000;
 
   private static final long ACUTE_MICROS = 1_000_000;
@@ -56,6 +67,10 @@ final class Judge {
   private boolean hasSymptom;
   private long onsetMicros;
   private long symptomMicros;
+
+  /** The time left until then is the evidence that the peers' stalls call for. */
+  private long unrestUntilMicros;
+
   private @Nullable Reason clearedOf;
   private long clearedMicros;
   private int relapses;
@@ -65,6 +80,7 @@ final class Judge {
 
   Judge(int node, long startMicros) {
     this.startMicros = startMicros;
+    this.unrestUntilMicros = startMicros;
     this.node = node;
   }
 
@@ -86,7 +102,12 @@ final class Judge {
   }
 
   void review(Vitals own, List<Vitals> peers, boolean leading, long now) {
-    Outlier symptom = peers.isEmpty() ? null : symptom(own, peers);
+    Outlier symptom = null;
+    if (!peers.isEmpty()) {
+      symptom = symptom(own, peers);
+      long unrest = EVIDENCE_PER_STALL * (typical(peers, Vitals::stallMicros) - CALM_STALL_MICROS);
+      unrestUntilMicros = Math.max(unrestUntilMicros, now + Math.min(unrest, BUSY_EVIDENCE_MICROS));
+    }
     if (symptom == null) {
       hasSymptom = false;
       if (diagnosis != null && now > symptomMicros + (CLEARING_MICROS << relapses)) {
@@ -101,7 +122,7 @@ final class Judge {
     symptomMicros = now;
     if (diagnosis != null) {
       diagnosis = symptom;
-    } else if (now - onsetMicros >= evidenceMicros(symptom.reason(), own, leading)) {
+    } else if (now - onsetMicros >= evidenceMicros(symptom.reason(), own, leading, now)) {
       boolean relapsed = symptom.reason() == clearedOf && now < clearedMicros + RELAPSE_MICROS;
       relapses = relapsed ? Math.min(relapses + 1, MAX_RELAPSES) : 0;
       diagnosis = symptom;
@@ -153,11 +174,17 @@ final class Judge {
     return peers.stream().mapToLong(figure).sorted().toArray()[peers.size() / 2];
   }
 
-  private long evidenceMicros(Reason reason, Vitals own, boolean leading) {
-    long micros = reason == Reason.DISK ? DISK_EVIDENCE_MICROS : EVIDENCE_MICROS;
+  private long evidenceMicros(Reason reason, Vitals own, boolean leading, long now) {
+    long micros =
+        switch (reason) {
+          case CPU, NETWORK -> PROMPT_EVIDENCE_MICROS;
+          case DISK -> DISK_EVIDENCE_MICROS;
+          default -> EVIDENCE_MICROS;
+        };
+    micros = Math.max(micros, unrestUntilMicros - now);
     boolean young = onsetMicros < startMicros + WARM_UP_MICROS;
     if (own.cpuPercent() >= BUSY_PERCENT
-        && (reason == Reason.CPU || (young && reason != Reason.DISK))) {
+        && (reason == Reason.CPU || (young && (reason == Reason.FEED || reason == Reason.LOSS)))) {
       micros = BUSY_EVIDENCE_MICROS;
     }
     boolean followsRole =

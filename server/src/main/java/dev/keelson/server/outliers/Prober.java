@@ -8,6 +8,7 @@ import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.PeerMessage.Pulse;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.Vitals;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,13 +22,13 @@ final class Prober {
   static final long PULSE_MICROS = 100_000;
 
   private static final long FRESH_MICROS = 1_500_000;
-  private static final int PULSES_REMEMBERED = 7;
+  private static final int STALL_SAMPLES = 5;
 
   /** Every third pulse, so that a sample has enough packets to show a loss. */
   private static final long HOST_SAMPLE_MICROS = 250_000;
 
   private static final int HOST_SAMPLES = 5;
-  private static final int ROUND_TRIPS_PER_PEER = 5;
+  private static final int ROUND_TRIPS_PER_PEER = 3;
   private static final long NO_ECHO = -1;
 
   private static final class Peer {
@@ -46,7 +47,7 @@ final class Prober {
   private final Map<Integer, Peer> peers = new TreeMap<>();
   private final Period pulsing = new Period(PULSE_MICROS);
   private final Period timingLog = new Period(PULSE_MICROS);
-  private final Samples stalls = new Samples(PULSES_REMEMBERED);
+  private final Samples stalls = new Samples(STALL_SAMPLES);
   private final Period askingHost = new Period(HOST_SAMPLE_MICROS);
   private final Samples resent = new Samples(HOST_SAMPLES);
   private final Samples cpu = new Samples(HOST_SAMPLES);
@@ -84,9 +85,9 @@ final class Prober {
     choosePeers(feed.ledger().topology());
     Vitals vitals =
         new Vitals(
-            roundTrips.lowerQuartile(),
+            roundTrips.ranked(0),
             resent.median(),
-            stalls.median(),
+            stalls.ranked(1),
             cpu.median(),
             fsync.typicalMicros(now),
             feedLag.typicalMicros(now));
@@ -128,7 +129,7 @@ final class Prober {
     if (pulse.echoMicros() != NO_ECHO && roundTrip >= 0) {
       context.time(Latency.PEER_ROUND_TRIP, roundTrip);
       peer.quickestMicros = Math.min(peer.quickestMicros, roundTrip);
-      roundTrips.add(roundTrip - (peer.distant ? peer.quickestMicros : 0));
+      roundTrips.add(Math.max(1, roundTrip - (peer.distant ? peer.quickestMicros : 0)));
     }
     // The leader's pulse travels with its entries, so it cannot show that they are late.
     if (from != raft.leader() && !feedLag.isRunning() && !raft.isRejoining()) {
@@ -137,17 +138,16 @@ final class Prober {
     }
   }
 
-  /** The vitals of the peers that have been heard lately. */
+  /** The vitals of the peers that have been heard lately, or none if that is under half of them. */
   List<Vitals> ofPeers() {
     long since = context.now() - FRESH_MICROS;
-    return peers.values().stream()
-        .<Vitals>mapMulti(
-            (peer, fresh) -> {
-              if (peer.vitals != null && peer.heardMicros > since) {
-                fresh.accept(peer.vitals);
-              }
-            })
-        .toList();
+    List<Vitals> fresh = new ArrayList<>();
+    for (Peer peer : peers.values()) {
+      if (peer.vitals != null && peer.vitals.isComplete() && peer.heardMicros > since) {
+        fresh.add(peer.vitals);
+      }
+    }
+    return 2 * fresh.size() < peers.size() ? List.of() : fresh;
   }
 
   /** How long the log has been waiting for one fsync, or 0. */

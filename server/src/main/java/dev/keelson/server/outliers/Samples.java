@@ -20,11 +20,8 @@ final class Samples {
     return ranked(values.length / 2);
   }
 
-  long lowerQuartile() {
-    return ranked(values.length / 4);
-  }
-
-  private long ranked(int rank) {
+  /** The value that has so many below it. */
+  long ranked(int rank) {
     long[] sorted = values.clone();
     Arrays.sort(sorted);
     return sorted[rank];

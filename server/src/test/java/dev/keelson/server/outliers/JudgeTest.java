@@ -44,6 +44,29 @@ class JudgeTest {
   }
 
   @Test
+  void aStarvedNodeAmongCalmPeersIsConvictedAtItsThirdPulse() {
+    review(200, STARVED, SOUND, SOUND);
+    assertThat(judge.diagnosis()).isNull();
+    review(100, STARVED, SOUND, SOUND);
+    assertThat(judge.diagnosis()).isNotNull();
+  }
+
+  @Test
+  void amongPeersThatStruggleTooItTakesSeconds() {
+    Vitals struggling = stalling(16_000, 20);
+    review(3_000, STARVED, struggling, struggling);
+    assertThat(judge.diagnosis()).isNull();
+    review(1_000, STARVED, struggling, struggling);
+    assertThat(judge.diagnosis()).isNotNull();
+  }
+
+  @Test
+  void aSlowNetworkIsNotExcusedByBeingYoungAndBusy() {
+    review(400, new Vitals(31_000, 0, 500, 90, 1_000, 0), SOUND, SOUND);
+    assertThat(judge.diagnosis()).isEqualTo(new Outlier(1, Outlier.Reason.NETWORK, 31_000, 1_000));
+  }
+
+  @Test
   void eachRelapseIsRememberedForLonger() {
     for (long millis : new long[] {3_000, 6_000, 12_000}) {
       review(1_000, STARVED, SOUND, SOUND);

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * The contents of a cache file: a log of {@link SavedPages}, and where each page's last record
  * lies. It may hold more pages than memory does, so a run with a small cache loses none.
  *
- * <p>Most of a file may be replaced records, so opening it only skims them. A record is checked when
- * its page is read.
+ * <p>Most of a file may be replaced records, so opening it only skims them. A record is checked
+ * when its page is read.
  */
 final class PageLog implements AutoCloseable {
   static final Codec<SavedPages> CODEC = Codec.of(SavedPages.class);
@@ -73,7 +73,8 @@ final class PageLog implements AutoCloseable {
     if (pages.get(id) instanceof Located located
         && readAt(located.position) instanceof SavedPages.Heads one) {
       long indexed = located.fingerprint == fingerprintOf(one) ? located.verified : 0;
-      return SavedPages.of(stamp, id, Math.max(one.verified(), indexed), one.known(), one.versions());
+      return SavedPages.of(
+          stamp, id, Math.max(one.verified(), indexed), one.known(), one.versions());
     }
     return null;
   }

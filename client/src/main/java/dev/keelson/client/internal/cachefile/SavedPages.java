@@ -1,12 +1,12 @@
 package dev.keelson.client.internal.cachefile;
 
-import dev.keelson.protocol.MalformedException;
-import dev.keelson.protocol.Input;
-import java.util.OptionalLong;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Input;
+import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Tag;
 import dev.keelson.protocol.Version;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** A record of the cache file, with the place at which the cache stood when it was written. */
 public sealed interface SavedPages {

@@ -1,7 +1,5 @@
 package dev.keelson.server.node.net;
 
-import javax.net.ssl.SSLSocketFactory;
-import java.util.List;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Renewable;
@@ -20,12 +18,14 @@ import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Mutual TLS 1.3 with a node's credentials, and what a certificate entitles its holder to. */
