@@ -11,35 +11,46 @@ edit, but the library sees the same thing twice. No rule on values can be right 
 
 ## Options
 
-Only the first and the last were built.
-
 | option | outcome |
 |---|---|
 | Guess by first field and position (`2506db9`) | Fails `OlderToolPropertyTest` at its first seed, and most of `OlderToolTest` |
-| Trust the first field, refuse the rest | Keeps more programs working, and still gives 316L the heat number above. It rests on a convention that nothing checks |
-| Refuse every write to an object with unknown fields | Safe, but one added field would stop every older tool, even for a rename |
-| Store a hidden id in each nested record | The id is lost at the first `new Fitting(...)`, which is how records are edited |
-| **Three-way merge, `@Key`, and refusal otherwise** | Chosen |
+| Trust the first field, refuse the rest (not built) | Keeps more programs working, and still gives 316L the heat number above. It rests on a convention that nothing checks |
+| Refuse every write to an object with unknown fields (not built) | Safe, but one added field would stop every older tool, even for a rename |
+| Store a hidden id in each nested record (not built) | The id is lost at the first `new Fitting(...)`, which is how records are edited |
+| Pair equal elements, and refuse the patterns known to mislead (`e6df964d`) | Each review found another pattern. A move in two transactions lost its fields silently |
+| **Follow the instance or its `@Key`, and refuse otherwise** | Chosen |
 
 The merge compares the stored node, the tool's view of it, and what the tool writes. It compares nodes and not records, because `equals` ignores
 the order of a map and can be overridden. If the view is the stored object, as it is for a current tool, nothing is merged.
-
-In the property test, up to three edits hit a list, a nested list, a set, a map and an optional field, for 10,000 seeds with a key and 10,000 without.
-Each write must be right or refused, and must not be refused if it only reorders and inserts, only reorders and removes, or edits under a key.
 
 ## What equality does not prove
 
 The first guess was that an unchanged element is always certain. It is not:
 
-- Evenly spaced points that move one step equal their neighbours. So if some elements changed, an equal one that changed its position is refused.
-- Symmetric points that are mirrored equal the same points reversed. So records of numbers alone count as reordered only if the tool passes on the
-  instances that it read. Records with text are exempt, or a tool that rebuilds its list from its own model could never sort it.
-- A removal is certain only if nothing of that type appears elsewhere in the object, nor in another object of the transaction unless its key differs.
+- Evenly spaced points that move one step equal their neighbours, and symmetric ones that are mirrored equal themselves reversed.
+- Dropping the first point and moving the rest to the origin gives the value of dropping the last. So even an equal position proves nothing.
+- Text is no safer than numbers: removing `F1` and renumbering `F2` gives the value of removing `F2`.
 
-Evenly spaced points that are shifted and lose the last equal a removal of the first, and those shifted back with a new last one equal an insertion. So these too need the instances that were read. An insertion makes new records anyway, so it is refused only if one of them equals a record that was read and left out; records with array fields are never equal, and escape that.
+So in a list that changes, only the instance or a key counts. The same goes for elements without unknown fields that stand among such records,
+since one of them may be a neighbour that was edited.
 
-Some doubt remains. Any other edit that yields exactly the value of a plain removal, insertion or no change is taken for that, and
-the property test skips those. A record that is moved across two transactions is a removal and a new record.
+## Knowing the instance
+
+Comparing the written instances with the value in the cache would need no table. But that value may have been evicted and decoded again, or come from
+an earlier transaction, so a write would be refused or not by chance. `Origins` is a weak identity table instead, filled only by objects that have
+unknown fields. It costs such an object its bytes and about 128 more for each record, which the cache counts.
+
+With the origin at hand a record can take its unknown fields anywhere, as a Protocol Buffers message does. The result is what the same code would
+store if it had the full record. That ended the refusal of plain moves, and the silent loss in a cut and a later paste.
+
+What remains is by definition. A field whose new value equals its old one has not changed, however it was computed. A record that is built anew in
+another place, in another transaction, is a new record: nothing links it to the one that was removed.
+
+## The property test
+
+Up to three edits hit a list, a nested list, a set, a map and an optional field, for 20,000 seeds with a key and 20,000 without. The tool rebuilds none,
+some or all of the records that it leaves alone. Each write must be right or refused, and none is skipped. It must not be refused if it only moves
+instances or edits under a key, beside either insertions or removals. It also passed once with 300,000 seeds each.
 
 ## Overwrite
 

@@ -79,8 +79,7 @@ final class Binder {
       return new OptionalBinding(bind(arguments[0]));
     }
     if (raw.equals(Map.class)) {
-      Binding key = bind(arguments[0]);
-      if (!(key instanceof Scalar)) {
+      if (!(bind(arguments[0]) instanceof Scalar key)) {
         throw new IllegalArgumentException(
             "a map's keys must be text, numbers, times, enums or references");
       }

@@ -14,26 +14,36 @@ import org.jspecify.annotations.Nullable;
 /** Binds a list or a set to an array. */
 record CollectionBinding(Binding element, boolean isSet) implements Binding {
   @Override
-  public Object read(JsonNode node) {
+  public Object read(JsonNode node, Listener listener) {
     if (!node.isArray()) {
       throw WrongTypeException.expected("a list", node);
     }
+    List<@Nullable Object> values = items(node, listener);
+    if (!isSet) {
+      return Collections.unmodifiableList(values);
+    }
+    Set<@Nullable Object> set = new LinkedHashSet<>(values);
+    if (set.size() < values.size()) {
+      // An element that stands for several stored ones must not be traced to one of them.
+      set = new LinkedHashSet<>(items(node, Listener.NONE));
+    }
+    return Collections.unmodifiableSet(set);
+  }
+
+  private List<@Nullable Object> items(JsonNode node, Listener listener) {
     List<@Nullable Object> values = new ArrayList<>(node.size());
     for (JsonNode item : node) {
-      values.add(element.readNullable(item));
+      values.add(element.readNullable(item, listener));
     }
-    if (isSet) {
-      return Collections.unmodifiableSet(new LinkedHashSet<>(values));
-    }
-    return Collections.unmodifiableList(values);
+    return values;
   }
 
   @Override
-  public JsonNode write(Object value, int depth) {
+  public JsonNode write(Object value, int depth, Tracer tracer) {
     Collection<?> values = (Collection<?>) value;
     ArrayNode array = JsonNodeFactory.instance.arrayNode(values.size());
     for (Object item : values) {
-      array.add(element.writeNullable(item, depth));
+      array.add(element.writeNullable(item, depth, tracer));
     }
     return array;
   }

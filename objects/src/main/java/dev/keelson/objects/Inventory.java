@@ -5,16 +5,28 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** What some nodes hold, and which of it this program cannot see or cannot represent exactly. */
 final class Inventory {
   /** A scalar in a field, as this program sees it. */
   record Value(String path, JsonNode view) {}
 
+  private final Predicate<JsonNode> skips;
+  private final List<PassedOn> passedOn = new ArrayList<>();
   private final List<PartlyKnown> partlyKnown = new ArrayList<>();
   private final Set<String> recordNames = new HashSet<>();
   private final Set<Value> exact = new HashSet<>();
   private final Set<Value> rounded = new HashSet<>();
+
+  Inventory() {
+    this(record -> false);
+  }
+
+  /** One that leaves out some records, and all inside them. */
+  Inventory(Predicate<JsonNode> skips) {
+    this.skips = skips;
+  }
 
   static Inventory of(Binding binding, JsonNode node, String path) {
     Inventory inventory = new Inventory();
@@ -23,7 +35,7 @@ final class Inventory {
   }
 
   /**
-   * Adds a node and all inside it.
+   * Adds a node and all inside it. A record that is passed on is only listed as that.
    *
    * @throws WrongTypeException if it has a structure that the binding does not describe
    */
@@ -49,6 +61,8 @@ final class Inventory {
           add(map.value(), entry.value(), path);
         }
       }
+      case RecordBinding record when node instanceof PassedOn instance -> passedOn.add(instance);
+      case RecordBinding record when skips.test(node) -> {}
       case RecordBinding record -> {
         record.checkIsVersion(node);
         addName(record);
@@ -73,6 +87,19 @@ final class Inventory {
 
   void addName(RecordBinding record) {
     recordNames.add(record.name());
+  }
+
+  void addNames(Inventory other) {
+    recordNames.addAll(other.recordNames);
+  }
+
+  void addNumbers(Inventory other) {
+    exact.addAll(other.exact);
+    rounded.addAll(other.rounded);
+  }
+
+  List<PassedOn> passedOn() {
+    return passedOn;
   }
 
   List<PartlyKnown> partlyKnown() {

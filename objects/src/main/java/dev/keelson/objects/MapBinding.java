@@ -17,22 +17,22 @@ import org.jspecify.annotations.Nullable;
  * Binds a map to an object if its keys are text, and otherwise to an array of {@code [key, value]}
  * pairs, in which a key can be a reference.
  */
-record MapBinding(Binding key, Binding value, boolean textKeys) implements Binding {
+record MapBinding(Scalar key, Binding value, boolean textKeys) implements Binding {
   record Entry(JsonNode key, JsonNode value) {}
 
   @Override
-  public Object read(JsonNode node) {
+  public Object read(JsonNode node, Listener listener) {
     Map<Object, @Nullable Object> map = new LinkedHashMap<>();
-    entries(node).forEach((k, entry) -> map.put(k, value.readNullable(entry.value())));
+    entries(node).forEach((k, entry) -> map.put(k, value.readNullable(entry.value(), listener)));
     return Collections.unmodifiableMap(map);
   }
 
   @Override
-  public JsonNode write(Object map, int depth) {
+  public JsonNode write(Object map, int depth, Tracer tracer) {
     List<Entry> entries = new ArrayList<>();
     for (Map.Entry<?, ?> entry : ((Map<?, ?>) map).entrySet()) {
       Object k = Objects.requireNonNull(entry.getKey(), "A stored map cannot have a null key");
-      entries.add(new Entry(key.write(k, depth), value.writeNullable(entry.getValue(), depth)));
+      entries.add(new Entry(key.write(k), value.writeNullable(entry.getValue(), depth, tracer)));
     }
     return node(entries);
   }

@@ -4,58 +4,117 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * Applies a program's edit to an object of which the program may see only a part.
  *
  * <p>It is a three-way merge of the stored node, the program's {@linkplain Binding#view view} of
- * it, and the node that the program writes. Where the last two agree, the stored node stays. A
- * nested record that changed keeps its unknown fields only if its {@link Key} shows that it is the
- * same thing. Otherwise it counts as one record removed and one added.
+ * it, and the node that the program writes. A written record gets unknown fields in three ways:
  *
- * <p>A removed record takes its unknown fields with it. But if the same write adds a record of that
- * type, anywhere in the object, then it may have been edited or moved, and the write is refused.
+ * <ul>
+ *   <li>It is in a field or map entry whose value has not changed, so the stored node stays.
+ *   <li>It is an instance that the program read and {@linkplain PassedOn passes on}, from anywhere.
+ *   <li>It is in the place of a stored record with the same {@link Key}.
+ * </ul>
+ *
+ * <p>Any other record is new, and one that is left out takes its unknown fields with it. If one
+ * write does both for a type, the new record may be the old one edited, and the write is refused.
  */
 final class Merge {
-  private final Inventory removed = new Inventory();
+  private record Place(Binding binding, JsonNode stored, String path) {}
+
+  private final List<Place> vacated = new ArrayList<>();
+
+  /** Stored elements that were paired with a changed one by a guess. */
+  private final Inventory guessedAt = new Inventory();
+
   private final Inventory added = new Inventory();
 
-  private final Predicate<RecordBinding> reusesEvery;
-  private final Predicate<RecordBinding> rebuildsAny;
-
-  private Merge(Edit edit) {
-    reusesEvery = memoize(edit::reusesEvery);
-    rebuildsAny = memoize(edit::rebuildsAny);
-  }
-
-  private static Predicate<RecordBinding> memoize(Predicate<RecordBinding> question) {
-    Map<RecordBinding, Boolean> answers = new HashMap<>();
-    return kind -> answers.computeIfAbsent(kind, question::test);
-  }
+  private Merge() {}
 
   /** The fields to store for an object. See {@link ObjectCodec#encodeOver}. */
-  static ObjectNode object(Edit edit, ObjectNode stored, Consumer<PartlyKnown> onRemoved) {
-    RecordBinding record = edit.type();
-    ObjectNode written = record.write(edit.after(), 0);
-    JsonNode view = record.view(stored);
-    if (Views.identical(view, stored)) {
-      return written;
+  static ObjectNode object(
+      RecordBinding record, JsonNode stored, ObjectNode written, Consumer<PartlyKnown> onRemoved) {
+    if (Views.identical(record.view(stored), stored)) {
+      return (ObjectNode) restoreParts(written);
     }
     record.checkIsVersion(stored);
-    Merge merge = new Merge(edit);
-    ObjectNode merged = merge.fields(record, stored, view, written, "");
-    merge.checkRemovalsAreCertain();
-    merge.removed.partlyKnown().forEach(onRemoved);
+    Merge merge = new Merge();
+    ObjectNode merged = merge.fields(record, stored, record.tracedView(stored), written, "");
+    merge.certainRemovals().forEach(onRemoved);
     return merged;
   }
 
-  private void checkRemovalsAreCertain() {
+  /** A written node, with what the program cannot see put back in each record that it passes on. */
+  static JsonNode restore(JsonNode written) {
+    if (!(written instanceof PassedOn record)) {
+      return restoreParts(written);
+    }
+    // Not simply the origin: a constructor may have handed out a collection that can be changed.
+    ObjectNode whole = object(record.binding(), record.origin(), record, removed -> {});
+    JsonNode type = record.path(SealedBinding.TYPE_FIELD);
+    return type.isMissingNode()
+        ? whole.without(SealedBinding.TYPE_FIELD)
+        : whole.set(SealedBinding.TYPE_FIELD, type);
+  }
+
+  private static JsonNode restoreParts(JsonNode written) {
+    if (!(written instanceof PassedOn) && !passesAnyOn(written)) {
+      return written;
+    }
+    if (written.isArray()) {
+      ArrayNode array = JsonNodeFactory.instance.arrayNode(written.size());
+      for (JsonNode item : written) {
+        array.add(restore(item));
+      }
+      return array;
+    }
+    ObjectNode object = JsonNodeFactory.instance.objectNode();
+    for (Map.Entry<String, JsonNode> field : written.properties()) {
+      object.set(field.getKey(), restore(field.getValue()));
+    }
+    return object;
+  }
+
+  private static boolean passesAnyOn(JsonNode written) {
+    for (JsonNode part : written) {
+      if (part instanceof PassedOn || passesAnyOn(part)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The records with unknown fields that have left the object. Throws if one may not have. */
+  private List<PartlyKnown> certainRemovals() {
+    Map<Object, Deque<PassedOn>> arrivals = new HashMap<>();
+    for (PassedOn record : added.passedOn()) {
+      arrivals.computeIfAbsent(Views.exactly(record.origin()), k -> new ArrayDeque<>()).add(record);
+    }
+    Inventory removed =
+        new Inventory(
+            node ->
+                arrivals.get(Views.exactly(node)) instanceof Deque<?> moved
+                    && moved.poll() != null);
+    for (Place place : vacated) {
+      try {
+        removed.add(place.binding, place.stored, place.path);
+      } catch (WrongTypeException e) {
+        throw e.at("field " + place.path);
+      }
+    }
+    removed.addNumbers(guessedAt);
+    // The rest are copies, or come from elsewhere, or were read before a change that they lack.
+    arrivals.values().stream()
+        .flatMap(Deque::stream)
+        .forEach(record -> added.addNames(Inventory.of(record.binding(), record.origin(), "")));
     for (PartlyKnown record : removed.partlyKnown()) {
       if (added.has(record.binding())) {
         throw record.uncertainMatch();
@@ -66,6 +125,7 @@ final class Merge {
         throw Inventory.uncertainValue(value);
       }
     }
+    return removed.partlyKnown();
   }
 
   private ObjectNode fields(
@@ -76,7 +136,7 @@ final class Merge {
       JsonNode after = written.path(field.name());
       // The constructor may have changed what was read. A default that it supplied gets stored.
       boolean unchanged =
-          Views.identical(view.path(field.name()), after)
+          Views.unchanged(view.path(field.name()), after)
               && (!before.isMissingNode() || Views.identical(field.binding().view(before), after));
       if (!unchanged) {
         String fieldPath = PartlyKnown.pathOf(path, field.name());
@@ -110,18 +170,24 @@ final class Merge {
   }
 
   private JsonNode replace(Binding binding, JsonNode stored, JsonNode written, String path) {
-    try {
-      removed.add(binding, stored, path);
-    } catch (WrongTypeException e) {
-      throw e.at("field " + path);
-    }
+    vacated.add(new Place(binding, stored, path));
     added.add(binding, written, path);
-    return written;
+    return restore(written);
   }
 
   private JsonNode nested(RecordBinding record, JsonNode stored, JsonNode written, String path) {
     record.checkIsVersion(stored);
-    JsonNode view = record.view(stored);
+    JsonNode view = record.tracedView(stored);
+    if (written instanceof PassedOn instance) {
+      if (Views.identical(instance.origin(), stored)) {
+        return fields(record, stored, view, written, path);
+      }
+      // It is another record, unless it has the same key and unknown fields and is only outdated.
+      if (!record.hasKey()
+          || !record.unknownPart(instance.origin()).equals(record.unknownPart(stored))) {
+        return replace(record, stored, written, path);
+      }
+    }
     boolean sameIdentity = Views.identity(record, view).equals(Views.identity(record, written));
     boolean certain =
         sameIdentity
@@ -132,7 +198,7 @@ final class Merge {
           sameIdentity
               ? !record.unknownFields(stored).isEmpty()
               : !Inventory.of(record, stored, path).partlyKnown().isEmpty();
-      if (carriesUnknown) {
+      if (carriesUnknown || written instanceof PassedOn) {
         return replace(record, stored, written, path);
       }
       added.addName(record);
@@ -147,8 +213,8 @@ final class Merge {
       MapBinding.Entry after = entry.getValue();
       MapBinding.Entry old = before.remove(entry.getKey());
       if (old == null) {
-        added.add(map.value(), after.value(), path);
-        merged.add(after);
+        JsonNode value = replace(map.value(), Binding.NOTHING, after.value(), path);
+        merged.add(new MapBinding.Entry(after.key(), value));
       } else {
         JsonNode value = node(map.value(), old.value(), after.value(), path);
         merged.add(new MapBinding.Entry(old.key(), value));
@@ -164,16 +230,29 @@ final class Merge {
       throw WrongTypeException.expected("a list", stored).at("field " + path);
     }
     Binding element = collection.element();
-    Pairing pairing = new Pairing(collection, stored, written, path);
-    pairing.checkReordering(reusesEvery, rebuildsAny);
+    Pairing pairing;
+    try {
+      pairing = new Pairing(collection, stored, written, path);
+    } catch (WrongTypeException e) {
+      throw e.at("field " + path);
+    }
     ArrayNode merged = JsonNodeFactory.instance.arrayNode(written.size());
     for (int to = 0; to < written.size(); to++) {
-      List<JsonNode> partners = pairing.partnersOf(to);
-      if (partners.isEmpty()) {
+      Pairing.Partners partners = pairing.partnersOf(to);
+      if (partners.stored().isEmpty()) {
         merged.add(replace(element, Binding.NOTHING, written.get(to), path));
       }
-      for (JsonNode partner : partners) {
-        merged.add(node(element, partner, written.get(to), path));
+      for (JsonNode partner : partners.stored()) {
+        JsonNode item = node(element, partner, written.get(to), path);
+        if (partners.guessed()) {
+          // It may really be another element, edited or replaced.
+          added.addNames(Inventory.of(element, written.get(to), path));
+          if (!Views.identical(item, partner)) {
+            guessedAt.add(element, partner, path);
+            added.addNumbers(Inventory.of(element, item, path));
+          }
+        }
+        merged.add(item);
       }
     }
     pairing.unpaired().forEach(gone -> replace(element, gone, Binding.NOTHING, path));

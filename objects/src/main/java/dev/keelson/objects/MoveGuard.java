@@ -1,8 +1,10 @@
 package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.Transaction;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,8 +16,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stops a transaction that takes a record out of one object and puts it in another without the
- * fields that the program does not know. {@link Merge} sees only one object at a time.
+ * Stops a transaction that takes a record out of one object and builds it anew in another, without
+ * the fields that the program does not know. {@link Merge} sees only one object at a time.
  *
  * <p>The record may have been edited on the way. So any record of its shape that is new to another
  * object counts as that one, unless its {@link Key} differs. Without a key, a deleted object counts
@@ -46,13 +48,7 @@ final class MoveGuard {
   /** A Bloom filter of what was read, so that deleting an unread object does not fetch it. */
   private final AtomicLongArray read = new AtomicLongArray(READ_BITS / Long.SIZE + 1);
 
-  /** By what the program saw of each. */
-  private final Map<JsonNode, Removal> removals = new HashMap<>();
-
-  /** Those of which an edited version could be recognised. Two objects are enough for each. */
-  private final Map<Likeness, Map<Long, Removal>> editable = new HashMap<>();
-
-  private final Map<Set<String>, Set<RecordBinding>> bindingsByFields = new HashMap<>();
+  private final List<Removal> removals = new ArrayList<>();
 
   /** Needs no lock, unlike the other methods. */
   void read(long id) {
@@ -80,23 +76,7 @@ final class MoveGuard {
   }
 
   void removed(Ref<?> from, List<PartlyKnown> records) {
-    for (PartlyKnown record : records) {
-      JsonNode view = record.binding().view(record.stored());
-      if (!view.isEmpty()) {
-        Removal removal = new Removal(from, record);
-        removals.put(view, removal);
-        if (record.binding().hasKey() || !record.path().isEmpty()) {
-          Likeness likeness = Likeness.of(record.binding(), view);
-          bindingsByFields
-              .computeIfAbsent(likeness.fields, key -> new HashSet<>())
-              .add(record.binding());
-          Map<Long, Removal> bySource = editable.computeIfAbsent(likeness, key -> new HashMap<>());
-          if (bySource.size() < 2) {
-            bySource.put(from.id(), removal);
-          }
-        }
-      }
-    }
+    records.forEach(record -> removals.add(new Removal(from, record)));
   }
 
   void deleting(Ref<?> ref, Transaction transaction) {
@@ -115,34 +95,72 @@ final class MoveGuard {
     if (removals.isEmpty()) {
       return;
     }
-    for (Map.Entry<Long, byte[]> object : written.entrySet()) {
-      long id = object.getKey();
-      Map<JsonNode, Integer> gained = new HashMap<>();
-      forEachRecord(transaction.get(id), record -> gained.merge(record, 1, Integer::sum));
-      forEachRecord(object.getValue(), record -> gained.merge(record, -1, Integer::sum));
-      gained.forEach(
-          (record, count) -> {
-            if (count > 0) {
-              checkArrival(record, id);
-            }
-          });
+    Map<JsonNode, Integer> arrived = new HashMap<>();
+    Map<Long, Set<JsonNode>> arrivals = new HashMap<>();
+    written.forEach(
+        (id, before) -> {
+          Map<JsonNode, Integer> gained = new HashMap<>();
+          forEachRecord(transaction.get(id), record -> gained.merge(record, 1, Integer::sum));
+          forEachRecord(before, record -> gained.merge(record, -1, Integer::sum));
+          gained.values().removeIf(count -> count <= 0);
+          gained.forEach((record, count) -> arrived.merge(record, count, Integer::sum));
+          arrivals.put(id, gained.keySet());
+        });
+    Losses losses = new Losses();
+    for (Removal removal : removals) {
+      boolean movedWhole = arrived.merge(fieldsOf(removal.record.stored()), -1, Integer::sum) >= 0;
+      if (!movedWhole) {
+        losses.add(removal);
+      }
     }
+    arrivals.forEach((id, records) -> records.forEach(record -> losses.check(record, id)));
   }
 
-  private void checkArrival(JsonNode record, long id) {
-    if (removals.get(record) instanceof Removal removal) {
-      throw refusal(
-          removal, "it would be lost on the way to object " + id + ". Add it to your record");
+  /** The records that have gone with their unknown fields, in the ways that they could turn up. */
+  private static final class Losses {
+    /** By what the program saw of each. */
+    private final Map<JsonNode, Removal> byView = new HashMap<>();
+
+    /** Those of which an edited version could be recognised. Two objects are enough for each. */
+    private final Map<Likeness, Map<Long, Removal>> editable = new HashMap<>();
+
+    private final Map<Set<String>, Set<RecordBinding>> bindingsByFields = new HashMap<>();
+
+    void add(Removal removal) {
+      RecordBinding binding = removal.record.binding();
+      JsonNode view = binding.view(removal.record.stored());
+      if (view.isEmpty()) {
+        return;
+      }
+      byView.put(view, removal);
+      if (binding.hasKey() || !removal.record.path().isEmpty()) {
+        Likeness likeness = Likeness.of(binding, view);
+        bindingsByFields.computeIfAbsent(likeness.fields, key -> new HashSet<>()).add(binding);
+        Map<Long, Removal> bySource = editable.computeIfAbsent(likeness, key -> new HashMap<>());
+        if (bySource.size() < 2) {
+          bySource.put(removal.from.id(), removal);
+        }
+      }
     }
-    for (RecordBinding binding : bindingsByFields.getOrDefault(namesIn(record), Set.of())) {
-      for (Removal removal :
-          editable.getOrDefault(Likeness.of(binding, record), Map.of()).values()) {
-        if (removal.from.id() != id) {
-          throw refusal(
-              removal,
-              ("it would be lost if that is the %s which is new in object %d. Add it to your record. If"
-                      + " it is another, tell them apart with @Key, or use two transactions")
-                  .formatted(binding.name(), id));
+
+    /** Throws if a record that is new in this object may be one of them. */
+    void check(JsonNode record, long id) {
+      if (byView.get(record) instanceof Removal removal) {
+        throw refusal(
+            removal,
+            "it would be lost on the way to object %d. Add it to your record, or pass on the instance that you read"
+                .formatted(id));
+      }
+      for (RecordBinding binding : bindingsByFields.getOrDefault(namesIn(record), Set.of())) {
+        for (Removal removal :
+            editable.getOrDefault(Likeness.of(binding, record), Map.of()).values()) {
+          if (removal.from.id() != id) {
+            throw refusal(
+                removal,
+                ("it would be lost if that is the %s which is new in object %d. Add it to your record. If"
+                        + " it is another, tell them apart with @Key, or use two transactions")
+                    .formatted(binding.name(), id));
+          }
         }
       }
     }
@@ -150,6 +168,11 @@ final class MoveGuard {
 
   private static WrongTypeException refusal(Removal removal, String reason) {
     return removal.record.refusal(reason).at("Cannot move a record out of " + removal.from);
+  }
+
+  private static JsonNode fieldsOf(JsonNode record) {
+    ObjectNode fields = JsonNodeFactory.instance.objectNode().setAll((ObjectNode) record);
+    return fields.without(SealedBinding.TYPE_FIELD);
   }
 
   private static Set<String> namesIn(JsonNode record) {
@@ -164,9 +187,8 @@ final class MoveGuard {
 
   /** Visits the fields of each record or map in a node, without the names of their types. */
   private static void forEachRecord(JsonNode node, Consumer<JsonNode> action) {
-    if (node instanceof ObjectNode record) {
-      ObjectNode fields = record.objectNode().setAll(record);
-      action.accept(fields.without(SealedBinding.TYPE_FIELD));
+    if (node.isObject()) {
+      action.accept(fieldsOf(node));
     }
     for (JsonNode part : node) {
       forEachRecord(part, action);

@@ -39,7 +39,7 @@ final class NodeCodec implements Decoder<Node> {
 
   /** Refuses a key that cannot be stored, before any node has been written for it. */
   void checkKey(Object key) {
-    String text = keys.write(key, 0).textValue();
+    String text = keys.write(key).textValue();
     if (text == null) {
       return;
     }
@@ -80,7 +80,7 @@ final class NodeCodec implements Decoder<Node> {
     ArrayNode keyList = fields.putArray("keys");
     ArrayNode refList = fields.putArray("refs");
     for (int i = 0; i < node.size(); i++) {
-      keyList.add(keys.write(node.key(i), 0));
+      keyList.add(keys.write(node.key(i)));
       refList.add(Document.reference(node.id(i)));
     }
     return new Document(type, fields).encode();

@@ -3,8 +3,8 @@ package dev.keelson.objects;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.Decoder;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns whole objects of one type into bytes and back. One per type, since it keys the cache. */
@@ -38,31 +38,45 @@ final class ObjectCodec<T> implements Decoder<T> {
   @Override
   public T decode(byte[] bytes) {
     Document document = Document.decode(bytes);
-    return type.cast(family().named(document.type()).read(document.fields()));
+    return type.cast(Origins.read(family().named(document.type()), document.fields(), bytes));
   }
 
-  byte[] encode(T value) {
+  @Override
+  public long extraBytes(T value) {
+    return Origins.bytesFor(Objects.requireNonNull(value));
+  }
+
+  /**
+   * What the program gives of a value. Later changes to the value's collections do not reach it.
+   */
+  Document write(T value) {
     RecordBinding record = family().of(value);
-    return new Document(record.name(), record.write(value, 0)).encodePortably();
+    return new Document(record.name(), record.write(value, 0, Origins::of));
+  }
+
+  /** Encodes a new object. */
+  byte[] encode(T value) {
+    Document written = write(value);
+    return new Document(written.type(), (ObjectNode) Merge.restore(written.fields()))
+        .encodePortably();
   }
 
   /**
    * Encodes the next version of an object, keeping all that the program did not change.
    *
-   * @param seen gives the value that the program read, or null
+   * @param written from {@link #write}
    * @param removed is told of each nested record that goes, and takes unknown fields with it
    * @throws WrongTypeException if the object is of another type, or the merge would be a guess
    */
-  byte[] encodeOver(
-      T value, byte[] stored, Supplier<@Nullable Object> seen, Consumer<PartlyKnown> removed) {
-    RecordBinding record = family().of(value);
+  byte[] encodeOver(Document written, byte[] stored, Consumer<PartlyKnown> removed) {
     Document before = Document.decode(stored);
-    if (!before.type().equals(record.name())) {
+    if (!before.type().equals(written.type())) {
       throw new WrongTypeException(
-          "its type is " + before.type() + ", and cannot become " + record.name());
+          "its type is " + before.type() + ", and cannot become " + written.type());
     }
-    ObjectNode fields = Merge.object(new Edit(record, seen, value), before.fields(), removed);
-    return new Document(record.name(), fields).encodePortably();
+    RecordBinding record = family().named(written.type());
+    ObjectNode fields = Merge.object(record, before.fields(), written.fields(), removed);
+    return new Document(written.type(), fields).encodePortably();
   }
 
   /** The records in a stored object that have fields which this program lacks. */

@@ -82,10 +82,10 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
    *     nested record an unknown field belongs to now; see {@link Key}
    */
   public final <T> void put(Ref<T> ref, T value) {
-    put(ref, value, () -> view().get(ref.id(), ref.codec()));
+    store(ref, ref.codec().write(value));
   }
 
-  private <T> void put(Ref<T> ref, T value, Supplier<@Nullable Object> seen) {
+  final void store(Ref<?> ref, Document written) {
     try (var held = guard.lock()) {
       applyOverwrite(ref);
       byte[] stored = view().get(ref.id());
@@ -93,20 +93,16 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
         throw missing(ref);
       }
       List<PartlyKnown> removed = new ArrayList<>();
-      view().put(ref.id(), encodeOver(ref, value, stored, seen, removed::add));
+      view().put(ref.id(), encodeOver(ref, written, stored, removed::add));
       moves.wrote(ref.id(), stored);
       moves.removed(ref, removed);
     }
   }
 
-  static <T> byte[] encodeOver(
-      Ref<T> ref,
-      T value,
-      byte[] stored,
-      Supplier<@Nullable Object> seen,
-      Consumer<PartlyKnown> removed) {
+  static byte[] encodeOver(
+      Ref<?> ref, Document written, byte[] stored, Consumer<PartlyKnown> removed) {
     try {
-      return ref.codec().encodeOver(value, stored, seen, removed);
+      return ref.codec().encodeOver(written, stored, removed);
     } catch (WrongTypeException e) {
       throw e.at("Cannot replace " + ref);
     }
@@ -117,9 +113,8 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
     return guard.changeAlone(
         ref,
         () -> {
-          T seen = get(ref);
-          T value = change.apply(seen);
-          put(ref, value, () -> seen);
+          T value = change.apply(get(ref));
+          put(ref, value);
           return value;
         });
   }

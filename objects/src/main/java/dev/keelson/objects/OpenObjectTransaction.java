@@ -12,12 +12,12 @@ import java.util.Map;
 /** A transaction that its caller ends. It may stay open for hours, and is never run again. */
 public final class OpenObjectTransaction extends ObjectTransaction implements AutoCloseable {
   /** The version is the newest at the time of the call. */
-  private record Overwrite<T>(Ref<T> ref, T value, long version) {
+  private record Overwrite(Ref<?> ref, Document written, long version) {
     void applyIn(ObjectTransaction tx) {
       if (tx.view().get(ref.id()) == null) {
         throw new ConflictException(ref.id(), version, tx.version(ref));
       }
-      tx.put(ref, value);
+      tx.store(ref, written);
     }
   }
 
@@ -25,7 +25,7 @@ public final class OpenObjectTransaction extends ObjectTransaction implements Au
   private final OpenTransaction open;
 
   /** Put off until the commit, because merging with the stored object is a read of it. */
-  private final Map<Long, Overwrite<?>> overwrites = new LinkedHashMap<>();
+  private final Map<Long, Overwrite> overwrites = new LinkedHashMap<>();
 
   /** Whether {@link #overwrites} was ever used. Until then a read needs no lock. */
   private volatile boolean hasPutOff;
@@ -49,16 +49,15 @@ public final class OpenObjectTransaction extends ObjectTransaction implements Au
   @Override
   public <T> void overwrite(Ref<T> ref, T value) {
     try (var held = guard.lock()) {
+      Document written = ref.codec().write(value);
       open.prefetch(ref.id());
       long version =
-          rawInUse || hasWritten(ref) ? 0 : database.read(now -> tryOut(now, ref, value));
+          rawInUse || hasWritten(ref) ? 0 : database.read(now -> tryOut(now, ref, written));
       if (version == 0) {
-        put(ref, value);
+        store(ref, written);
       } else {
-        // A copy, since the caller may go on to change a collection in its value.
-        T copy = ref.codec().decode(ref.codec().encode(value));
         hasPutOff = true;
-        overwrites.put(ref.id(), new Overwrite<>(ref, copy, version));
+        overwrites.put(ref.id(), new Overwrite(ref, written, version));
       }
     }
   }
@@ -66,12 +65,12 @@ public final class OpenObjectTransaction extends ObjectTransaction implements Au
   /**
    * Refuses now what the commit would refuse. Returns the object's version, or 0 if it is absent.
    */
-  private static <T> long tryOut(View now, Ref<T> ref, T value) {
+  private static long tryOut(View now, Ref<?> ref, Document written) {
     byte[] stored = now.get(ref.id());
     if (stored == null) {
       return 0;
     }
-    encodeOver(ref, value, stored, () -> null, removed -> {});
+    encodeOver(ref, written, stored, removed -> {});
     return now.version(ref.id());
   }
 
@@ -94,7 +93,7 @@ public final class OpenObjectTransaction extends ObjectTransaction implements Au
   void applyOverwrite(Ref<?> ref) {
     if (hasPutOff) {
       try (var held = guard.lock()) {
-        if (overwrites.remove(ref.id()) instanceof Overwrite<?> pending) {
+        if (overwrites.remove(ref.id()) instanceof Overwrite pending) {
           allOrNoCommit(() -> pending.applyIn(this));
         }
       }

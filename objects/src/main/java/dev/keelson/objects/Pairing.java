@@ -2,28 +2,30 @@ package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * Pairs the stored elements of a list or set with those that a program writes.
+ * Pairs the stored elements of a changed list or set with those that a program writes.
  *
- * <p>Equal elements are paired first, then those with one {@linkplain Views#identity identity}, and
- * then the rest in order if there are as many on each side. {@link Merge} judges whether a changed
- * element may keep its unknown fields. This class refuses where even equality proves nothing.
+ * <p>An element with unknown fields is paired only with the very instance that was read from it, or
+ * by its {@link Key}. Equality proves nothing: evenly spaced points that are moved by one step
+ * equal their neighbours, and so do parts that are numbered anew.
+ *
+ * <p>Elements without unknown fields are also paired by value, which is a guess. All that it
+ * decides is where a number that the program reads inexactly keeps its stored value.
  */
 final class Pairing {
-  private static final int UNPAIRED = -1;
+  /** The stored elements that a written one stands for. Only a set can show several as one. */
+  record Partners(List<JsonNode> stored, boolean guessed) {}
 
-  /** The free positions on each side that share a fingerprint. */
+  /** The positions on each side that share a fingerprint. */
   private record Group(List<Integer> from, List<Integer> to) {}
 
   private final CollectionBinding collection;
@@ -33,13 +35,7 @@ final class Pairing {
   private final String path;
   private final List<JsonNode> views = new ArrayList<>();
   private final boolean[] taken;
-  private final int[] partner;
-
-  /** For a set, the other stored elements that the program sees as this one. */
-  private final Map<Integer, List<Integer>> twins = new HashMap<>();
-
-  /** Stored elements that only their order tells apart. */
-  private final List<Integer> lookalikes = new ArrayList<>();
+  private final Map<Integer, Partners> partners = new HashMap<>();
 
   Pairing(CollectionBinding collection, JsonNode stored, JsonNode written, String path) {
     this.collection = collection;
@@ -49,177 +45,170 @@ final class Pairing {
     this.path = path;
     stored.forEach(item -> views.add(element.view(item)));
     taken = new boolean[stored.size()];
-    partner = new int[written.size()];
-    Arrays.fill(partner, UNPAIRED);
 
-    groups(view -> Views.content(element, view)).forEach(this::pairEqual);
-    int[] equal = partner.clone();
-    for (Group group : groups(view -> Views.identity(element, view))) {
-      pairChanged(group);
-    }
-    checkEqualityIsNoAccident(equal);
-    for (Group rest : groups(view -> true)) {
-      if (rest.from.size() == rest.to.size()) {
-        pairInOrder(rest);
-      }
-    }
+    pairInstances();
+    pairKeys();
+    pairEqualValues();
+    pairContainers();
+    pairTheRestInOrder();
   }
 
-  /**
-   * Refuses a new order that may be something else. Arithmetic can give one: symmetric points that
-   * are mirrored equal those points reversed, and evenly spaced ones that are moved by one step and
-   * lose the last equal those points without the first. So records of numbers alone count as
-   * reordered only if the program hands back the instances that it read.
-   */
-  void checkReordering(Predicate<RecordBinding> reusesEvery, Predicate<RecordBinding> rebuildsAny) {
-    boolean reordered = !collection.isSet() && !keepsOrder();
-    if (reordered) {
-      refuseIfAnythingIsHidden(lookalikes);
-    } else if (!shiftsAny()) {
-      return;
-    }
-    Predicate<RecordBinding> isDoubtful =
-        written.size() > stored.size() && !reordered ? rebuildsAny : reusesEvery.negate();
-    List<Integer> paired = Arrays.stream(partner).filter(from -> from != UNPAIRED).boxed().toList();
-    for (PartlyKnown record : inventory(paired).partlyKnown()) {
-      RecordBinding kind = record.binding();
-      if (!kind.hasKey() && isAllNumbers(kind.view(record.stored())) && isDoubtful.test(kind)) {
-        throw record.uncertainMatch();
-      }
-    }
-  }
-
-  private static boolean isAllNumbers(JsonNode view) {
-    return view.isContainerNode()
-        ? view.valueStream().allMatch(Pairing::isAllNumbers)
-        : view.isNumber() || view.isBoolean() || view.isNull();
-  }
-
-  /** The stored elements that the written one at this position stands for. */
-  List<JsonNode> partnersOf(int to) {
-    if (partner[to] == UNPAIRED) {
-      return List.of();
-    }
-    return twins.getOrDefault(to, List.of(partner[to])).stream().map(stored::get).toList();
+  Partners partnersOf(int to) {
+    return partners.getOrDefault(to, new Partners(List.of(), false));
   }
 
   List<JsonNode> unpaired() {
-    return IntStream.range(0, taken.length).filter(i -> !taken[i]).mapToObj(stored::get).toList();
+    return freeStored(from -> true).stream().map(stored::get).toList();
   }
 
-  /** The groups that have positions on both sides. */
-  private List<Group> groups(Function<JsonNode, Object> fingerprint) {
-    Map<Object, Group> groups = new LinkedHashMap<>();
-    for (int from = 0; from < taken.length; from++) {
-      if (!taken[from]) {
-        Object key = fingerprint.apply(views.get(from));
-        groups
-            .computeIfAbsent(key, k -> new Group(new ArrayList<>(), new ArrayList<>()))
-            .from
-            .add(from);
-      }
+  private void pairInstances() {
+    List<Integer> passedOn = freeWritten(to -> written.get(to) instanceof PassedOn);
+    for (Group group :
+        groups(
+            freeStored(from -> true),
+            from -> Views.exactly(stored.get(from)),
+            passedOn,
+            to -> Views.exactly(((PassedOn) written.get(to)).origin()))) {
+      pairInOrder(group, false);
     }
-    for (int to = 0; to < partner.length; to++) {
-      Group group = partner[to] == UNPAIRED ? groups.get(fingerprint.apply(written.get(to))) : null;
-      if (group != null) {
-        group.to.add(to);
-      }
-    }
-    return groups.values().stream().filter(group -> !group.to.isEmpty()).toList();
   }
 
-  private void pairEqual(Group group) {
-    if (collection.isSet()) {
-      twins.put(group.to.getFirst(), group.from);
-      group.from.forEach(from -> taken[from] = true);
-    } else if (group.from.size() < group.to.size()) {
-      refuseIfUnknown(group.from); // Which is the original, and which the copy?
-    } else if (!areIdentical(group.from)) {
-      if (group.from.size() == group.to.size()) {
-        lookalikes.addAll(group.from);
-      } else if (stored.size() == written.size()
-          && new HashSet<>(group.from).containsAll(group.to)) {
-        refuseIfUnknown(group.from);
-        pairInOrder(new Group(group.to, group.to)); // The others were edited in place.
-        return;
+  private void pairKeys() {
+    // A key that several share is no identity, even if the others are paired already.
+    for (Group group :
+        groups(
+            IntStream.range(0, taken.length).filter(i -> isKeyed(views.get(i))).boxed().toList(),
+            this::storedIdentity,
+            freeWritten(to -> isKeyed(written.get(to))),
+            this::writtenIdentity)) {
+      if (group.from.size() == 1 && group.to.size() == 1 && !taken[group.from.getFirst()]) {
+        pairInOrder(group, false);
+      }
+    }
+  }
+
+  /** A set's elements have no position, so with unknown fields an equal key or set will do. */
+  private void pairEqualValues() {
+    boolean sameSet =
+        collection.isSet()
+            && Views.content(collection, collection.view(stored))
+                .equals(Views.content(collection, written));
+    IntPredicate isKeyedInSet = from -> collection.isSet() && isKeyed(views.get(from));
+    for (Group group :
+        groups(
+            freeStored(from -> sameSet || isKeyedInSet.test(from) || !holdsUnknown(from)),
+            from -> Views.content(element, views.get(from)),
+            freeWritten(to -> true),
+            to -> Views.content(element, written.get(to)))) {
+      if (collection.isSet()) {
+        pair(group.from, group.to.getFirst(), !isKeyedInSet.test(group.from.getFirst()));
       } else {
-        refuseIfAnythingIsHidden(group.from); // Which was removed?
+        refuseIfRoundedAlike(group);
+        pairInOrder(group, true);
       }
-    }
-    pairInOrder(group);
-  }
-
-  private void pairChanged(Group group) {
-    // An identity that several share does not say which element this is.
-    if (group.from.size() > 1 || group.to.size() > 1) {
-      refuseIfUnknown(group.from);
-    }
-    if (group.from.size() == group.to.size()) {
-      pairInOrder(group);
     }
   }
 
   /**
-   * If some elements were edited, then others may have been too, into the old values of their
-   * neighbours: think of evenly spaced points that are all moved by one step.
+   * Pairs elements without a key that were rebuilt around a change to a collection inside them, so
+   * that the keys in there can be matched. Apart from that they must be as they were, and in order.
    */
-  private void checkEqualityIsNoAccident(int[] equal) {
-    if (groups(view -> true).isEmpty()) {
-      return;
-    }
-    for (int to = 0; to < equal.length; to++) {
-      if (equal[to] != UNPAIRED && (collection.isSet() || equal[to] != to)) {
-        for (PartlyKnown record : inventory(List.of(equal[to])).partlyKnown()) {
-          if (!record.binding().hasKey()) {
-            throw record.uncertainMatch();
-          }
+  private void pairContainers() {
+    List<Integer> from = freeStored(i -> !isKeyed(views.get(i)));
+    List<Integer> to = freeWritten(i -> !isKeyed(written.get(i)));
+    List<Object> identities = from.stream().map(this::storedIdentity).toList();
+    if (identities.equals(to.stream().map(this::writtenIdentity).toList())
+        && Set.copyOf(identities).size() == identities.size()) {
+      for (int i = 0; i < from.size(); i++) {
+        JsonNode item = stored.get(from.get(i));
+        RecordBinding record = element.recordIn(item);
+        if (record == null || record.unknownFields(item).isEmpty()) {
+          pair(List.of(from.get(i)), to.get(i), !holdsUnknown(from.get(i)));
         }
       }
     }
   }
 
-  private void pairInOrder(Group group) {
+  private void pairTheRestInOrder() {
+    Group rest = new Group(freeStored(from -> true), freeWritten(to -> true));
+    if (rest.from.size() == rest.to.size() && rest.from.stream().noneMatch(this::holdsUnknown)) {
+      pairInOrder(rest, true);
+    }
+  }
+
+  /** Refuses to choose among stored values that differ only in digits which the program lacks. */
+  private void refuseIfRoundedAlike(Group group) {
+    if (!group.from.equals(group.to)
+        && group.from.stream().map(i -> Views.exactly(stored.get(i))).distinct().count() > 1) {
+      for (int from : group.from) {
+        for (Inventory.Value value : inventory(from).rounded()) {
+          throw Inventory.uncertainValue(value);
+        }
+      }
+    }
+  }
+
+  /** The groups that have positions on both sides. */
+  private static List<Group> groups(
+      List<Integer> from, IntFunction<Object> ofFrom, List<Integer> to, IntFunction<Object> ofTo) {
+    if (from.isEmpty() || to.isEmpty()) {
+      return List.of();
+    }
+    Map<Object, Group> groups = new LinkedHashMap<>();
+    for (int i : from) {
+      groups
+          .computeIfAbsent(ofFrom.apply(i), key -> new Group(new ArrayList<>(), new ArrayList<>()))
+          .from
+          .add(i);
+    }
+    for (int i : to) {
+      if (groups.get(ofTo.apply(i)) instanceof Group group) {
+        group.to.add(i);
+      }
+    }
+    return groups.values().stream().filter(group -> !group.to.isEmpty()).toList();
+  }
+
+  private void pairInOrder(Group group, boolean guessed) {
     for (int i = 0; i < Math.min(group.from.size(), group.to.size()); i++) {
-      partner[group.to.get(i)] = group.from.get(i);
-      taken[group.from.get(i)] = true;
+      pair(List.of(group.from.get(i)), group.to.get(i), guessed);
     }
   }
 
-  private boolean keepsOrder() {
-    int[] order = Arrays.stream(partner).filter(from -> from != UNPAIRED).toArray();
-    return IntStream.range(1, order.length).allMatch(i -> order[i - 1] < order[i]);
+  private void pair(List<Integer> from, int to, boolean guessed) {
+    from.forEach(i -> taken[i] = true);
+    partners.put(to, new Partners(from.stream().map(stored::get).toList(), guessed));
   }
 
-  /** Whether an insertion or removal may have left some element in the place of another. */
-  private boolean shiftsAny() {
-    return written.size() != stored.size()
-        && IntStream.range(0, partner.length)
-            .anyMatch(to -> partner[to] != UNPAIRED && (collection.isSet() || partner[to] != to));
+  private List<Integer> freeStored(IntPredicate test) {
+    return IntStream.range(0, taken.length).filter(i -> !taken[i]).filter(test).boxed().toList();
   }
 
-  private boolean areIdentical(List<Integer> positions) {
-    JsonNode first = stored.get(positions.getFirst());
-    return positions.stream().skip(1).allMatch(i -> Views.identical(first, stored.get(i)));
+  private List<Integer> freeWritten(IntPredicate test) {
+    return IntStream.range(0, written.size())
+        .filter(i -> !partners.containsKey(i))
+        .filter(test)
+        .boxed()
+        .toList();
   }
 
-  private void refuseIfUnknown(List<Integer> positions) {
-    List<PartlyKnown> records = inventory(positions).partlyKnown();
-    if (!records.isEmpty()) {
-      throw records.getFirst().uncertainMatch();
-    }
+  private Object storedIdentity(int from) {
+    return Views.identity(element, views.get(from));
   }
 
-  private void refuseIfAnythingIsHidden(List<Integer> positions) {
-    refuseIfUnknown(positions);
-    Set<Inventory.Value> rounded = inventory(positions).rounded();
-    if (!rounded.isEmpty()) {
-      throw Inventory.uncertainValue(rounded.iterator().next());
-    }
+  private Object writtenIdentity(int to) {
+    return Views.identity(element, written.get(to));
   }
 
-  private Inventory inventory(List<Integer> positions) {
-    Inventory inventory = new Inventory();
-    positions.forEach(i -> inventory.add(element, stored.get(i), path));
-    return inventory;
+  private boolean isKeyed(JsonNode view) {
+    return element.recordIn(view) instanceof RecordBinding record && record.hasKey();
+  }
+
+  private boolean holdsUnknown(int from) {
+    return element.holdsRecords() && !inventory(from).partlyKnown().isEmpty();
+  }
+
+  private Inventory inventory(int from) {
+    return Inventory.of(element, stored.get(from), path);
   }
 }

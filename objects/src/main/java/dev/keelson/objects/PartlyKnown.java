@@ -24,9 +24,10 @@ record PartlyKnown(RecordBinding binding, JsonNode stored, String path, List<Str
 
   WrongTypeException uncertainMatch() {
     return refusal(
-        ("cannot tell which %1$s it belongs to now. Add the field to your record. Or, to edit a"
-                + " %1$s, mark what identifies it with @Key; to replace one, remove it in one put"
-                + " and add the new one in another")
+        ("cannot tell which %1$s it belongs to now. Add the field to your record. Or pass on the"
+                + " %1$s instances that you have just read, not equal ones; to edit one, mark what"
+                + " identifies it with @Key; to replace one, remove it in one put and add the new"
+                + " one in another")
             .formatted(binding.name()));
   }
 }

@@ -76,6 +76,13 @@ final class RecordBinding implements Binding {
         .toList();
   }
 
+  /** A stored node's unknown fields, with their values. */
+  JsonNode unknownPart(JsonNode node) {
+    ObjectNode part = JsonNodeFactory.instance.objectNode();
+    unknownFields(node).forEach(field -> part.set(field, node.get(field)));
+    return part;
+  }
+
   /** Refuses a node that is no version of this record, whatever its name. */
   void checkIsVersion(JsonNode node) {
     if (!node.isObject()) {
@@ -98,17 +105,26 @@ final class RecordBinding implements Binding {
   }
 
   @Override
-  public Object read(JsonNode node) {
+  public Object read(JsonNode node, Listener listener) {
     checkIsVersion(node);
     @Nullable Object[] values = new Object[fields.size()];
+    int known = node.has(SealedBinding.TYPE_FIELD) ? 1 : 0;
     for (int i = 0; i < values.length; i++) {
       Field field = fields.get(i);
+      JsonNode stored = node.path(field.name);
+      known += stored.isMissingNode() ? 0 : 1;
       try {
-        values[i] = field.binding.readNullable(node.path(field.name));
+        values[i] = field.binding.readNullable(stored, listener);
       } catch (WrongTypeException e) {
         throw e.at("field " + field.name);
       }
     }
+    Object record = construct(values);
+    listener.onRecord(record, node, known < node.size());
+    return record;
+  }
+
+  private Object construct(@Nullable Object[] values) {
     try {
       return constructor.newInstance(values);
     } catch (InvocationTargetException e) {
@@ -119,13 +135,15 @@ final class RecordBinding implements Binding {
   }
 
   @Override
-  public ObjectNode write(Object value, int depth) {
+  public ObjectNode write(Object value, int depth, Tracer tracer) {
     if (depth > Document.MAX_DEPTH) {
       throw Document.tooDeep(name);
     }
-    ObjectNode node = JsonNodeFactory.instance.objectNode();
+    JsonNode origin = tracer.originOf(value);
+    ObjectNode node =
+        origin == null ? JsonNodeFactory.instance.objectNode() : new PassedOn(this, origin);
     for (Field field : fields) {
-      node.set(field.name, field.binding.writeNullable(get(field, value), depth + 1));
+      node.set(field.name, field.binding.writeNullable(get(field, value), depth + 1, tracer));
     }
     return node;
   }
@@ -135,7 +153,12 @@ final class RecordBinding implements Binding {
     return true;
   }
 
-  @Nullable Object get(Field field, Object value) {
+  @Override
+  public @Nullable RecordBinding recordIn(JsonNode node) {
+    return node.isObject() ? this : null;
+  }
+
+  private @Nullable Object get(Field field, Object value) {
     try {
       return field.accessor.invoke(value);
     } catch (ReflectiveOperationException e) {

@@ -101,7 +101,11 @@ record Scalar(
   }
 
   @Override
-  public Object read(JsonNode node) {
+  public Object read(JsonNode node, Listener listener) {
+    return read(node);
+  }
+
+  Object read(JsonNode node) {
     Object value;
     try {
       value = reader.apply(node);
@@ -115,7 +119,11 @@ record Scalar(
   }
 
   @Override
-  public JsonNode write(Object value, int depth) {
+  public JsonNode write(Object value, int depth, Tracer tracer) {
+    return write(value);
+  }
+
+  JsonNode write(Object value) {
     return writer.apply(value);
   }
 

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Binds a closed set of records, told apart by name. Data can choose no class outside the set. */
 final class SealedBinding implements Binding {
@@ -54,14 +55,19 @@ final class SealedBinding implements Binding {
   }
 
   @Override
-  public Object read(JsonNode node) {
-    return namedIn(node).read(node);
+  public Object read(JsonNode node, Listener listener) {
+    return namedIn(node).read(node, listener);
   }
 
   @Override
-  public JsonNode write(Object value, int depth) {
+  public JsonNode write(Object value, int depth, Tracer tracer) {
     RecordBinding record = of(value);
-    return record.write(value, depth).put(TYPE_FIELD, record.name());
+    return record.write(value, depth, tracer).put(TYPE_FIELD, record.name());
+  }
+
+  @Override
+  public @Nullable RecordBinding recordIn(JsonNode node) {
+    return node.isObject() ? namedIn(node) : null;
   }
 
   @Override

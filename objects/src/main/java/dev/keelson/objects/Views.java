@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the nodes that a program sees and writes. Comparing its records instead would trust
@@ -30,6 +31,55 @@ final class Views {
     for (JsonNode item : a) {
       if ((a.isObject() && !names.next().equals(otherNames.next()))
           || !identical(item, others.next())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A key for hash tables that is equal for {@linkplain #identical identical} nodes. */
+  static Object exactly(JsonNode node) {
+    return new Exactly(node);
+  }
+
+  private record Exactly(JsonNode node) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Exactly that && identical(node, that.node);
+    }
+
+    @Override
+    public int hashCode() {
+      return hash(node);
+    }
+
+    /** A node's own hash adds up those of its fields, which crowds a grid of points together. */
+    private static int hash(JsonNode node) {
+      int hash = node.isContainerNode() ? 1 : scalar(node).hashCode();
+      for (JsonNode part : node) {
+        hash = hash * 0x9E3779B1 + hash(part);
+      }
+      return hash;
+    }
+  }
+
+  /**
+   * Whether the program writes what it read: an identical value, in which each record that it
+   * passes on is where it was.
+   *
+   * @param view a {@linkplain Binding#tracedView traced view}
+   */
+  static boolean unchanged(JsonNode view, JsonNode written) {
+    return identical(view, written) && haveSameOrigins(view, written);
+  }
+
+  private static boolean haveSameOrigins(JsonNode view, JsonNode written) {
+    if (written instanceof PassedOn record) {
+      return view instanceof PassedOn read && identical(read.origin(), record.origin());
+    }
+    Iterator<JsonNode> views = view.elements();
+    for (JsonNode part : written) {
+      if (!haveSameOrigins(views.next(), part)) {
         return false;
       }
     }

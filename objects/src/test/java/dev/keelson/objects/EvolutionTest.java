@@ -55,9 +55,8 @@ class EvolutionTest {
   private static Pipe afterOldTool(UnaryOperator<OldPipe> edit) {
     byte[] stored = encode(PIPE);
     OldPipe edited = edit.apply(decode(OldPipe.class, stored));
-    return decode(
-        Pipe.class,
-        ObjectCodec.of(OldPipe.class).encodeOver(edited, stored, () -> null, removed -> {}));
+    ObjectCodec<OldPipe> codec = ObjectCodec.of(OldPipe.class);
+    return decode(Pipe.class, codec.encodeOver(codec.write(edited), stored, removed -> {}));
   }
 
   private static List<Clamp> listAfterOldToolWrites(OldClamp... list) {

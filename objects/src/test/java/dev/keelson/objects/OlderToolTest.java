@@ -9,6 +9,8 @@ import dev.keelson.testkit.TestDatabase;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -232,12 +234,103 @@ class OlderToolTest {
   }
 
   @Test
-  void pointsThatLookAlikeAreNotGuessedAt() {
+  void pointsThatLookAlikeAreToldApartByTheirInstances() {
     New.Route riser = route(0, 0, 10, 0, 0, 20, 5, 0, 20);
-    assertRefused("points.z", riser, Old.Route.class, points(all -> all.subList(1, 3)));
-    assertRefused("points.z", riser, Old.Route.class, points(List::reversed));
-    assertThat(edited(riser, Old.Route.class, points(all -> all.subList(0, 2))))
-        .isEqualTo(route(0, 0, 10, 0, 0, 20));
+    assertThat(edited(riser, Old.Route.class, points(all -> all.subList(1, 3))))
+        .isEqualTo(route(0, 0, 20, 5, 0, 20));
+    assertThat(edited(route(0, 0, 10, 0, 0, 20), Old.Route.class, points(List::reversed)))
+        .isEqualTo(route(0, 0, 20, 0, 0, 10));
+    var rebuilt = points(all -> List.of(new Old.Point(0, 0), new Old.Point(5, 0)));
+    assertRefused("points.z", riser, Old.Route.class, rebuilt);
+  }
+
+  @Test
+  void equalValuesInTheSamePositionsProveNothingOnceTheListHasChanged() {
+    // The first point goes and the rest move to the origin, or the last point goes.
+    var rebased = points(all -> List.of(new Old.Point(0, 0), new Old.Point(1, 0)));
+    assertRefused("points.z", route(0, 0, 10, 1, 0, 20, 2, 0, 30), Old.Route.class, rebased);
+    // F1 goes and F2 is numbered anew, or F2 goes.
+    assertRefused(
+        "parts.certificate",
+        PIPE,
+        Old.Pipe.class,
+        p -> p.with(List.of(new Old.Fitting("F1"), p.parts().get(2)), List.of()));
+  }
+
+  @Test
+  void aPointWithoutUnknownFieldsIsNotTakenForItsShiftedNeighbour() {
+    Ref<New.Route> ref = store(route(1, 0, 20, 2, 0, 30));
+    Ref<Old.Route> old = ref.as(Old.Route.class);
+    db.write(tx -> tx.modify(old, points(a -> List.of(new Old.Point(0, 0), a.get(0), a.get(1)))));
+    assertRefused("points.z", tx -> tx.modify(old, points(all -> List.of(new Old.Point(0, 0)))));
+    db.write(tx -> tx.modify(old, points(all -> all.subList(0, 2))));
+    assertThat(read(ref)).isEqualTo(route(0, 0, 0, 1, 0, 20));
+  }
+
+  @Test
+  void aRebuiltValueThatIsUnchangedKeepsItsUnknownFields() {
+    var renamed = new Old.Route("S", List.of(new Old.Point(0, 0), new Old.Point(1, 0)));
+    New.Route route = route(0, 0, 10, 1, 0, 20);
+    assertThat(edited(route, Old.Route.class, old -> renamed).points()).isEqualTo(route.points());
+  }
+
+  @Test
+  void anInstanceIsKnownWhereverItWasRead() {
+    Ref<New.Route> ref = store(route(0, 0, 10, 1, 0, 20, 2, 0, 30));
+    Ref<Old.Route> old = ref.as(Old.Route.class);
+    Old.Route shown;
+    try (Keelson other = Keelson.of(DATABASE.connect())) {
+      shown = other.read(tx -> tx.get(old));
+    }
+    db.write(tx -> tx.put(old, points(all -> all.subList(1, 3)).apply(shown)));
+    try (var tx = db.begin()) {
+      tx.overwrite(old, points(List::reversed).apply(shown));
+      tx.commit();
+    }
+    assertThat(read(ref)).isEqualTo(route(2, 0, 30, 1, 0, 20, 0, 0, 10));
+  }
+
+  @Test
+  void theCacheCountsWhatItTakesToRememberTheInstances() {
+    Ref<New.Route> ref = store(route(new int[3 * 500]));
+    read(ref);
+    long current = db.stats().cachedBytes();
+    read(ref.as(Old.Route.class));
+    assertThat(db.stats().cachedBytes() - current).isGreaterThan(500 * 128);
+  }
+
+  @Test
+  void anOutdatedInstanceDoesNotUndoAChangeThatTheToolCannotSee() {
+    Ref<New.Route> ref = store(route(0, 0, 10));
+    Ref<Old.Route> old = ref.as(Old.Route.class);
+    Old.Route shown = read(old);
+    db.write(tx -> tx.put(ref, route(0, 0, 11)));
+    assertRefused("points.z", tx -> tx.put(old, new Old.Route("S", shown.points())));
+  }
+
+  @Test
+  void aConstructorThatSortsOrCopiesAListDoesNotMixUpItsElements() {
+    record Route(String name, List<Old.Point> points) {
+      Route {
+        points = new ArrayList<>(points);
+        points.sort(Comparator.comparingInt(Old.Point::x));
+      }
+    }
+    New.Route route = route(2, 0, 30, 0, 0, 10, 1, 0, 20);
+    assertThat(edited(route, Route.class, r -> new Route("S", r.points())).points())
+        .isEqualTo(route.points());
+    assertThat(edited(route, Route.class, r -> new Route("R", r.points().subList(1, 3))))
+        .isEqualTo(route(1, 0, 20, 2, 0, 30));
+  }
+
+  @Test
+  void elementsThatASetShowsAsOneAreNotDropped() {
+    record Route(String name, Set<Old.Point> points) {}
+    New.Route riser = route(0, 0, 10, 0, 0, 20, 5, 0, 20);
+    assertThat(edited(riser, Route.class, r -> new Route("S", r.points())).points())
+        .isEqualTo(riser.points());
+    assertRefused(
+        "points.z", riser, Route.class, r -> new Route("R", Set.of(r.points().iterator().next())));
   }
 
   @Test
@@ -285,20 +378,52 @@ class OlderToolTest {
   }
 
   @Test
-  void aMoveDoesNotDropUnknownFields() {
-    assertRefused("parts.certificate", PIPE, Old.Pipe.class, p -> p.with(List.of(), p.parts()));
-    assertRefused(
-        "mats.heat", PIPE, Old.Pipe.class, p -> p.with(p.mat(), Map.of("deck", p.mat().get())));
+  void aRecordTakesItsUnknownFieldsToAnotherField() {
+    assertThat(edited(PIPE, Old.Pipe.class, p -> p.with(List.of(), p.parts())).spares())
+        .isEqualTo(PIPE.parts());
+    assertThat(
+            edited(PIPE, Old.Pipe.class, p -> p.with(p.mat(), Map.of("deck", p.mat().get())))
+                .mats())
+        .isEqualTo(Map.of("deck", AH36));
+    var rebuilt = Map.of("deck", new Old.Mat("steel", "AH36"));
+    assertRefused("mats.heat", PIPE, Old.Pipe.class, p -> p.with(p.mat(), rebuilt));
+  }
 
+  @Test
+  void aRecordTakesItsUnknownFieldsToAnotherObjectInOneTransactionOrTwo() {
+    Old.Pipe empty = new Old.Pipe("Q", List.of(), List.of(), Optional.empty(), Map.of());
+    for (int transactions = 1; transactions <= 2; transactions++) {
+      Ref<Old.Pipe> from = store(PIPE).as(Old.Pipe.class);
+      Ref<Old.Pipe> to = store(empty);
+      List<Old.Part> clipboard = read(from).parts();
+      Consumer<ObjectTransaction> cut = tx -> tx.put(from, empty);
+      Consumer<ObjectTransaction> paste = tx -> tx.put(to, empty.with(clipboard, List.of()));
+      (transactions == 1 ? List.of(cut.andThen(paste)) : List.of(cut, paste)).forEach(db::write);
+      assertThat(read(to.as(New.Pipe.class)).parts()).isEqualTo(PIPE.parts());
+    }
+  }
+
+  @Test
+  void aCopyHasTheUnknownFieldsOfTheRecordsThatItPassesOn() {
+    Ref<Old.Tag> tag = store(new New.Tag("a", "red")).as(Old.Tag.class);
+    assertThat(read(store(read(tag)).as(New.Tag.class))).isEqualTo(new New.Tag("a", "red"));
+    New.Route route = route(0, 0, 10, 1, 0, 20);
+    Old.Route seen = read(store(route).as(Old.Route.class));
+    assertThat(read(store(new Old.Route("R", seen.points())).as(New.Route.class))).isEqualTo(route);
+  }
+
+  @Test
+  void aRecordThatIsRebuiltOnItsWayToAnotherObjectDoesNotDropUnknownFields() {
     Ref<Old.Pipe> from = store(PIPE).as(Old.Pipe.class);
     Old.Pipe empty = new Old.Pipe("Q", List.of(), List.of(), Optional.empty(), Map.of());
-    Ref<Old.Pipe> to = store(empty);
     Consumer<ObjectTransaction> copy =
-        tx -> tx.put(to, empty.with(tx.get(from).parts(), List.of()));
+        tx -> tx.create(empty.with(List.of(new Old.Fitting(fittingOf(tx.get(from)))), List.of()));
     assertRefused("parts.certificate", copy.andThen(tx -> tx.put(from, empty)));
     assertRefused("parts.certificate", copy.andThen(tx -> tx.delete(from)));
-    db.write(copy);
-    db.write(tx -> tx.delete(from));
+  }
+
+  private static String fittingOf(Old.Pipe pipe) {
+    return ((Old.Fitting) pipe.parts().getFirst()).tag();
   }
 
   @Test

@@ -251,10 +251,10 @@ public final class Cache {
     return old == null || (head != null && old.isWithheld()) ? head : old;
   }
 
-  public void keepDecoded(long id, long number, Object decoder, Object value) {
+  public void keepDecoded(long id, long number, Object decoder, Object value, long extraBytes) {
     Page page = pages.get(Ids.page(id));
     if (page != null && page.number(Ids.slot(id)) == number && page.length(Ids.slot(id)) >= 0) {
-      page.keepDecoded(Ids.slot(id), decoder, value);
+      page.keepDecoded(Ids.slot(id), decoder, value, extraBytes);
       eviction.charge(page);
       trim();
     }

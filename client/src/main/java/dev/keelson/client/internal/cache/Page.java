@@ -249,12 +249,12 @@ public final class Page {
   }
 
   /** Remembers what a decoder made of the head, next to at most one other decoder's result. */
-  void keepDecoded(int slot, Object decoder, Object value) {
+  void keepDecoded(int slot, Object decoder, Object value, long extraBytes) {
     @Nullable Decoded[] all = decoded;
     Decoded last = all == null ? null : all[slot];
     Decoded other =
         last == null ? null : new Decoded(last.decoder, last.number, last.value, last.weight, null);
-    long guess = 96 + 2L * length(slot);
+    long guess = 96 + 2L * length(slot) + extraBytes;
     setDecoded(slot, new Decoded(decoder, number(slot), value, guess, other));
   }
 

@@ -158,8 +158,9 @@ public final class Session {
   }
 
   public <T> void keepDecoded(Cache history, long id, long number, Decoder<T> decoder, T value) {
+    long extraBytes = decoder.extraBytes(value);
     try (var held = lock()) {
-      history.keepDecoded(id, number, decoder, value);
+      history.keepDecoded(id, number, decoder, value, extraBytes);
     }
   }
 

@@ -57,13 +57,13 @@ class CacheGuardsTest {
 
   @Test
   void whatWasDecodedFromAnEarlierVersionIsNotKept() {
-    cache.keepDecoded(X, 2, "decoder", "old");
+    cache.keepDecoded(X, 2, "decoder", "old", 0);
     assertThat(page.decoded(0, 3, "decoder")).isNull();
   }
 
   @Test
   void aDecodedValueServesOnlyItsVersionAndItsDecoder() {
-    cache.keepDecoded(X, 3, "decoder", "value");
+    cache.keepDecoded(X, 3, "decoder", "value", 0);
     assertThat(page.decoded(0, 3, "decoder")).isEqualTo("value");
     assertThat(page.decoded(0, 2, "decoder")).isNull();
     assertThat(page.decoded(0, 3, "another")).isNull();
