@@ -261,6 +261,8 @@ final class Fetches {
       List<Version> marks = changed(query);
       if (marks == null || marks.size() > FROM_MEMORY_OBJECTS) {
         return null;
+      } else if (marks.isEmpty()) {
+        return marks;
       }
       for (int i = 0; i < marks.size(); i++) {
         marks.set(i, values.filled(marks.get(i), query.longestValue()));
