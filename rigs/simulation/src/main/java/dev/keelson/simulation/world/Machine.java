@@ -129,6 +129,11 @@ public final class Machine {
     diskSlowness = factor;
   }
 
+  /** Makes each event take an agent's thread this long, which gives the present run a capacity. */
+  public void setEventCost(long coreMicros, long gatewayMicros) {
+    Objects.requireNonNull(host).setEventCost(coreMicros, gatewayMicros);
+  }
+
   /** While it is stuck, no fsync ends. */
   public void setDiskStuck(boolean stuck) {
     diskIsStuck = stuck;

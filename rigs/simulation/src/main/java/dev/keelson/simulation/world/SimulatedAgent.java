@@ -25,6 +25,11 @@ final class SimulatedAgent {
   private boolean stepIsDue;
   private long alarmMicros = Long.MAX_VALUE;
 
+  /** How long each event keeps the thread from its next step. Usually a step takes no time. */
+  long busyMicrosPerEvent;
+
+  private boolean busy;
+
   SimulatedAgent(World world, Program program, LongSupplier waitMicros) {
     this.world = world;
     this.program = program;
@@ -40,11 +45,7 @@ final class SimulatedAgent {
   /** Hands an event to the agent's thread. */
   void post(Runnable event) {
     inbox.add(event);
-    if (!stepIsDue) {
-      stepIsDue = true;
-      long restMicros = batching.batches().dueMicros() - program.nowMicros();
-      program.after(Math.max(waitMicros.getAsLong(), restMicros), this::step);
-    }
+    scheduleStep();
   }
 
   /** Does something when the present step's output is flushed. */
@@ -73,7 +74,16 @@ final class SimulatedAgent {
     };
   }
 
+  private void scheduleStep() {
+    if (!stepIsDue && !busy && !inbox.isEmpty()) {
+      stepIsDue = true;
+      long restMicros = batching.batches().dueMicros() - program.nowMicros();
+      program.after(Math.max(waitMicros.getAsLong(), restMicros), this::step);
+    }
+  }
+
   private void step() {
+    busy = busyMicrosPerEvent > 0;
     stepIsDue = false;
     List<Runnable> events = List.copyOf(inbox);
     inbox.clear();
@@ -81,6 +91,16 @@ final class SimulatedAgent {
     batching.onWorked(events.size() * EVENT_MICROS);
     events.forEach(Runnable::run);
     long dueMicros = agent == null ? Long.MAX_VALUE : agent.step();
+    if (busy) {
+      program.after(events.size() * busyMicrosPerEvent, () -> endStep(dueMicros));
+    } else {
+      endStep(dueMicros);
+    }
+  }
+
+  private void endStep(long dueMicros) {
+    busy = false;
+    scheduleStep();
     outbox.forEach(Runnable::run);
     outbox.clear();
     afterEachStep.run();

@@ -69,6 +69,11 @@ final class SimulatedHost implements Host {
     }
   }
 
+  void setEventCost(long coreMicros, long gatewayMicros) {
+    agents.forEach(agent -> agent.busyMicrosPerEvent = gatewayMicros);
+    core.busyMicrosPerEvent = coreMicros;
+  }
+
   /** Hands an event to the core. */
   void post(Runnable event) {
     core.post(event);
