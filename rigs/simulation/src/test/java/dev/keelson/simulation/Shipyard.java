@@ -4,6 +4,7 @@ import static dev.keelson.simulation.world.World.SECONDS;
 
 import dev.keelson.client.Database;
 import dev.keelson.client.KeelsonException;
+import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.World;
@@ -60,8 +61,11 @@ final class Shipyard {
     world = scene.world;
     User owner = scene.connect(scene.leader());
     plan = owner.create(1)[0];
-    LongStream all = LongStream.range(0, (engineerCount + 1L) * HOME_STRIDE);
-    parts = owner.call(db -> db.update(tx -> all.map(_ -> tx.create(new byte[1])).toArray()));
+    parts =
+        IntStream.rangeClosed(0, engineerCount)
+            .mapToObj(_ -> owner.call(db -> db.update(Shipyard::createParts)))
+            .flatMapToLong(LongStream::of)
+            .toArray();
     for (int seat = 0; seat < engineerCount + PLANNERS; seat++) {
       User user = scene.connect(scene.cluster.machines().get(seat % 3));
       int home = seat * HOME_STRIDE;
@@ -89,6 +93,10 @@ final class Shipyard {
   /** The engineers' transactions that have arrived and not ended. */
   int backlog() {
     return engineers.stream().mapToInt(desk -> desk.arrivals.size() + desk.running).sum();
+  }
+
+  private static long[] createParts(Transaction tx) {
+    return LongStream.range(0, HOME_STRIDE).map(_ -> tx.create(new byte[1])).toArray();
   }
 
   private void work(Database db, long[] home, boolean updates) {

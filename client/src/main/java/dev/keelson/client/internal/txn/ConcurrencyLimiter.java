@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * threads run bodies that cannot commit in time, and a thread that is woken, by an answer, its
  * deadline or the client's lock, stands behind all of them at each of its steps.
  *
+ * <p>Updates that run at once may also doom one another, so that a backlog costs more than the load
+ * that made it and never clears. Each such loss takes places away, and other commits give them
+ * back.
+ *
  * <p>A place expires, so calls that wait for a dead shard, and bodies that are long or wait for one
  * another, keep nobody out for long. There is no lock, for the flood to queue at, and so the limit
  * may be passed by a few.
@@ -25,6 +29,13 @@ import org.jspecify.annotations.Nullable;
 final class ConcurrencyLimiter implements Session.Tenant {
   static final int PLACES = 64;
   static final long EXPIRY_NANOS = 1_000_000_000;
+
+  /** Once no call has got in for this long, conflicts are not what holds this client up. */
+  static final long STUCK_NANOS = 500_000_000;
+
+  // These balance when about one update in eight loses to another of the same client.
+  private static final double SHRINK = 0.75;
+  private static final double GROW = 1.04;
 
   private static final Refused CROWDED =
       new Refused(Reason.OVERLOADED, "this client has too many transactions under way");
@@ -34,6 +45,9 @@ final class ConcurrencyLimiter implements Session.Tenant {
   private final Session session;
   private final Set<Permit> inside = ConcurrentHashMap.newKeySet();
   private final Deque<Waiter> waiting = new ConcurrentLinkedDeque<>();
+
+  /** Threads may overwrite one another's changes, which only slows the adapting. */
+  private volatile double places = PLACES;
 
   ConcurrencyLimiter(Session session) {
     this.session = session;
@@ -70,7 +84,7 @@ final class ConcurrencyLimiter implements Session.Tenant {
   /** Waits for a place, or throws at the deadline. */
   Permit enter(Deadline deadline) {
     Permit permit = new Permit();
-    if (waiting.isEmpty() && inside.size() < PLACES) {
+    if (waiting.isEmpty() && hasRoom()) {
       permit.takePlace();
       return permit;
     }
@@ -84,10 +98,19 @@ final class ConcurrencyLimiter implements Session.Tenant {
     return permit;
   }
 
+  /** Learns from a commit whether its update had lost an attempt to another of this client's. */
+  void onCommitted(boolean lostToOwn) {
+    double next = lostToOwn ? Math.min(places, inside.size()) * SHRINK : places * GROW;
+    places = Math.clamp(next, 1, PLACES);
+  }
+
   @Override
   public void onTick() {
     if (!waiting.isEmpty()) {
       long now = session.platform.nanoTime();
+      if (inside.stream().allMatch(permit -> now - permit.sinceNanos >= STUCK_NANOS)) {
+        places = PLACES;
+      }
       inside.removeIf(
           permit -> !permit.awaitsReservation && now - permit.sinceNanos >= EXPIRY_NANOS);
       admit();
@@ -99,12 +122,16 @@ final class ConcurrencyLimiter implements Session.Tenant {
     return false;
   }
 
+  private boolean hasRoom() {
+    return inside.size() < (int) places;
+  }
+
   /**
    * Calls go in order until the oldest has used half its time. Then the newest go first, since in a
    * queue that is longer than the timeout every call would get in too late to finish.
    */
   private void admit() {
-    while (inside.size() < PLACES && waiting.peekFirst() instanceof Waiter oldest) {
+    while (hasRoom() && waiting.peekFirst() instanceof Waiter oldest) {
       boolean late = session.platform.nanoTime() - oldest.halfTimeNanos > 0;
       if ((late ? waiting.pollLast() : waiting.pollFirst()) instanceof Waiter next) {
         next.permit.takePlace();

@@ -10,6 +10,9 @@ import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.txn.ConcurrencyLimiter.Permit;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Version;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,7 @@ public final class Runner {
   private final StartPolicy reads = new StartPolicy();
   private final StartPolicy updates = new StartPolicy();
   private final HotObjectUsage hotUsage = new HotObjectUsage();
+  private final OwnCommits ownCommits = new OwnCommits();
 
   // Apart, so that reads do not wait behind updates of a busy object.
   private final ConcurrencyLimiter readLimiter;
@@ -102,6 +106,7 @@ public final class Runner {
     Tx.Start start = askedFirst ? Tx.Start.FRESH : Tx.Start.STALE;
     Reserver reserver = new Reserver(shared, hotUsage, cache, permit);
     PageMasks lastReads = new PageMasks();
+    List<Long> lostTo = new ArrayList<>(0);
     try {
       for (int attempts = 1; ; attempts++) {
         boolean mayBeLast = attempts >= SURE_ATTEMPTS;
@@ -120,6 +125,11 @@ public final class Runner {
             }
             if (number != Tx.CONFLICT) {
               reserver.onCommitted(tx);
+              // Only by now is the commit that it lost to sure to have been answered.
+              updateLimiter.onCommitted(ownCommits.includeAnyOf(lostTo));
+              if (!tx.writes.isEmpty()) {
+                ownCommits.add(number);
+              }
               return new Result<T>(returned.value(), number);
             }
           }
@@ -127,6 +137,7 @@ public final class Runner {
           tx.abort();
         }
         reserver.onLost(tx);
+        noteWinners(tx, lostTo);
         if (wasTooLong && reserver.isTooLong() && tx.isKnownStale()) {
           throw tooLong(tx.conflict());
         } else if (mayBeLast && session.platform.nanoTime() - lastAttemptNanos >= 0) {
@@ -138,6 +149,17 @@ public final class Runner {
       }
     } finally {
       reserver.release();
+    }
+  }
+
+  /** Hot objects and long bodies are left to reservations, which hold up only what conflicts. */
+  private static void noteWinners(Tx lost, List<Long> numbers) {
+    if (lost.computeNanos() <= Bodies.LONG_NANOS) {
+      lost.conflicts.stream()
+          .filter(newer -> !lost.hotReads.contains(newer.id()))
+          .map(Version::number)
+          .distinct()
+          .forEach(numbers::add);
     }
   }
 

@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Phaser;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,24 @@ class ConcurrencyLimiterTest extends ScriptedTest {
   }
 
   @Test
+  void updatesThatLoseToOneAnotherRunOneAtATimeUntilTheyStop() {
+    shrinkToOne();
+    assertThat(getsIn(() -> {})).isFalse();
+    assertThat(getsIn(this::leave)).isTrue();
+
+    IntStream.range(0, 20).forEach(i -> limiter.onCommitted(false));
+    assertThat(getsIn(() -> {})).isTrue();
+    assertThat(getsIn(() -> {})).isFalse();
+  }
+
+  @Test
+  void oneUpdateThatIsStuckDoesNotKeepTheOthersOut() {
+    shrinkToOne();
+    assertThat(getsIn(() -> tickAfter(ConcurrencyLimiter.STUCK_NANOS - 1))).isFalse();
+    assertThat(inside.element().awaitReservation(() -> getsIn(() -> tickAfter(1)))).isTrue();
+  }
+
+  @Test
   void moreBodiesThanPlacesMayWaitForOneAnother() throws Exception {
     Database db = cluster.connect();
     Phaser all = new Phaser(ConcurrencyLimiter.PLACES + 1);
@@ -80,6 +99,13 @@ class ConcurrencyLimiterTest extends ScriptedTest {
         assertThat(call.get()).isEqualTo(1);
       }
     }
+  }
+
+  private void shrinkToOne() {
+    while (inside.size() > 1) {
+      leave();
+    }
+    limiter.onCommitted(true);
   }
 
   private boolean getsInWhileAllAwaitReservations() {
