@@ -1,6 +1,5 @@
 package dev.keelson.cli;
 
-import dev.keelson.cli.backup.Contents;
 import dev.keelson.cli.backup.Restore;
 import dev.keelson.client.ClientOptions;
 import java.io.IOException;
@@ -26,10 +25,9 @@ final class RestoreCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     ClientOptions cluster = connection.clientOptions();
-    // Damage that turned up half way would leave the cluster neither empty nor restored.
-    Contents contents = Restore.verify(files, progress().meter("Checked"));
-    Restore.run(cluster, files, contents, progress().meter("Restored"));
-    out().println("Restored " + BackupCommand.describe(contents));
+    Restore restore = Restore.of(files, progress().meter("Checked"));
+    restore.into(cluster, progress().meter("Restored"));
+    out().println("Restored " + BackupCommand.describe(restore.contents()));
     return 0;
   }
 }

@@ -6,8 +6,6 @@ import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keelson.cli.backup.BackupReader;
-import dev.keelson.cli.backup.Contents;
 import dev.keelson.cli.backup.Restore;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
@@ -95,13 +93,11 @@ class RecoveryTest {
         Database early =
             Database.connect(fresh.clientOptions().withTimeout(Duration.ofSeconds(2)));
         AdminClient operator = AdminClient.connect(fresh.clientOptions())) {
-      Contents contents = BackupReader.verify(file, (_, _) -> {});
+      Restore restore = Restore.of(List.of(file), (_, _) -> {});
       assertThatThrownBy(
               () ->
-                  Restore.run(
+                  restore.into(
                       fresh.clientOptions(),
-                      List.of(file),
-                      contents,
                       (count, _) -> {
                         if (count == objects.size()) {
                           throw new CommandException("interrupted");

@@ -97,6 +97,7 @@ public sealed interface Reply {
       long identity,
       boolean restoring,
       List<Integer> nodes,
+      List<String> gateways,
       List<Long> nextPages,
       List<String> revoked,
       List<Epoch> epochs)

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * deletions included, carries its commit number.
  */
 public final class Backup {
+  private static final int SHARDS_PER_CONNECTION = 2;
+
   private final ClientOptions cluster;
   private final AdminClient admin;
   private final BackupWriter writer;
@@ -46,11 +48,12 @@ public final class Backup {
       try (BackupWriter writer = BackupWriter.resumable(file, meter)) {
         Backup backup = new Backup(cluster, admin, writer, since);
         Preamble begun = writer.resume();
-        if (begun != null && begun.origin().since() == since && begun.ledTo(admin.describe())) {
+        Reply.Described ledger = admin.describe();
+        if (begun != null && begun.origin().since() == since && begun.ledTo(ledger)) {
           long commit = begun.header().commitNumber();
           try (Snapshot snapshot = admin.database().history().asOf(commit)) {
             notes.accept("Resuming the interrupted backup of commit " + commit + ".");
-            return backup.copy(snapshot, begun.header());
+            return backup.copy(snapshot, begun.header(), ledger);
           } catch (SnapshotTooOldException e) {
             notes.accept("The history no longer has commit " + commit + ". Starting again.");
           }
@@ -85,18 +88,19 @@ public final class Backup {
               ledger.nextPages());
       long epoch = ledger.epochs().getLast().epoch();
       writer.begin(new Preamble(header, ledger.revoked(), new Section.Origin(epoch, since)));
-      return copy(snapshot, header);
+      return copy(snapshot, header, ledger);
     }
   }
 
-  private Contents copy(Snapshot snapshot, Section.Header header) throws IOException {
+  private Contents copy(Snapshot snapshot, Section.Header header, Reply.Described ledger)
+      throws IOException {
     var roots = snapshot.roots();
     int shards = header.nextPages().size();
     Workers.run(
         cluster,
-        header.database(),
-        shards,
-        IntStream.range(0, shards).boxed().iterator(),
+        ledger,
+        SHARDS_PER_CONNECTION,
+        IntStream.range(0, shards).boxed().toList(),
         (worker, shard) ->
             worker.scan(header.commitNumber(), writer.nextId(shard), since, writer::add));
     return writer.finish(roots);

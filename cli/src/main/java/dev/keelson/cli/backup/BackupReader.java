@@ -1,13 +1,11 @@
 package dev.keelson.cli.backup;
 
 import dev.keelson.protocol.Ids;
-import dev.keelson.protocol.Limits;
-import dev.keelson.protocol.MalformedException;
-import java.io.DataInputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +13,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a backup file, and throws at the first byte that is not as it was written. */
@@ -24,12 +21,13 @@ public final class BackupReader implements AutoCloseable {
   record Part(Preamble preamble, Tally tally, long bytes) {}
 
   private final Path file;
-  private final DataInputStream in;
+  private final InputStream in;
+  private final Frames frames;
   private final Meter meter;
   private final Preamble preamble;
   private final Tally tally = new Tally();
+  private final BackupIndex index;
   private Section.@Nullable End end;
-  private long offset;
 
   public static BackupReader open(Path file, Meter meter) throws IOException {
     if (Files.isDirectory(file)) {
@@ -37,7 +35,7 @@ public final class BackupReader implements AutoCloseable {
     }
     InputStream in = Files.newInputStream(file);
     try {
-      return new BackupReader(file, new DataInputStream(in), meter);
+      return new BackupReader(file, in, meter);
     } catch (IOException e) {
       in.close();
       throw e;
@@ -47,14 +45,11 @@ public final class BackupReader implements AutoCloseable {
   /** Reads and checks a whole file. */
   public static Contents verify(Path file, Meter meter) throws IOException {
     try (BackupReader reader = open(file, meter)) {
-      while (reader.end == null) {
-        reader.next();
-      }
-      return new Contents(reader.preamble, reader.end);
+      return reader.verify();
     }
   }
 
-  private BackupReader(Path file, DataInputStream in, Meter meter) throws IOException {
+  private BackupReader(Path file, InputStream in, Meter meter) throws IOException {
     this.file = file;
     this.in = in;
     this.meter = meter;
@@ -62,21 +57,25 @@ public final class BackupReader implements AutoCloseable {
     if (!Arrays.equals(in.readNBytes(magic.length), magic)) {
       throw new IOException(file + " is not a Keelson backup");
     }
-    offset = magic.length;
-    int format = readInt();
+    ByteBuffer version = ByteBuffer.wrap(in.readNBytes(Integer.BYTES));
+    if (version.remaining() < Integer.BYTES) {
+      throw Frame.endsEarly(file, magic.length);
+    }
+    int format = version.getInt();
     if (format != Section.FORMAT && format != Section.RELEASED_FORMAT) {
       throw new IOException(
           "%s has backup format %d, and this version reads formats up to %d"
               .formatted(file, format, Section.FORMAT));
     }
-    offset += Integer.BYTES;
-    if (!(readSection() instanceof Section.Header first)) {
+    frames = new Frames(file, in, (long) magic.length + Integer.BYTES);
+    index = new BackupIndex(file);
+    if (!(frames.next() instanceof Section.Header first)) {
       throw damaged("it has no header");
     }
     if (format == Section.RELEASED_FORMAT) {
       preamble = new Preamble(first, List.of(), Section.Origin.UNKNOWN);
-    } else if (readSection() instanceof Section.Revocations(List<String> names)
-        && readSection() instanceof Section.Origin origin) {
+    } else if (frames.next() instanceof Section.Revocations(List<String> names)
+        && frames.next() instanceof Section.Origin origin) {
       preamble = new Preamble(first, names, origin);
     } else {
       throw damaged("its header is incomplete");
@@ -84,14 +83,16 @@ public final class BackupReader implements AutoCloseable {
   }
 
   /** What can be kept of a file that was cut short, or null. It leaves the stream open. */
-  static @Nullable Part wholePart(Path file, InputStream in) {
+  static @Nullable Part wholePart(Path file, InputStream in) throws InterruptedIOException {
     Part part = null;
     try {
-      BackupReader reader = new BackupReader(file, new DataInputStream(in), (_, _) -> {});
+      BackupReader reader = new BackupReader(file, in, (_, _) -> {});
       while (reader.end == null) {
-        part = new Part(reader.preamble, reader.tally, reader.offset);
+        part = new Part(reader.preamble, reader.tally, reader.frames.offset());
         reader.next();
       }
+    } catch (InterruptedIOException e) {
+      throw e;
     } catch (IOException ignored) {
       // The rest is written again.
     }
@@ -100,6 +101,19 @@ public final class BackupReader implements AutoCloseable {
 
   Preamble preamble() {
     return preamble;
+  }
+
+  /** Reads and checks the rest of the file. */
+  Contents verify() throws IOException {
+    while (end == null) {
+      next();
+    }
+    return new Contents(preamble, end);
+  }
+
+  /** The batches that have been read. */
+  BackupIndex index() {
+    return index;
   }
 
   /** The objects, a batch at a time, read as they are asked for. */
@@ -117,27 +131,27 @@ public final class BackupReader implements AutoCloseable {
 
   /** Reads one section, and returns its objects. */
   private Section.Changes next() throws IOException {
-    return switch (readSection()) {
-      case Section.Header _, Section.Revocations _, Section.Origin _ ->
-          throw damaged("it has a second header");
-      case Section.Batch batch -> count(new Section.Changes(batch.items(), new long[0]));
-      case Section.Changes changes -> count(changes);
+    long offset = frames.offset();
+    return switch (frames.next()) {
+      case Section.Changes changes -> count(changes, offset);
       case Section.End last -> {
         if (last.objects() != tally.objects() || last.bytes() != tally.bytes()) {
           throw damaged("it holds %d objects of %d".formatted(tally.objects(), last.objects()));
-        } else if (in.read() != -1) {
+        } else if (frames.hasNext()) {
           throw damaged("something follows its end");
         }
         end = last;
         yield new Section.Changes(List.of(), new long[0]);
       }
+      default -> throw damaged("it has a second header");
     };
   }
 
-  private Section.Changes count(Section.Changes changes) throws IOException {
+  private Section.Changes count(Section.Changes changes, long offset) throws IOException {
     List<Long> nextPages = preamble.header().nextPages();
     long lastId = 0;
-    for (long id : changes.ids()) {
+    long[] ids = changes.ids();
+    for (long id : ids) {
       int shard = Ids.shard(id);
       if (id <= lastId || (Ids.page(id) != Ids.page(lastId) && id < tally.nextId(shard))) {
         throw damaged("object " + id + " is out of order");
@@ -147,45 +161,15 @@ public final class BackupReader implements AutoCloseable {
       }
       lastId = id;
     }
+    long before = tally.bytes();
     tally.add(changes);
+    index.add(offset, ids, tally.bytes() - before);
     meter.passed(tally.objects(), tally.bytes());
     return changes;
   }
 
-  private Section readSection() throws IOException {
-    int length = readInt();
-    int expected = readInt();
-    if (length < 0 || length > Limits.FRAME_BYTES) {
-      throw damaged("a section has an impossible length");
-    }
-    byte[] body = in.readNBytes(length);
-    if (body.length < length) {
-      throw damaged("it ends early");
-    }
-    CRC32C checksum = new CRC32C();
-    checksum.update(body);
-    if ((int) checksum.getValue() != expected) {
-      throw damaged("a checksum does not match");
-    }
-    try {
-      Section section = Section.CODEC.decode(body);
-      offset += 2L * Integer.BYTES + length;
-      return section;
-    } catch (MalformedException e) {
-      throw damaged(String.valueOf(e.getMessage()));
-    }
-  }
-
-  private int readInt() throws IOException {
-    try {
-      return in.readInt();
-    } catch (EOFException e) {
-      throw damaged("it ends early");
-    }
-  }
-
   private IOException damaged(String how) {
-    return new IOException("%s is damaged after byte %d: %s".formatted(file, offset, how));
+    return Frame.damaged(file, frames.offset(), how);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package dev.keelson.cli.backup;
 
 import dev.keelson.cli.deploy.PrivateFiles;
-import dev.keelson.protocol.Output;
 import dev.keelson.protocol.Version;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,7 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,9 +96,9 @@ public final class BackupWriter implements AutoCloseable {
     channel.truncate(0).position(0);
     write(ByteBuffer.wrap(MAGIC));
     write(ByteBuffer.allocate(Integer.BYTES).putInt(Section.FORMAT).flip());
-    write(framed(first.header()));
-    write(framed(new Section.Revocations(first.revoked())));
-    write(framed(first.origin()));
+    write(Frame.encode(first.header()));
+    write(Frame.encode(new Section.Revocations(first.revoked())));
+    write(Frame.encode(first.origin()));
   }
 
   synchronized long nextId(int shard) {
@@ -142,7 +140,7 @@ public final class BackupWriter implements AutoCloseable {
             roots.entrySet().stream()
                 .map(root -> new Section.Root(root.getKey(), root.getValue()))
                 .toList());
-    write(framed(end));
+    write(Frame.encode(end));
     channel.force(true);
     Files.move(partial, file);
     finished = true;
@@ -199,7 +197,7 @@ public final class BackupWriter implements AutoCloseable {
     if (changes.items().isEmpty() && changes.deleted().length == 0) {
       return;
     }
-    ByteBuffer frame = framed(changes);
+    ByteBuffer frame = Frame.encode(changes);
     synchronized (this) {
       try {
         write(frame);
@@ -209,19 +207,6 @@ public final class BackupWriter implements AutoCloseable {
       tally.add(changes);
       meter.passed(tally.objects(), tally.bytes());
     }
-  }
-
-  private static ByteBuffer framed(Section section) {
-    Output out = new Output();
-    int length = out.reserveInt();
-    int crc = out.reserveInt();
-    int start = out.size();
-    Section.CODEC.write(section, out);
-    CRC32C checksum = new CRC32C();
-    checksum.update(out.array(), start, out.size() - start);
-    out.setInt(length, out.size() - start);
-    out.setInt(crc, (int) checksum.getValue());
-    return ByteBuffer.wrap(out.array(), 0, out.size());
   }
 
   private void write(ByteBuffer buffer) throws IOException {

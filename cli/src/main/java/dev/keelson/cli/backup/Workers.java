@@ -3,40 +3,53 @@ package dev.keelson.cli.backup;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Reply;
 import java.io.InterruptedIOException;
-import java.util.Iterator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletionService;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
-/** Shares jobs among several connections, which spreads them over the cluster's gateways. */
+/** Shares jobs among connections to the cluster's nodes, of which each takes what it can do. */
 final class Workers {
   private static final int MAX_CONNECTIONS = 16;
 
-  /** What one connection may hold in flight and in its cache. */
-  private static final long CONNECTION_HEAP_BYTES = 192 << 20;
+  /** What one job may hold in flight, if its batch ends with the largest object. */
+  private static final long JOB_HEAP_BYTES = 64 << 20;
+
+  private static final int CONNECTIONS_PER_NODE = 2;
 
   private Workers() {}
 
   /** Returns when all jobs are done. The first failure stops the rest, and is thrown. */
   static <T> void run(
       ClientOptions cluster,
-      long database,
-      int connections,
-      Iterator<T> jobs,
+      Reply.Described database,
+      int jobsPerConnection,
+      List<T> jobs,
       BiConsumer<AdminClient, T> work)
       throws InterruptedIOException {
-    long affordable = Runtime.getRuntime().maxMemory() / CONNECTION_HEAP_BYTES;
-    int count = Math.clamp(Math.min(connections, affordable), 1, MAX_CONNECTIONS);
-    try (ExecutorService threads = Executors.newFixedThreadPool(count)) {
+    List<String> nodes = database.gateways();
+    int connections = Math.min(MAX_CONNECTIONS, CONNECTIONS_PER_NODE * nodes.size());
+    long affordable = Math.max(1, Runtime.getRuntime().maxMemory() / JOB_HEAP_BYTES);
+    int count = Math.clamp(Math.min(jobs.size(), affordable), 0, connections * jobsPerConnection);
+    Queue<T> waiting = new ConcurrentLinkedQueue<>(jobs);
+    List<AdminClient> admins = new ArrayList<>();
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
       CompletionService<Boolean> done = new ExecutorCompletionService<>(threads);
       try {
         for (int i = 0; i < count; i++) {
-          var _ = done.submit(() -> serve(cluster, database, jobs, work), true);
+          if (i < connections) {
+            admins.add(AdminClient.connect(cluster));
+          }
+          AdminClient admin = admins.get(i % connections);
+          var _ = done.submit(() -> serve(admin, database.identity(), waiting, work), true);
         }
         for (int i = 0; i < count; i++) {
           done.take().get();
@@ -50,24 +63,18 @@ final class Workers {
       } finally {
         threads.shutdownNow();
       }
+    } finally {
+      admins.forEach(AdminClient::close);
     }
   }
 
   private static <T> void serve(
-      ClientOptions cluster, long database, Iterator<T> jobs, BiConsumer<AdminClient, T> work) {
-    try (AdminClient admin = AdminClient.connect(cluster)) {
-      if (admin.describe().identity() != database) {
-        throw new KeelsonException("The addresses given lead to more than one database");
-      }
-      for (T job; !Thread.currentThread().isInterrupted() && (job = next(jobs)) != null; ) {
-        work.accept(admin, job);
-      }
+      AdminClient admin, long database, Queue<T> jobs, BiConsumer<AdminClient, T> work) {
+    if (admin.describe().identity() != database) {
+      throw new KeelsonException("The addresses given lead to more than one database");
     }
-  }
-
-  private static <T> @Nullable T next(Iterator<T> jobs) {
-    synchronized (jobs) {
-      return jobs.hasNext() ? jobs.next() : null;
+    for (T job; !Thread.currentThread().isInterrupted() && (job = jobs.poll()) != null; ) {
+      work.accept(admin, job);
     }
   }
 }

@@ -5,6 +5,7 @@ import dev.keelson.client.Claim;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.LimitExceededException;
+import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.client.internal.session.Caller;
@@ -145,21 +146,19 @@ public final class AdminClient implements Admin {
   }
 
   /**
-   * Makes objects as these writes leave them, under their own ids, unless the root has gone. It may
-   * be repeated. Their pages must have been provisioned.
+   * Makes objects as these writes leave them, under their own ids. It may be repeated. Their pages
+   * must have been provisioned.
+   *
+   * @param guard runs first in each transaction, and throws if that must not commit
    */
-  public void loadWhile(String root, List<Write> writes) {
+  public void load(List<Write> writes, Consumer<Transaction> guard) {
     for (int from = 0; from < writes.size(); from += BATCH_OBJECTS) {
       List<Write> batch = writes.subList(from, Math.min(writes.size(), from + BATCH_OBJECTS));
       client.runner.update(
           client.session.cache(),
           tx -> {
-            if (tx.root(root).isPresent()) {
-              tx.prefetch(batch.stream().mapToLong(Write::id).toArray());
-              for (Write write : batch) {
-                tx.restore(write.id(), write.kind() == Write.Kind.DELETE ? null : write.value());
-              }
-            }
+            guard.accept(tx);
+            tx.load(batch);
             return true;
           });
     }

@@ -347,6 +347,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
         ledger.identity(),
         ledger.isRestoring(),
         feed.members(),
+        gateways(),
         ledger.nextPages(),
         List.copyOf(ledger.revoked()),
         ledger.epochs().stream()

@@ -99,19 +99,25 @@ final class History {
 
     /** Writes the generation's file, if there is room, and returns what to record. Any thread. */
     HistoryImage save() {
-      made = new Generation(generation.pages(), chunks);
+      HistoryImage without = skip();
       List<HistoryFile.Image> files = List.of();
       if (generation.pages() > 0) {
         HistoryFile.Image file =
             HistoryFileWriter.write(
                 store, name, visitor -> generation.forEachVersion(kept::contains, visitor));
         if (file == null) {
-          return before;
+          return without;
         }
         files = List.of(file);
       }
       written = files;
       return before.with(spanImage.with(files));
+    }
+
+    /** Instead of {@link #save}: the generation ends with its memory. Any thread. */
+    HistoryImage skip() {
+      made = new Generation(generation.pages(), chunks);
+      return before;
     }
 
     /** The checkpoint is stored, and this is the store snapshot that it left. */

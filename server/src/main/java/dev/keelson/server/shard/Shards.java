@@ -322,6 +322,8 @@ public final class Shards implements LedgerView.Listener {
     long commitNumber = commitLog.applied();
     withLog.put(CommitLog.SHARD, commitNumber);
     History.Cut cut = history.cut(withLog);
+    // No commit of a restore but its last is ever read, and the next span begins from that one.
+    boolean keepsHistory = !feed.ledger().isRestoring();
     Runnable patchesSaved = backfill.afterCheckpoint();
     // Objects go only once a stored checkpoint no longer claims them.
     List<Integer> dropped = List.copyOf(abandoned);
@@ -330,7 +332,7 @@ public final class Shards implements LedgerView.Listener {
     leaving.clear();
     return new Cut(
         new ShardsImage(images, List.copyOf(abandoned)),
-        cut::save,
+        keepsHistory ? cut::save : cut::skip,
         dropped,
         visitor -> cut.generation.forEachNewest(applied::containsKey, visitor),
         stored -> {

@@ -18,6 +18,7 @@ import dev.keelson.protocol.Write;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -190,6 +191,24 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
             id,
             value == null ? Write.Kind.DELETE : Write.Kind.PUT,
             value == null ? NO_VALUE : value);
+      }
+    }
+  }
+
+  /** Writes a restore's objects, which need not exist. Only those to be deleted are read. */
+  public void load(List<Write> loaded) {
+    prefetch(
+        loaded.stream()
+            .filter(write -> write.kind() == Write.Kind.DELETE)
+            .mapToLong(Write::id)
+            .toArray());
+    try (var guard = viewLock.acquire()) {
+      for (Write write : loaded) {
+        if (write.kind() == Write.Kind.DELETE || !isObject(write.id())) {
+          restore(write.id(), null);
+        } else {
+          writes.put(write.id(), Write.Kind.BLIND, write.value());
+        }
       }
     }
   }

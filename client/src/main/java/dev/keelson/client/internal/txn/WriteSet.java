@@ -6,14 +6,16 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Write;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction's writes, the last one for each object, within the limits. */
 final class WriteSet {
-  private final Map<Long, Write> byId = new HashMap<>();
+  /** In the order of writing, which is often that of the ids and then needs no sorting. */
+  private final Map<Long, Write> byId = new LinkedHashMap<>();
+
   private final PageMasks ids = new PageMasks();
   private long bytes;
 

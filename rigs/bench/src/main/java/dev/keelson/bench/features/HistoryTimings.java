@@ -136,7 +136,7 @@ final class HistoryTimings {
           objects,
           () -> {
             try {
-              Restore.run(target.clientOptions(), files, Restore.verify(files, SILENT), SILENT);
+              Restore.of(files, SILENT).into(target.clientOptions(), SILENT);
             } catch (IOException e) {
               throw new UncheckedIOException(e);
             }

@@ -4,7 +4,6 @@ import dev.keelson.cli.CommandException;
 import dev.keelson.cli.LocalCluster;
 import dev.keelson.cli.Main;
 import dev.keelson.cli.backup.Backup;
-import dev.keelson.cli.backup.Contents;
 import dev.keelson.cli.backup.Meter;
 import dev.keelson.cli.backup.Restore;
 import dev.keelson.client.ClientOptions;
@@ -77,11 +76,12 @@ public final class RestoreDrill {
     awaitCommits();
     Path file = folder.resolve("backup");
     long backupBegan = register.tick();
-    Contents contents = Backup.take(original.clientOptions(), file, null, SILENT, _ -> {});
+    Backup.take(original.clientOptions(), file, null, SILENT, _ -> {});
     long backupEnded = register.tick();
+    Restore restore = Restore.of(List.of(file), SILENT);
     awaitCommits();
 
-    rehearse(original, file, contents);
+    rehearse(original, restore);
     awaitCommits();
     audit(original);
 
@@ -89,10 +89,10 @@ public final class RestoreDrill {
     original.close();
     LocalCluster successor = successor(original, original.addresses());
     Thread.sleep(EXPOSURE);
-    restoreHalf(successor, file, contents);
+    restoreHalf(successor, restore);
     Thread.sleep(EXPOSURE);
     long lostAt = register.tick();
-    Restore.run(successor.clientOptions(), List.of(file), contents, SILENT);
+    restore.into(successor.clientOptions(), SILENT);
     register.onRestored(backupBegan, backupEnded, lostAt);
     awaitCommits();
     awaitCommits();
@@ -102,14 +102,14 @@ public final class RestoreDrill {
   }
 
   /** A second node goes down meanwhile, so that every client looks for another gateway. */
-  private void rehearse(LocalCluster original, Path file, Contents contents)
+  private void rehearse(LocalCluster original, Restore restore)
       throws IOException, InterruptedException {
     List<Integer> nodes = new ArrayList<>(original.nodes());
     Collections.shuffle(nodes, random);
     log.printf("restore: rehearsed at node %d's address%n", nodes.get(0));
     original.stop(nodes.get(0));
     try (LocalCluster rehearsal = successor(original, List.of(original.address(nodes.get(0))))) {
-      Restore.run(rehearsal.clientOptions(), List.of(file), contents, SILENT);
+      restore.into(rehearsal.clientOptions(), SILENT);
       try (Database database = Database.connect(rehearsal.clientOptions())) {
         long restored = database.read(View::commitNumber);
         original.kill(nodes.get(1));
@@ -124,16 +124,15 @@ public final class RestoreDrill {
     original.awaitReady(PATIENCE);
   }
 
-  private static void restoreHalf(LocalCluster target, Path file, Contents contents)
-      throws IOException {
+  private static void restoreHalf(LocalCluster target, Restore restore) throws IOException {
     Meter interrupting =
         (objects, _) -> {
-          if (objects == contents.end().objects()) {
+          if (objects == restore.contents().end().objects()) {
             throw new CancellationException();
           }
         };
     try {
-      Restore.run(target.clientOptions(), List.of(file), contents, interrupting);
+      restore.into(target.clientOptions(), interrupting);
       throw new IllegalStateException("The restore was not interrupted");
     } catch (CancellationException intended) {
       // Its last batch and the roots are missing.

@@ -1,0 +1,78 @@
+package dev.keelson.cli.backup;
+
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.Output;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** The bytes of one {@link Section} in a file. Reading is apart from decoding, which costs more. */
+record Frame(Path file, long offset, int checksum, byte[] body) {
+  private static final int HEAD_BYTES = 2 * Integer.BYTES;
+
+  static ByteBuffer encode(Section section) {
+    Output out = new Output();
+    int length = out.reserveInt();
+    int checksum = out.reserveInt();
+    Section.CODEC.write(section, out);
+    out.setInt(length, out.size() - HEAD_BYTES);
+    out.setInt(checksum, checksumOf(out.array(), HEAD_BYTES, out.size()));
+    return ByteBuffer.wrap(out.array(), 0, out.size());
+  }
+
+  /** Reads from a stream that stands at this offset. Returns null if the file ends there. */
+  static @Nullable Frame read(Path file, long offset, InputStream in) throws IOException {
+    ByteBuffer head = ByteBuffer.wrap(in.readNBytes(HEAD_BYTES));
+    if (!head.hasRemaining()) {
+      return null;
+    } else if (head.remaining() < HEAD_BYTES) {
+      throw endsEarly(file, offset);
+    }
+    int length = head.getInt();
+    if (length < 0 || length > Limits.FRAME_BYTES) {
+      throw damaged(file, offset, "a section has an impossible length");
+    }
+    byte[] body = new byte[length];
+    if (in.readNBytes(body, 0, length) < length) {
+      throw endsEarly(file, offset);
+    }
+    return new Frame(file, offset, head.getInt(), body);
+  }
+
+  long end() {
+    return offset + HEAD_BYTES + body.length;
+  }
+
+  /** The first release's batches come back as {@link Section.Changes}. */
+  Section decode() throws IOException {
+    if (checksumOf(body, 0, body.length) != checksum) {
+      throw damaged(file, offset, "a checksum does not match");
+    }
+    try {
+      Section section = Section.CODEC.decode(body);
+      return section instanceof Section.Batch batch
+          ? new Section.Changes(batch.items(), new long[0])
+          : section;
+    } catch (MalformedException e) {
+      throw damaged(file, offset, String.valueOf(e.getMessage()));
+    }
+  }
+
+  static IOException endsEarly(Path file, long offset) {
+    return damaged(file, offset, "it ends early");
+  }
+
+  static IOException damaged(Path file, long offset, String how) {
+    return new IOException("%s is damaged after byte %d: %s".formatted(file, offset, how));
+  }
+
+  private static int checksumOf(byte[] bytes, int from, int to) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, from, to - from);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,112 @@
+package dev.keelson.cli;
+
+import static dev.keelson.cli.Clusters.at;
+import static dev.keelson.cli.Clusters.small;
+import static dev.keelson.cli.Run.keelson;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.cli.backup.Meter;
+import dev.keelson.cli.backup.Restore;
+import dev.keelson.client.Database;
+import dev.keelson.client.History;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restores of a full backup of several batches, and of an incremental one of a single batch. */
+@Timeout(300)
+class RestoreResumingTest {
+  private static final int OBJECTS = 8;
+  private static final Meter SILENT = (_, _) -> {};
+
+  @TempDir static Path backups;
+  private static Path full;
+  private static Path changes;
+  private static long[] ids;
+
+  @TempDir Path scratch;
+
+  @BeforeAll
+  static void backUp() {
+    full = backups.resolve("full");
+    changes = backups.resolve("changes");
+    try (LocalCluster old = Clusters.started(backups.resolve("old"), small(1));
+        Database db = Database.connect(old.clientOptions())) {
+      ids =
+          db.update(
+              tx ->
+                  LongStream.range(0, OBJECTS)
+                      .map(_ -> tx.createApart(new byte[1 << 20]))
+                      .toArray());
+      keelson("backup", full, at(old)).succeeds();
+      db.write(
+          tx -> {
+            tx.put(ids[0], new byte[] {1});
+            tx.delete(ids[1]);
+          });
+      keelson("backup", changes, "--since", full, at(old)).succeeds();
+    }
+  }
+
+  @Test
+  void aSecondRunSkipsWhatIsLoadedAndTakesNoOtherBackup() throws IOException {
+    Restore restore = Restore.of(List.of(full, changes), SILENT);
+    try (LocalCluster fresh = Clusters.started(scratch, small(1));
+        Database db = Database.connect(fresh.clientOptions())) {
+      AtomicInteger batches = new AtomicInteger();
+      Meter interrupting =
+          (objects, _) -> {
+            batches.incrementAndGet();
+            if (objects > OBJECTS) {
+              throw new CommandException("interrupted");
+            }
+          };
+      assertThatThrownBy(() -> restore.into(fresh.clientOptions(), interrupting))
+          .hasMessage("interrupted");
+      keelson("restore", full, at(fresh)).failsWith("part of another backup");
+
+      AtomicInteger repeated = new AtomicInteger();
+      restore.into(fresh.clientOptions(), (_, _) -> repeated.incrementAndGet());
+      assertThat(repeated.get()).isBetween(1, batches.get() - 1);
+      assertThat(valueOf(db, ids[0])).containsExactly(1);
+      assertThat(valueOf(db, ids[1])).isNull();
+      assertThat(valueOf(db, ids[OBJECTS - 1])).hasSize(1 << 20);
+
+      History history = db.history();
+      long restored = history.newest();
+      long edit = db.write(tx -> tx.put(ids[0], new byte[] {2}));
+      assertThat(history.oldest()).isEqualTo(restored);
+      history.undo(edit);
+      assertThat(valueOf(db, ids[0])).containsExactly(1);
+    }
+  }
+
+  @Test
+  void aRunThatWasOvertakenWritesNothingMore() throws IOException {
+    Restore restore = Restore.of(List.of(full, changes), SILENT);
+    try (LocalCluster fresh = Clusters.started(scratch, small(1));
+        Database db = Database.connect(fresh.clientOptions())) {
+      Meter overtaking =
+          (objects, _) -> {
+            if (objects > OBJECTS) {
+              keelson("restore", full, changes, at(fresh)).succeeds();
+              db.write(tx -> tx.put(ids[0], new byte[] {2}));
+            }
+          };
+      assertThatThrownBy(() -> restore.into(fresh.clientOptions(), overtaking))
+          .hasMessageContaining("taken over");
+      assertThat(valueOf(db, ids[0])).containsExactly(2);
+    }
+  }
+
+  private static byte[] valueOf(Database db, long id) {
+    return db.read(view -> view.get(id));
+  }
+}
