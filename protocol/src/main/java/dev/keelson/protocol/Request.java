@@ -113,7 +113,7 @@ public sealed interface Request {
     }
   }
 
-  /** Asks about the log of commits. */
+  /** Asks about the log of commits, or about an object's past. */
   sealed interface OfLog extends Request {}
 
   /**
@@ -129,6 +129,17 @@ public sealed interface Request {
    */
   @Tag(81)
   record Earliest(long through, long atMost) implements OfLog {}
+
+  /** Asks for these commits. Answered like {@link Log}, with the first few or all. */
+  @Tag(82)
+  record Commits(long[] numbers) implements OfLog {}
+
+  /**
+   * Asks for an object's versions up to a number. Answered {@link Reply.Scanned}, newest first and
+   * without a gap. They may stop anywhere, and be none.
+   */
+  @Tag(83)
+  record Versions(long id, long through, int most) implements OfLog {}
 
   /**
    * Commits, and ends the reservation whatever the outcome. Sent at most once for an id. Answered

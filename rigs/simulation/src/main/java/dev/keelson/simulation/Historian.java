@@ -100,7 +100,7 @@ final class Historian {
   }
 
   private void readVersions(History history, long id) {
-    List<History.Revision> versions = history.versions(id).limit(4).toList();
+    List<History.Revision> versions = history.versions(id).limit(6).toList();
     for (int i = 0; i < versions.size(); i++) {
       History.Revision version = versions.get(i);
       observe(version.number(), run -> run.read(id, version.value()));

@@ -1,6 +1,7 @@
 package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.CommitRecord;
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
@@ -11,10 +12,14 @@ import dev.keelson.server.shard.HistoryImage.Stretch;
 import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Answers questions about the log of commits, from any node that has that part of it. */
+/**
+ * Answers questions about the log of commits or an object's versions, from any node that has that
+ * part of it.
+ */
 final class LogReads {
   static final Reply BEFORE_RESTORE =
       new Reply.Refused(Reason.TOO_OLD, "That commit was part of a restore");
@@ -47,17 +52,38 @@ final class LogReads {
         } else {
           // Another node may be further on than this gateway, whose answers move the cache.
           int count = Math.clamp(newest - after, 1, Math.min(most, Limits.LOG_COMMITS));
-          read(
+          list(session, call, CommitLog.SHARD, new PeerMessage.CommitsAfter(after, count));
+        }
+      }
+      case Request.Commits(long[] numbers)
+          when numbers.length <= Limits.LOG_COMMITS
+              && Arrays.stream(numbers).allMatch(number -> number > 0 && number <= newest) -> {
+        long[] wanted = Arrays.stream(numbers).takeWhile(number -> number > restoredAt).toArray();
+        if (wanted.length == 0) {
+          sessions.answer(session, call, BEFORE_RESTORE);
+        } else {
+          long needed = Arrays.stream(wanted).max().orElseThrow();
+          list(session, call, CommitLog.SHARD, new PeerMessage.CommitsAt(needed, wanted));
+        }
+      }
+      case Request.Versions(long id, long through, int most)
+          when Ids.isValid(id) && feed.ledger().isInUse(Ids.page(id)) && through <= newest -> {
+        if (through <= restoredAt) {
+          sessions.answer(session, call, new Reply.Scanned(List.of(), 0));
+        } else {
+          int count = Math.clamp(most, 1, Limits.LOG_COMMITS);
+          list(
               session,
               call,
-              new PeerMessage.CommitsAfter(after, count),
-              result -> sessions.answer(session, call, new Reply.Scanned(result.versions(), 0)));
+              Ids.shard(id),
+              new PeerMessage.VersionsOf(id, restoredAt, through, count));
         }
       }
       case Request.Earliest(long through, long atMost) when through >= 0 && through <= newest ->
           read(
               session,
               call,
+              CommitLog.SHARD,
               new PeerMessage.Earliest(through, atMost),
               result -> answerEarliest(session, call, Stretch.in(result)));
       default ->
@@ -66,7 +92,17 @@ final class LogReads {
     }
   }
 
-  private void read(Session session, long call, PeerMessage.Past query, Consumer<ReadResult> then) {
+  private void list(Session session, long call, int shard, PeerMessage.Past query) {
+    read(
+        session,
+        call,
+        shard,
+        query,
+        result -> sessions.answer(session, call, new Reply.Scanned(result.versions(), 0)));
+  }
+
+  private void read(
+      Session session, long call, int shard, PeerMessage.Past query, Consumer<ReadResult> then) {
     if (inFlight >= MAX_IN_FLIGHT) {
       sessions.refuse(
           session, call, Reason.OVERLOADED, "Too many reads of the history are waiting");
@@ -74,7 +110,7 @@ final class LogReads {
     }
     inFlight++;
     reader.read(
-        CommitLog.SHARD,
+        shard,
         query,
         result -> {
           inFlight--;
@@ -102,6 +138,7 @@ final class LogReads {
     read(
         session,
         call,
+        CommitLog.SHARD,
         new PeerMessage.CommitsAfter(restoredAt - 1, 1),
         result -> {
           long millis = CommitRecord.CODEC.decode(result.versions().getFirst().bytes()).millis();

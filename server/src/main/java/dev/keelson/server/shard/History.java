@@ -188,6 +188,11 @@ final class History {
     return generation;
   }
 
+  /** Those still in memory, newest first. */
+  List<Generation> generations() {
+    return spans.reversed().stream().flatMap(span -> Stream.ofNullable(span.generation)).toList();
+  }
+
   Collection<ShardHistory> shards() {
     return shards.values();
   }

@@ -24,7 +24,10 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Answers for the commit log, and gives peers the history that they lack. */
+/**
+ * Answers for the commit log and for an object's versions, and gives peers the history that they
+ * lack.
+ */
 final class HistoryReads {
   private static final int MAX_IN_FLIGHT = 64;
   private static final int MAX_BYTES = 1 << 20;
@@ -35,6 +38,9 @@ final class HistoryReads {
 
   /** A peer fetches about this many files' worth as one patch. */
   private static final int PATCH_FILES = 16;
+
+  /** Bounds the time of an answer about an object that seldom changes. */
+  private static final int MAX_SEARCHED_FILES = 256;
 
   private record Asked(int from, long call) {}
 
@@ -64,6 +70,8 @@ final class HistoryReads {
     } else {
       switch (query) {
         case PeerMessage.CommitsAfter commits -> readCommits(asked, commits);
+        case PeerMessage.CommitsAt commits -> readCommits(asked, commits);
+        case PeerMessage.VersionsOf versions -> readVersions(asked, shard, versions);
         case PeerMessage.StretchTo(long through) -> findStretch(asked, shard, through);
         case PeerMessage.Earliest earliest -> findEarliest(asked, shard, earliest);
         case PeerMessage.VersionsIn versions -> readVersions(asked, shard, versions);
@@ -100,6 +108,55 @@ final class HistoryReads {
           Commits commits = new Commits(firstId, endId);
           MergedFiles.scan(files, firstId, Long.MAX_VALUE, commits);
           return commits.result(asked);
+        });
+  }
+
+  private void readCommits(Asked asked, PeerMessage.CommitsAt query) {
+    List<Generation> generations = history.generations();
+    long lowest = Arrays.stream(query.numbers()).min().orElseThrow();
+    List<HistoryFile> files =
+        files(CommitLog.SHARD, CommitLog.idOf(lowest), lowest - 1, query.needed());
+    run(
+        asked,
+        files,
+        null,
+        () -> {
+          Answer answer = new Answer();
+          for (long number : query.numbers()) {
+            long id = CommitLog.idOf(number);
+            NewestVersions record = new NewestVersions(id, number - 1, number, 1, Long.MAX_VALUE);
+            record.search(generations, files);
+            if (!answer.addAll(record.newestFirst()) || answer.isFull()) {
+              break;
+            }
+          }
+          return answer.result(asked);
+        });
+  }
+
+  private void readVersions(Asked asked, int shard, PeerMessage.VersionsOf query) {
+    long id = query.id();
+    long through = query.needed();
+    if (!(rangeOf(shard, through, through) instanceof Ranges.Range range)) {
+      decline(asked, Status.TOO_OLD);
+      return;
+    }
+    long kept = Math.max(range.from(), query.after());
+    List<Generation> generations = history.generations();
+    List<HistoryFile> all =
+        history.files(shard, id, id + 1, kept, through).stream()
+            .sorted(Comparator.comparingLong(file -> -file.image().highest()))
+            .toList();
+    List<HistoryFile> files = all.subList(0, Math.min(all.size(), MAX_SEARCHED_FILES));
+    long after = all.size() > files.size() ? all.get(files.size()).image().highest() : kept;
+    run(
+        asked,
+        files,
+        null,
+        () -> {
+          NewestVersions found = new NewestVersions(id, after, through, query.most(), MAX_BYTES);
+          found.search(generations, files);
+          return new ReadResult(asked.call, Status.OK, found.newestFirst(), 0);
         });
   }
 
@@ -222,6 +279,16 @@ final class HistoryReads {
       bytes += VERSION_OVERHEAD_BYTES + Math.max(0, length);
       return true;
     }
+
+    final boolean addAll(List<Version> more) {
+      bytes += (long) VERSION_OVERHEAD_BYTES * more.size() + ReadResult.valueBytes(more);
+      return versions.addAll(more);
+    }
+
+    final ReadResult result(Asked asked) {
+      return new ReadResult(
+          asked.call, versions.isEmpty() ? Status.TOO_OLD : Status.OK, versions, 0);
+    }
   }
 
   private static final class Commits extends Answer implements ObjectVisitor {
@@ -240,11 +307,6 @@ final class HistoryReads {
       }
       add(id, number, bytes, offset, length);
       return ++nextId < endId && !isFull();
-    }
-
-    ReadResult result(Asked asked) {
-      return new ReadResult(
-          asked.call, versions.isEmpty() ? Status.TOO_OLD : Status.OK, versions, 0);
     }
   }
 

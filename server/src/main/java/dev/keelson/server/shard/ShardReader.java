@@ -142,6 +142,8 @@ public final class ShardReader {
               pages.queries().stream().mapToLong(page -> Long.bitCount(page.mask())).sum();
           case PeerMessage.Exactly versions -> versions.ids().length;
           case PeerMessage.RangeAt _, PeerMessage.VersionsIn _ -> 2048;
+          case PeerMessage.CommitsAt commits -> commits.numbers().length;
+          case PeerMessage.VersionsOf versions -> versions.most();
           case PeerMessage.Past _ -> 64;
         };
     return 512 * objects;

@@ -335,6 +335,14 @@ public sealed interface PeerMessage {
     }
   }
 
+  /** The records of the first of these commits, as many as fit and are kept. */
+  @Tag(14)
+  record CommitsAt(long needed, long[] numbers) implements Past {}
+
+  /** The newest of an object's versions after one number and up to another, without a gap. */
+  @Tag(15)
+  record VersionsOf(long id, long after, long needed, int most) implements Past {}
+
   /** An answer to a call that this node made. */
   sealed interface Result extends PeerMessage {
     long call();

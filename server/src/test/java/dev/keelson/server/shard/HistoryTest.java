@@ -64,6 +64,19 @@ class HistoryTest {
     assertThat(disk.files.size()).isLessThan(30);
     assertThat(disk.views.size()).isLessThan(4);
     LongStream.rangeClosed(0, number).forEach(this::assertReadsAsItWas);
+    model.forEach(
+        (id, versions) -> {
+          NewestVersions found = new NewestVersions(id, 0, number, 5, 30_000);
+          found.search(history.generations(), history.files(0, id, id + 1, 0, number));
+          long[] bytes = {0};
+          assertThat(found.newestFirst().stream().map(HistoryTest::describe))
+              .isEqualTo(
+                  versions.descendingMap().values().stream()
+                      .limit(5)
+                      .takeWhile(version -> (bytes[0] += version.bytes().length) <= 30_000)
+                      .map(HistoryTest::describe)
+                      .toList());
+        });
   }
 
   @Test

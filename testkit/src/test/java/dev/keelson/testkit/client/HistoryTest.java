@@ -15,6 +15,7 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.testkit.TestDatabase;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -72,6 +73,32 @@ class HistoryTest {
     assertThat(history.versions(id))
         .map(version -> version.number() + " " + (version.value() != null) + " " + version.first())
         .containsExactly(deleted + " false false", changed + " true false", created + " true true");
+  }
+
+  @Test
+  void manyVersionsOfAnySizeAreListedWithTheirCommitsAndWithoutAGap() {
+    List<String> expected = new ArrayList<>();
+    for (int i = 0; i < 80; i++) {
+      byte[] value = new byte[i == 50 ? 2 << 20 : i < 8 ? 300_000 : i];
+      String message = "edit " + i;
+      long number =
+          ANN.write(
+              tx -> {
+                tx.setMessage(message);
+                tx.put(id, value);
+              });
+      expected.addFirst(number + " " + value.length + " " + message);
+      BOB.write(tx -> tx.create(new byte[0], id));
+    }
+    assertThat(history.versions(id).takeWhile(version -> !version.first()))
+        .map(
+            version ->
+                "%d %d %s"
+                    .formatted(
+                        version.number(),
+                        version.value().length,
+                        version.commit().orElseThrow().message()))
+        .isEqualTo(expected);
   }
 
   @Test

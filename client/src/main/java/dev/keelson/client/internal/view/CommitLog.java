@@ -35,6 +35,19 @@ public record CommitLog(PastReads reads) {
     return commitOf(number, record(number));
   }
 
+  /** The first of these commits, as many as one answer holds. None if the first is not kept. */
+  List<Commit> some(long[] numbers) {
+    Request request =
+        new Request.Commits(Arrays.copyOf(numbers, Math.min(numbers.length, Limits.LOG_COMMITS)));
+    try {
+      return reads.call(numbers[0], request, Reply.Scanned.class).versions().stream()
+          .map(record -> commitOf(record.number(), CommitRecord.CODEC.decode(record.bytes())))
+          .toList();
+    } catch (SnapshotTooOldException e) {
+      return List.of();
+    }
+  }
+
   public Stream<Commit> after(long number) {
     reads.checkHappened(number);
     Follower follower = new Follower(this, number);

@@ -4,20 +4,36 @@ import dev.keelson.client.Commit;
 import dev.keelson.client.History.Revision;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** Walks back through an object's versions: each is what was there just before the next. */
+/**
+ * Walks back through an object's versions. They and their commits are fetched in batches, which
+ * grow as the reader goes on.
+ */
 public final class Revisions {
+  private static final int FIRST_BATCH = 32;
+  private static final int GROWTH = 8;
+
   private final PastReads reads;
   private final long id;
-  private @Nullable Copy next;
+
+  /** The next versions to give, and the commits of the first of them. */
+  private final ArrayDeque<Copy> versions = new ArrayDeque<>();
+
+  private final ArrayDeque<Commit> commits = new ArrayDeque<>();
+  private int batch = FIRST_BATCH;
 
   private Revisions(PastReads reads, long id) {
     this.reads = reads;
     this.id = id;
-    next = BaseView.isObject(id) ? reads.objects(reads.newest(), id).get(id) : null;
+    if (BaseView.isObject(id)) {
+      fetchOne(reads.newest());
+    }
   }
 
   public static Stream<Revision> of(PastReads reads, long id) {
@@ -25,22 +41,36 @@ public final class Revisions {
   }
 
   private Optional<Revision> step() {
-    if (!(next instanceof Copy copy)) {
+    if (!(versions.peek() instanceof Copy copy)) {
       return Optional.empty();
     }
-    Optional<Commit> commit = Optional.empty();
     boolean first = false;
     try {
-      commit = Optional.of(new CommitLog(reads).commit(copy.number()));
+      first = versions.size() == 1 && !fetchMany(copy.number() - 1) && !fetchOne(copy.number() - 1);
     } catch (SnapshotTooOldException ignored) {
-      // The version is still current, or was when the history begins.
+      // The history ends here.
     }
-    try {
-      next = reads.objects(copy.number() - 1, id).get(id);
-      first = next == null;
-    } catch (SnapshotTooOldException e) {
-      next = null;
+    if (commits.isEmpty()) {
+      commits.addAll(
+          new CommitLog(reads).some(versions.stream().mapToLong(Copy::number).toArray()));
     }
-    return Optional.of(new Revision(copy.number(), copy.value(), commit, first));
+    versions.remove();
+    return Optional.of(
+        new Revision(copy.number(), copy.value(), Optional.ofNullable(commits.poll()), first));
+  }
+
+  /** Finds none if the next one is large, or was made long before this commit. */
+  private boolean fetchMany(long through) {
+    Request request = new Request.Versions(id, through, batch);
+    batch = Math.min(batch * GROWTH, Limits.LOG_COMMITS);
+    return versions.addAll(
+        reads.call(through, request, Reply.Scanned.class).versions().stream()
+            .map(version -> Copy.of(version, null))
+            .toList());
+  }
+
+  /** Returns whether the object had a version at this commit. */
+  private boolean fetchOne(long commit) {
+    return reads.objects(commit, id).get(id) instanceof Copy copy && versions.add(copy);
   }
 }
