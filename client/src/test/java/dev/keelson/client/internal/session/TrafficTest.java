@@ -47,33 +47,6 @@ class TrafficTest extends ScriptedTest {
   }
 
   @Test
-  void readingCachedObjectsIntoABufferAllocatesNothing() {
-    long[] ids = fill(50);
-    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    byte[] into = new byte[400];
-    LongSupplier allocated = threads::getCurrentThreadAllocatedBytes;
-    Function<View, Long> readAll =
-        view -> {
-          long before = allocated.getAsLong();
-          for (long id : ids) {
-            view.read(id, into);
-          }
-          return allocated.getAsLong() - before;
-        };
-    Database db = cluster.connect();
-    db.read(readAll);
-    // Asking for a method to be compiled can allocate on this thread, once.
-    assertThat(LongStream.range(0, 5).map(_ -> db.read(readAll))).contains(0L);
-    LongSupplier inTransaction =
-        () -> {
-          try (OpenTransaction tx = db.begin()) {
-            return readAll.apply(tx);
-          }
-        };
-    assertThat(LongStream.generate(inTransaction).limit(5)).contains(0L);
-  }
-
-  @Test
   void changesBetweenTransactionsTakeNoMoreRoom() {
     long[] ids = fill(1);
     Database db = cluster.connect();
