@@ -5,7 +5,6 @@ import dev.keelson.client.Database;
 import dev.keelson.client.internal.cache.ModelDatabase;
 import dev.keelson.client.internal.cache.ModelDatabase.ModelSession;
 import dev.keelson.client.internal.platform.Platform;
-import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;
@@ -16,14 +15,14 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -45,8 +44,8 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
 
   private record Rule(Class<? extends Request> kind, Predicate<Incoming> takes) {}
 
-  private final Platform real = new SocketPlatform(ClientOptions.of(ADDRESSES));
-  private final ExecutorService network = Executors.newSingleThreadExecutor();
+  private final ScriptedClock clock = new ScriptedClock();
+  private final Random random = new Random(1);
   private final List<Rule> rules = new CopyOnWriteArrayList<>();
   private final List<Database> clients = new ArrayList<>();
   private final Map<TxId, Reply> outcomes = new HashMap<>();
@@ -94,6 +93,11 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
     rules.add(new Rule(kind, takes));
   }
 
+  /** Lets time pass for the clients, as if the calling thread had computed for that long. */
+  public void compute(Duration time) {
+    clock.pass(time.toNanos());
+  }
+
   public void clearRules() {
     rules.clear();
   }
@@ -120,37 +124,37 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
   public void close() {
     clearRules();
     clients.forEach(Database::close);
-    network.close();
+    clock.close();
   }
 
   @Override
   public long nanoTime() {
-    return real.nanoTime();
+    return clock.nanoTime();
   }
 
   @Override
   public long randomLong() {
-    return real.randomLong();
+    return random.nextLong();
   }
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    real.schedule(delayNanos, task);
+    clock.schedule(delayNanos, task);
   }
 
   @Override
   public void start(String name, Runnable task) {
-    real.start(name, task);
+    clock.start(Thread.ofVirtual().name(name), task);
   }
 
   @Override
   public void startPreemptible(String name, Runnable task) {
-    real.startPreemptible(name, task);
+    clock.start(Thread.ofPlatform().name(name).daemon(), task);
   }
 
   @Override
   public Signal newSignal() {
-    return real.newSignal();
+    return clock.newSignal();
   }
 
   @Override
@@ -251,7 +255,7 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
     }
 
     private void deliver(Runnable task) {
-      network.execute(
+      clock.deliver(
           () -> {
             if (!closed && !frozen) {
               task.run();

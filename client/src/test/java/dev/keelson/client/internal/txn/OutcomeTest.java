@@ -252,9 +252,8 @@ class OutcomeTest extends ScriptedTest {
     return db;
   }
 
-  private static void computeForLong() {
-    long until = System.nanoTime() + 10_000_000;
-    ScriptedCluster.awaitTrue(() -> System.nanoTime() - until >= 0);
+  private void computeForLong() {
+    cluster.compute(Duration.ofMillis(10));
   }
 
   private static List<Long> ids(ObjectSet set) {
