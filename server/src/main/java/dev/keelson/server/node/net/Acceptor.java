@@ -10,7 +10,6 @@ import dev.keelson.server.wire.Principal;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -170,9 +169,7 @@ final class Acceptor implements AutoCloseable {
       @Override
       protected void initChannel(Channel channel) {
         channel.setOption(ChannelOption.TCP_NODELAY, true);
-        channel.setOption(
-            ChannelOption.RECVBUF_ALLOCATOR,
-            new AdaptiveRecvByteBufAllocator(512, 4 << 10, 64 << 10).maxMessagesPerRead(16));
+        channel.setOption(ChannelOption.RECVBUF_ALLOCATOR, new ReceiveBuffers());
         if (settings.tls() != null) {
           channel.pipeline().addLast(settings.tls().handler(channel, dialing));
         }
