@@ -7,6 +7,7 @@ import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import dev.keelson.server.node.disk.HistoryLimits;
 import dev.keelson.server.node.net.Addresses;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
@@ -105,8 +106,13 @@ public record NodeConfig(
    */
   public static NodeConfig read(Path file) {
     try {
-      JsonNode table = new TomlMapper().readTree(Files.readString(file));
-      return parse(table, file.toAbsolutePath());
+      String text = Files.readString(file);
+      if (text.startsWith("\uFEFF")) {
+        throw new StartupException(file + ": begins with a byte-order mark. Save it without one");
+      }
+      return parse(new TomlMapper().readTree(text), file.toAbsolutePath());
+    } catch (CharacterCodingException e) {
+      throw new StartupException(file + ": the text is not UTF-8. Save it as UTF-8", e);
     } catch (NoSuchFileException e) {
       throw new StartupException(file + ": no such file", e);
     } catch (JacksonException e) {
@@ -203,6 +209,9 @@ public record NodeConfig(
   }
 
   private static Path path(JsonNode table, String key, Path file) {
+    if (text(table, key).startsWith("~/")) {
+      throw mistake(key, "begins with ~, which only a shell expands. Give the whole path");
+    }
     try {
       return file.resolveSibling(text(table, key)).normalize();
     } catch (InvalidPathException e) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -49,12 +50,21 @@ class NodeConfigTest {
           node=1; data='d'; listen='0.0.0.0:7400' | `advertise` must be an address that others
           node=1; data='d'; disk_limit_bytes=-1   | `disk_limit_bytes` must be 1 or more
           node=1; data='d'; database='xyz'        | `database` must be up to 16 hexadecimal digits
+          node=1; data='~/d'                      | `data` begins with ~
           node=1; data=d                          | not TOML at line 2
           """)
   void aMistakeIsNamedByFileAndKey(String lines, String complaint) {
     assertThatThrownBy(() -> read(lines.replace("; ", "\n")))
         .isInstanceOf(StartupException.class)
         .hasMessageContainingAll("node.toml", complaint);
+  }
+
+  @Test
+  void aFileInAnotherEncodingIsNamedAsThat() throws IOException {
+    String text = "node=1\ndata='d'";
+    assertThatThrownBy(() -> read("\uFEFF" + text)).hasMessageContaining("byte-order mark");
+    Path wide = Files.writeString(folder.resolve("wide.toml"), text, StandardCharsets.UTF_16);
+    assertThatThrownBy(() -> NodeConfig.read(wide)).hasMessageContaining("not UTF-8");
   }
 
   private NodeConfig read(String text) throws IOException {

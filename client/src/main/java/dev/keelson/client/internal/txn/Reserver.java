@@ -51,7 +51,9 @@ final class Reserver {
   private long bodyNanos;
   private long holdNanos;
   private long commitNanos;
+  private long limitMillis;
   private int losses;
+  private int overruns;
   private boolean writesHotObject;
   private boolean keepsForRerun;
   private boolean reservesAhead;
@@ -75,6 +77,14 @@ final class Reserver {
   /** Whether the body outlasts any reservation, so that one would hold writers up in vain. */
   boolean isTooLong() {
     return millis(bodyNanos) >= Limits.RESERVATION_LIFE_MILLIS;
+  }
+
+  /**
+   * Whether the body seems to wait for a writer that its own reservation holds up. It has then
+   * outlasted two reservations, though each gave it eight times as long as it took before.
+   */
+  boolean blocksItself() {
+    return overruns >= 2;
   }
 
   /**
@@ -125,6 +135,9 @@ final class Reserver {
     hotUsage.onLost(tx.conflicts, now());
     learnFrom(tx);
     losses++;
+    if (tx.ranReserved() && millis(tx.computeNanos()) > limitMillis) {
+      overruns++;
+    }
     reservesAhead = losses > 1 || isLong() || writesHotObject || tx.lostARaceToWrite();
     if (!keepsForRerun || isTooLong() || (reservation != null && reservation.id() == 0)) {
       release();
@@ -173,14 +186,11 @@ final class Reserver {
     release();
     long hold = millis(holdNanos);
     long longest = millis(holdNanos + (writesHotObject ? hotUsage.commitNanos(true) : 0));
+    limitMillis = Math.max(SLACK * longest, SHORTEST_LIMIT_MILLIS);
     boolean givesWay = contested.without(written).pageCount() > 0;
     await(
         new Reservation.Terms(
-            read.without(written),
-            written.toSet(),
-            givesWay ? hold : 0,
-            Math.max(SLACK * longest, SHORTEST_LIMIT_MILLIS),
-            false),
+            read.without(written), written.toSet(), givesWay ? hold : 0, limitMillis, false),
         contested.toSet(),
         deadline);
     if (reservation == null) {

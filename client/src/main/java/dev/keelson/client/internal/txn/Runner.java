@@ -21,6 +21,15 @@ public final class Runner {
   /** However long its body takes, an update gets this many attempts before the timeout counts. */
   private static final int SURE_ATTEMPTS = 4;
 
+  private static final String TOO_LONG =
+      ("The body takes longer than the %d s for which an update can reserve objects, and has lost"
+              + " twice. Lock the objects first, or do the slow work before the update.")
+          .formatted(Limits.RESERVATION_LIFE_MILLIS / 1000);
+
+  private static final String BLOCKS_ITSELF =
+      "The body seems to wait for that very write, which each of its runs repeats. If it has another"
+          + " thread or connection write the object, use the body's own transaction instead.";
+
   /** A body's result, and the number of the commit that it led to. */
   public record Result<T extends @Nullable Object>(T value, long commitNumber) {}
 
@@ -139,7 +148,9 @@ public final class Runner {
         reserver.onLost(tx);
         noteWinners(tx, lostTo);
         if (wasTooLong && reserver.isTooLong() && tx.isKnownStale()) {
-          throw tooLong(tx.conflict());
+          throw withAdvice(tx.conflict(), TOO_LONG);
+        } else if (reserver.blocksItself() && !tx.conflicts.isEmpty()) {
+          throw withAdvice(tx.conflict(), BLOCKS_ITSELF);
         } else if (mayBeLast && session.platform.nanoTime() - lastAttemptNanos >= 0) {
           throw tx.conflict();
         }
@@ -163,14 +174,9 @@ public final class Runner {
     }
   }
 
-  private static ConflictException tooLong(ConflictException conflict) {
+  private static ConflictException withAdvice(ConflictException conflict, String advice) {
     return new ConflictException(
-        conflict.id(),
-        conflict.versionRead(),
-        conflict.currentVersion(),
-        ("The body takes longer than the %d s for which an update can reserve objects, and has lost"
-                + " twice. Lock the objects first, or do the slow work before the update.")
-            .formatted(Limits.RESERVATION_LIFE_MILLIS / 1000));
+        conflict.id(), conflict.versionRead(), conflict.currentVersion(), advice);
   }
 
   /** Returns null if the body threw because of what it had read. */

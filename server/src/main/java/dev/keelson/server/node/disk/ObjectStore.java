@@ -10,6 +10,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -290,6 +291,9 @@ final class ObjectStore implements Closeable {
   }
 
   private void recover() throws IOException {
+    if (!Files.isDirectory(folder)) {
+      throw UnusableFolderException.damaged(folder, "it is missing");
+    }
     DurableFiles.sync(folder); // The record's new name, if only the process crashed.
     last = CheckpointRecord.read(recordIn(folder), tables);
     Map<Place, Run> runs = new HashMap<>();

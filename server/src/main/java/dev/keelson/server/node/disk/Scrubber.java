@@ -129,7 +129,9 @@ final class Scrubber {
 
   private void reportBeyondRepair(@Nullable IOException failure) {
     if (isDamage(failure)) {
-      LOG.error("An index of the store cannot be read: {}", String.valueOf(failure));
+      LOG.error(
+          "An index of the store cannot be read: {}",
+          failure == null ? null : failure.getMessage());
       store.onDamagedIndex();
     }
   }

@@ -79,6 +79,8 @@ public record Health(
     public String condition() {
       if (!up || !waiting.isEmpty()) {
         return up ? "waiting" : "down";
+      } else if (hasDamagedIndex(measures)) {
+        return "damaged";
       }
       return slow.isEmpty() ? "up" : slow.equals("stopping") ? slow : "slow (" + slow + ")";
     }
@@ -235,6 +237,12 @@ public record Health(
       problems.addAll(says(id, waiting));
       Stream.concat(own.counters().stream(), own.gauges().stream())
           .forEach(measure -> measures.put(measure.name(), measure.value()));
+      if (hasDamagedIndex(measures)) {
+        problems.add(
+            who
+                + " has a damaged index, and may halt at any time. Stop it, move its data folder"
+                + " away and start it again.");
+      }
     }
     int replicas = (int) view.shards().stream().filter(one -> one.replicas().contains(id)).count();
     return new Member(
@@ -249,6 +257,10 @@ public record Health(
         slow.map(NodeStatus.Slow::reason).orElse(""),
         measures,
         latencies);
+  }
+
+  private static boolean hasDamagedIndex(Map<String, Long> measures) {
+    return measures.getOrDefault("store_damaged_indexes", 0L) > 0;
   }
 
   private static List<String> activity(List<Member> nodes, List<NodeStatus.Shard> shards) {

@@ -46,6 +46,16 @@ class HealthTest {
   }
 
   @Test
+  void aNodeThatCouldNotRestartDegrades() {
+    var damage = List.of(new NodeStatus.Measure("store_damaged_indexes", 1));
+    Answer damaged = given(4, DATABASE, damage, List.of(), List.of());
+    Health health = Health.of(List.of(up(1), up(2), up(3), damaged));
+    assertThat(health.state()).isEqualTo(Health.State.DEGRADED);
+    assertThat(health.problems()).singleElement().asString().contains("Node 4", "data folder");
+    assertThat(health.nodes().getLast().condition()).isEqualTo("damaged");
+  }
+
+  @Test
   void shardsThatWaitAlikeShareALine() {
     Answer last = given(4, DATABASE, "shard 1 waits", "shard 2 is copied", "shard 30 waits");
     assertThat(Health.of(List.of(up(1), up(2), up(3), last)).problems())
@@ -97,21 +107,19 @@ class HealthTest {
 
   private static Answer given(
       int node, long database, List<NodeStatus.Slow> slow, String... waiting) {
+    return given(node, database, List.of(), slow, List.of(waiting));
+  }
+
+  private static Answer given(
+      int node,
+      long database,
+      List<NodeStatus.Measure> counters,
+      List<NodeStatus.Slow> slow,
+      List<String> waiting) {
     return new Answer.Given(
         address(node),
         new NodeStatus(
-            node,
-            database,
-            1,
-            5,
-            9,
-            List.of(waiting),
-            MEMBERS,
-            SHARDS,
-            List.of(),
-            List.of(),
-            List.of(),
-            slow,
+            node, database, 1, 5, 9, waiting, MEMBERS, SHARDS, counters, List.of(), List.of(), slow,
             List.of()));
   }
 
