@@ -35,6 +35,19 @@ public sealed interface Reply {
   @Tag(16)
   record Refreshed(List<Version> wanted) implements Moved {}
 
+  /**
+   * A reservation is granted, and commits that have no numbers yet have written some of its
+   * objects.
+   *
+   * @param number the other reserved objects go with those values as they were at this number
+   */
+  @Tag(17)
+  record Granted(List<Version> wanted, long number, List<DeferredWrite> deferred)
+      implements Moved {}
+
+  /** A write of a commit that is durable and cannot abort. The key names that commit. */
+  record DeferredWrite(long key, Write write) {}
+
   @Tag(4)
   record Pages(List<PageImage> pages) implements Reply {}
 

@@ -5,6 +5,7 @@ import dev.keelson.server.gateway.Stager.Part;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
+import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Comparator;
@@ -18,6 +19,9 @@ import java.util.List;
  * <p>No node is referred more than an even share, so a shard that everyone writes does not attract
  * every session. The exception is that the leader, whose core every commit waits for, sends all its
  * writers away.
+ *
+ * <p>A workstation that mostly changes hot objects is referred to the leader instead. Such changes
+ * go one after another, and there each takes four hops instead of six.
  */
 final class Affinity {
   /**
@@ -27,6 +31,14 @@ final class Affinity {
   private static final int CONVINCING = 8;
 
   private static final int AGAINST = 3;
+
+  /** What a change of a hot object adds to its own score. Any other commit subtracts as much. */
+  private static final int HOT_WRITE = 3;
+
+  /** About how many the leader is referred by all gateways, in a period. */
+  private static final int MAX_HOT_WRITERS = 512;
+
+  private static final long HOT_WRITERS_PERIOD_MICROS = 60_000_000;
   private static final int NODES_TO_SPARE_LEADER = 6;
 
   private final AgentContext context;
@@ -34,7 +46,9 @@ final class Affinity {
   private final LedgerView feed;
   private final Sessions sessions;
   private final Int2IntOpenHashMap referredTo = new Int2IntOpenHashMap();
+  private final Period hotWritersPeriod = new Period(HOT_WRITERS_PERIOD_MICROS);
   private int referred;
+  private int referredToLeader;
 
   Affinity(AgentContext context, CoreLink core, LedgerView feed, Sessions sessions) {
     this.context = context;
@@ -43,8 +57,18 @@ final class Affinity {
     this.sessions = sessions;
   }
 
-  void onCommitted(Session session, List<Part> parts) {
+  /**
+   * Learns from a commit.
+   *
+   * @param hot whether it queued to change a hot object
+   */
+  void onCommitted(Session session, List<Part> parts, boolean hot) {
+    session.hotEvidence =
+        Math.clamp(session.hotEvidence + (hot ? HOT_WRITE : -HOT_WRITE), 0, CONVINCING);
     if (session.referred || parts.isEmpty()) {
+      return;
+    } else if (session.hotEvidence == CONVINCING) {
+      referToLeader(session);
       return;
     }
     if (session.homeEvidence == 0) {
@@ -74,7 +98,8 @@ final class Affinity {
         .ifPresent(
             node ->
                 sessions.all().stream()
-                    .filter(session -> session.open && !session.referred)
+                    .filter(
+                        session -> session.open && !session.referred && session.hotEvidence == 0)
                     .filter(
                         session ->
                             !topology.hasShard(session.homeShard)
@@ -110,6 +135,26 @@ final class Affinity {
               referredTo.addTo(node.id(), 1);
               referTo(node, session);
             });
+  }
+
+  private void referToLeader(Session session) {
+    Topology topology = feed.ledger().topology();
+    if (hotWritersPeriod.isDue(context.now())) {
+      referredToLeader = 0;
+    }
+    int share = MAX_HOT_WRITERS / (topology.nodes().size() * context.tuning().gateways()) + 1;
+    if (core.leader() != context.node()
+        && !context.avoids(core.leader())
+        && referredToLeader < share) {
+      topology
+          .node(core.leader())
+          .filter(node -> !node.draining())
+          .ifPresent(
+              node -> {
+                referredToLeader++;
+                referTo(node, session);
+              });
+    }
   }
 
   private void referTo(Topology.Node node, Session session) {

@@ -34,9 +34,12 @@ final class CommitRoute {
       return false;
     }
     Topology topology = feed.ledger().topology();
-    return topology.nodes().size() <= topology.replication()
-        || (writes.size() <= MAX_HOT_WRITES
-            && writes.stream().anyMatch(write -> hot.isHot(write.id())));
+    return topology.nodes().size() <= topology.replication() || changesHotObject(writes);
+  }
+
+  boolean changesHotObject(List<Write> writes) {
+    return writes.size() <= MAX_HOT_WRITES
+        && writes.stream().anyMatch(write -> hot.isHot(write.id()));
   }
 
   void onNoRoom() {

@@ -65,6 +65,7 @@ final class Commits {
   private final LedgerView feed;
   private final Sessions sessions;
   private final Forwarder forwarder;
+  private final ReaderPools readerPools;
   private final Admission admission;
   private final Stager stager;
   private final BulkStager bulkStager;
@@ -90,6 +91,7 @@ final class Commits {
       LedgerView feed,
       Sessions sessions,
       Forwarder forwarder,
+      ReaderPools readerPools,
       Admission admission,
       Affinity affinity,
       CommitRoute route) {
@@ -99,6 +101,7 @@ final class Commits {
     this.feed = feed;
     this.sessions = sessions;
     this.forwarder = forwarder;
+    this.readerPools = readerPools;
     this.stager = new Stager(context);
     this.bulkStager = new BulkStager(context, feed);
     this.affinity = affinity;
@@ -138,7 +141,7 @@ final class Commits {
     if (objection == null) {
       new Commit(session, call, request, bytes).begin(permit);
     } else {
-      forwarder.release(session, request.reservation());
+      readerPools.release(session, request.reservation());
       answer(session, call, objection);
     }
   }
@@ -452,12 +455,13 @@ final class Commits {
               request.locks(),
               request.message(),
               parts.isEmpty() ? request.writes() : List.of()));
+      readerPools.onAsked(session, request.reservation());
     }
 
     private void resolve() {
       end();
       context.count(Counter.COMMITS_RESOLVED);
-      forwarder.release(session, request.reservation());
+      readerPools.release(session, request.reservation());
       forwarder.forward(
           session,
           new Request.Resolve(request.id()),
@@ -470,7 +474,7 @@ final class Commits {
 
     private void giveUp(Reply objection) {
       end();
-      forwarder.release(session, request.reservation());
+      readerPools.release(session, request.reservation());
       conclude(objection);
     }
 
@@ -484,7 +488,9 @@ final class Commits {
         check(number <= feed.ledger().commitNumber(), "an answer follows its invalidations (I5)");
 
         affinity.onCommitted(
-            session, parts.isEmpty() ? stager.logged(request.writes(), feed.ledger()) : parts);
+            session,
+            parts.isEmpty() ? stager.logged(request.writes(), feed.ledger()) : parts,
+            request.reservation() != 0 && route.changesHotObject(request.writes()));
         context.count(Counter.COMMITS);
         context.count(Counter.COMMITS_UNSTAGED, parts.isEmpty() ? 1 : 0);
         long micros = context.now() - arrivedMicros;

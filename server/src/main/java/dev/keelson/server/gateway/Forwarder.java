@@ -6,16 +6,18 @@ import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.CommitResult;
 import dev.keelson.server.wire.PeerMessage.Forward;
+import dev.keelson.server.wire.Principal;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Passes repeatable requests to the sequencer's leader, again and again until it answers. */
 final class Forwarder {
   private static final long RESEND_MICROS = 500_000;
   private static final long SILENT_MICROS = 400_000;
-  private static final int MAX_IN_FLIGHT = 1 << 15;
+  static final int MAX_IN_FLIGHT = 1 << 15;
 
   private final AgentContext context;
   private final CoreLink core;
@@ -32,9 +34,22 @@ final class Forwarder {
 
   /** The reply comes once this node's feed has caught up with it, unless the session ends first. */
   void forward(Session session, Request.Sequenced request, Consumer<Reply> then) {
-    Forwarded forwarded = new Forwarded(session, request, then);
-    inFlight.add(forwarded);
-    forwarded.sendIfDue();
+    // A reservation that was resent for a silent client would get a whole lease from a new leader.
+    BooleanSupplier isHeldBack =
+        () ->
+            request instanceof Request.Reserve
+                && context.now() - session.heardMicros > SILENT_MICROS;
+    new Forwarded(session.link.principal(), request, () -> session.closed, isHeldBack, then)
+        .begin();
+  }
+
+  /** The same for a request of the gateway's own. */
+  void forward(
+      Principal principal,
+      Request.Sequenced request,
+      BooleanSupplier isAbandoned,
+      Consumer<Reply> then) {
+    new Forwarded(principal, request, isAbandoned, () -> false, then).begin();
   }
 
   /** Sends a message once, without retries. Losing it only costs time. */
@@ -44,15 +59,9 @@ final class Forwarder {
     }
   }
 
-  void release(Session session, long reservation) {
-    if (reservation != 0) {
-      hint(new PeerMessage.Release(session.name, reservation));
-    }
-  }
-
   void tick() {
     for (Forwarded forwarded : List.copyOf(inFlight)) {
-      if (forwarded.session.closed) {
+      if (forwarded.isAbandoned.getAsBoolean()) {
         forwarded.end();
       } else {
         forwarded.sendIfDue();
@@ -61,39 +70,42 @@ final class Forwarder {
   }
 
   private final class Forwarded {
-    private final Session session;
+    private final BooleanSupplier isAbandoned;
+    private final BooleanSupplier isHeldBack;
     private final Forward message;
     private final Consumer<Reply> then;
     private long sentTerm;
     private long resendMicros;
 
-    Forwarded(Session session, Request.Sequenced request, Consumer<Reply> then) {
-      this.session = session;
+    Forwarded(
+        Principal principal,
+        Request.Sequenced request,
+        BooleanSupplier isAbandoned,
+        BooleanSupplier isHeldBack,
+        Consumer<Reply> then) {
+      this.isAbandoned = isAbandoned;
+      this.isHeldBack = isHeldBack;
       this.then = then;
       this.message =
           new Forward(
               context.openCall((_, result) -> onCommitResult((CommitResult) result)),
-              session.link.principal(),
+              principal,
               request);
+    }
+
+    void begin() {
+      inFlight.add(this);
+      sendIfDue();
     }
 
     void sendIfDue() {
       if (core.leader() != 0
           && (core.term() != sentTerm || context.now() >= resendMicros)
-          && !reservesForSilentClient()) {
+          && !isHeldBack.getAsBoolean()) {
         sentTerm = core.term();
         resendMicros = context.now() + RESEND_MICROS;
         context.send(core.leader(), message);
       }
-    }
-
-    /**
-     * Whether this asks for a reservation for a silent client. If it were resent, a new leader
-     * would give it a whole new lease.
-     */
-    private boolean reservesForSilentClient() {
-      return message.request() instanceof Request.Reserve
-          && context.now() - session.heardMicros > SILENT_MICROS;
     }
 
     private void onCommitResult(CommitResult commitResult) {

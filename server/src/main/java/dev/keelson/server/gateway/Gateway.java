@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * An agent that serves some of a node's workstations. It takes their calls, checks who may make
@@ -49,6 +50,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
   private final HotObjects hot;
   private final Sessions sessions;
   private final Forwarder forwarder;
+  private final ReaderPools readerPools;
   private final RemotePages remotePages;
   private final Fetches fetches;
   private final LogReads logReads;
@@ -81,6 +83,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     this.sessions = new Sessions(context, feed, values);
     this.revocations = new Revocations(feed, sessions);
     this.forwarder = new Forwarder(context, core);
+    this.readerPools = new ReaderPools(context, forwarder);
     this.remotePages = new RemotePages(feed, context.node(), context.tuning().valueCacheBytes());
     this.fetches = new Fetches(context, feed, sessions, values, reader, remotePages);
     this.logReads = new LogReads(feed, sessions, reader);
@@ -94,6 +97,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
             feed,
             sessions,
             forwarder,
+            readerPools,
             admission,
             affinity,
             new CommitRoute(context, feed, hot));
@@ -211,6 +215,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     revocations.catchUp();
     core.runWaiters();
     commits.step();
+    readerPools.step();
     admission.step();
     sessions.step();
     fetches.step();
@@ -252,6 +257,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     }
     if (reporting.isDue(now)) {
       context.core.send(takeReport());
+      readerPools.renew();
     }
   }
 
@@ -273,7 +279,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     switch (request) {
       case Request.Heartbeat heartbeat -> heartbeats.onHeartbeat(session, call, heartbeat);
       case Request.Forget forget -> sessions.interest().forget(session, forget);
-      case Request.Release release -> forwarder.release(session, release.reservation());
+      case Request.Release release -> readerPools.release(session, release.reservation());
       default -> {
         session.activeMicros = session.heardMicros;
         if (++session.callsInFlight > Limits.CALLS_IN_FLIGHT) {
@@ -336,7 +342,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
         request,
         whole -> commits.commit(session, call, whole),
         refusal -> {
-          forwarder.release(session, request.reservation());
+          readerPools.release(session, request.reservation());
           sessions.answer(session, call, refusal);
         });
   }
@@ -363,16 +369,19 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
           session, call, Reason.OVERLOADED, "Too many requests are waiting for the sequencer");
     } else {
       heartbeats.onForwarded(session, request);
-      forwarder.forward(
-          session,
-          request,
+      Consumer<Reply> then =
           reply -> {
-            if (request instanceof Request.Reserve reserve && reply instanceof Reply.Done) {
-              grant(session, call, reserve);
+            if (request instanceof Request.Reserve reserve && !(reply instanceof Reply.Refused)) {
+              grant(session, call, reserve, reply);
             } else {
               sessions.answer(session, call, reply);
             }
-          });
+          };
+      if (request instanceof Request.Reserve reserve && readerPools.takes(reserve)) {
+        readerPools.join(session, reserve, then);
+      } else {
+        forwarder.forward(session, request, then);
+      }
     }
   }
 
@@ -385,12 +394,14 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
   }
 
   /** Others wait while the client reads what it has reserved, so the values come along. */
-  private void grant(Session session, long call, Request.Reserve reserve) {
+  private void grant(Session session, long call, Request.Reserve reserve, Reply grant) {
     List<Version> wanted = atHand(reserve.wanted());
     sessions.answer(
         session,
         call,
-        new Reply.Refreshed(wanted),
+        grant instanceof Reply.Granted shown
+            ? new Reply.Granted(wanted, shown.number(), shown.deferred())
+            : new Reply.Refreshed(wanted),
         id ->
             (reserve.shared().contains(id) || reserve.exclusive().contains(id))
                 && wanted.stream().noneMatch(version -> version.id() == id));

@@ -50,6 +50,10 @@ final class Session {
   int homeShard = -1;
 
   int homeEvidence;
+
+  /** How strongly it seems to be one that keeps changing hot objects. */
+  int hotEvidence;
+
   boolean referred;
 
   ObjectSet watched = ObjectSet.EMPTY;

@@ -82,8 +82,13 @@ public abstract class AgentContext {
 
   /** Opens a call, whose results go to the handler with their sender until it is closed. */
   public final long openCall(BiConsumer<Integer, Result> handler) {
+    calls.put(uniqueId(), handler);
+    return lastCall;
+  }
+
+  /** A positive number that no other agent, node or incarnation uses. */
+  public final long uniqueId() {
     lastCall += MAX_AGENTS;
-    calls.put(lastCall, handler);
     return lastCall;
   }
 

@@ -286,9 +286,9 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     }
   }
 
-  /** Whether it met another writer of something that it writes, and not just a stale cache. */
+  /** Whether it met another writer of something that it writes. */
   boolean lostARaceToWrite() {
-    return refreshed && conflicts.stream().anyMatch(newer -> writes.get(newer.id()) != null);
+    return conflicts.stream().anyMatch(newer -> writes.get(newer.id()) != null);
   }
 
   boolean writesHotObject() {
