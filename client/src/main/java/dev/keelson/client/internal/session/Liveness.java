@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * while an answer is due, or <i>stalled</i>, unable to show that it reaches the sequencer.
  *
  * <p>The silence that it puts up with follows the longest that has lately ended in an answer, so a
- * dead gateway is left within half a second where answers are prompt.
+ * dead gateway is left after 0.3 to 0.425 s where answers are prompt. That is if another gateway
+ * has answered meanwhile. Otherwise the trouble may be the network's, and it waits twice as long.
  *
  * <p>It counts ticks, not time, so a pause of the client's own is not held against the gateway.
  * Each gateway that it gives up doubles its patience until answers have come promptly for a while,
@@ -18,17 +19,17 @@ import org.jspecify.annotations.Nullable;
 public final class Liveness {
   public static final long TICK_NANOS = 125_000_000;
 
+  static final String FELL_SILENT = "it fell silent";
+
+  /** A tick counts as silent if an answer has been due for this long. */
+  private static final long QUIET_NANOS = 50_000_000;
+
   private static final int PING_TICKS = 1;
   private static final int LEAST_SILENT_TICKS = 3;
   private static final int SILENT_TICKS = 6;
   private static final int CONNECTING_TICKS = 8;
 
-  /**
-   * For the gateway after one that died in silence. Whatever struck that one may have struck it.
-   */
-  private static final int SECOND_CHOICE_TICKS = 4;
-
-  private static final int SILENCE_REMEMBERED_TICKS = 240;
+  private static final int SILENCE_REMEMBERED_TICKS = 40;
   private static final int PROBE_TICKS = 4;
   private static final int STALLED_TICKS = 12;
   private static final int IDLE_PROBE_TICKS = 16;
@@ -36,11 +37,8 @@ public final class Liveness {
   private static final int MAX_PATIENCE = 6;
 
   private boolean heard;
-  private boolean wasDue;
   private boolean connecting;
   private boolean onlyNode;
-  private boolean diedInSilence;
-  private int connectingTicks = CONNECTING_TICKS;
   private int longestSilence;
   private int ticksSinceLongest;
   private boolean turnedAway;
@@ -51,16 +49,15 @@ public final class Liveness {
   private int patience = 1;
 
   void onConnecting() {
+    if (isWorthLeaving() || isStalled()) {
+      patience = Math.min(patience * 2, MAX_PATIENCE);
+    }
     silentTicks = 0;
     stalledTicks = 0;
     turnedAway = false;
     connecting = true;
     onlyNode = false;
-    connectingTicks =
-        diedInSilence ? SECOND_CHOICE_TICKS : Math.max(CONNECTING_TICKS, SILENT_TICKS * patience);
-    diedInSilence = false;
     heard = false;
-    wasDue = true;
   }
 
   /** Bytes of a large message moved. Calls behind it cannot be answered yet. */
@@ -92,12 +89,11 @@ public final class Liveness {
   /**
    * Returns why the gateway should be left, or null.
    *
-   * @param answerDue whether any call is unanswered
-   * @param workDue whether one of them is not a heartbeat
+   * @param quietNanos for how long the gateway has sent nothing while an answer was due
+   * @param workDue whether a call other than a heartbeat is unanswered
    */
-  @Nullable String tick(boolean answerDue, boolean workDue) {
-    silentTicks = answerDue && wasDue && !heard ? silentTicks + 1 : 0;
-    wasDue = answerDue;
+  @Nullable String tick(long quietNanos, boolean workDue) {
+    silentTicks = quietNanos < QUIET_NANOS ? 0 : heard ? 1 : silentTicks + 1;
     if (++ticksSinceLongest > SILENCE_REMEMBERED_TICKS) {
       longestSilence = 0;
     }
@@ -109,18 +105,20 @@ public final class Liveness {
     if (promptTicks > FORGIVEN_TICKS * (patience - 1)) {
       patience = 1;
     }
-    int usual = Math.min(LEAST_SILENT_TICKS + Math.max(0, longestSilence - 1) * 3, SILENT_TICKS);
-    int factor = onlyNode ? MAX_PATIENCE : patience;
-    int limit = connecting ? connectingTicks : factor == 1 ? usual : SILENT_TICKS * factor;
-    diedInSilence = silentTicks >= limit && limit == LEAST_SILENT_TICKS;
-    String failure =
-        silentTicks >= limit
-            ? "it fell silent"
-            : stalledTicks > STALLED_TICKS * factor ? "it cannot reach a quorum" : null;
-    if (failure != null) {
-      patience = Math.min(patience * 2, MAX_PATIENCE);
+    if (silentTicks >= Math.max(silenceLimit(), connecting ? CONNECTING_TICKS : SILENT_TICKS)) {
+      return FELL_SILENT;
     }
-    return failure;
+    return isStalled() ? "it cannot reach a quorum" : null;
+  }
+
+  /** Whether it is time to connect to another gateway, in case this one stays silent. */
+  boolean isSuspect() {
+    return !heard && silentTicks >= silenceLimit() - 1;
+  }
+
+  /** Whether the gateway should be left if another one answers. */
+  boolean isWorthLeaving() {
+    return !heard && silentTicks >= silenceLimit();
   }
 
   /** Whether a heartbeat should find out if the gateway is still there. */
@@ -135,5 +133,19 @@ public final class Liveness {
    */
   boolean wantsProbe(boolean relying) {
     return stalledTicks >= PROBE_TICKS || (relying && ticksSinceQuorum >= IDLE_PROBE_TICKS);
+  }
+
+  private boolean isStalled() {
+    return stalledTicks > STALLED_TICKS * factor();
+  }
+
+  private int silenceLimit() {
+    return factor() > 1
+        ? SILENT_TICKS * factor()
+        : Math.min(LEAST_SILENT_TICKS + Math.max(0, longestSilence - 1) * 2, SILENT_TICKS);
+  }
+
+  private int factor() {
+    return onlyNode ? MAX_PATIENCE : patience;
   }
 }

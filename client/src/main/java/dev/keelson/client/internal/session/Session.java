@@ -8,6 +8,7 @@ import dev.keelson.client.Decoder;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.platform.Platform.Link;
+import dev.keelson.client.internal.session.Standby.Motive;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;
@@ -49,7 +50,6 @@ public final class Session {
   /** How long calls in flight may take once their gateway has told the client to leave. */
   private static final long LEAVING_NANOS = 100_000_000;
 
-  private static final String SENT_AWAY = "it is slow or about to stop";
   private static final long RECENT_NANOS = 1_000_000_000;
 
   /** A part of the client with business of its own. Called under the lock; it may post. */
@@ -93,7 +93,12 @@ public final class Session {
   private final Map<Long, Exchange> sent = new LinkedHashMap<>();
   private volatile Cache cache;
   private volatile @Nullable Connection connection;
+  private @Nullable Standby standby;
   private long lastCallId;
+
+  /** When a call last became due, or bytes last came. */
+  private long quietSinceNanos;
+
   private long movedAtNanos;
   private boolean unflushed;
   private boolean probing;
@@ -288,6 +293,7 @@ public final class Session {
   public void close() {
     try (var held = lock()) {
       closed = true;
+      closeStandby();
       Connection current = connection;
       if (current != null) {
         drop(current, "the client was closed", false);
@@ -306,15 +312,17 @@ public final class Session {
     final Link link;
     volatile boolean open;
 
-    /** Where its gateway has referred the client, which goes once no call would be lost. */
-    @Nullable String redirectedTo;
-
-    /** Whether its gateway has sent the client away. New calls then wait for the next session. */
+    /** Whether the client is about to move. New calls then wait for the next session. */
     boolean leaving;
 
     Connection(String address) {
       this.address = address;
       this.link = platform.connect(address, hello, this);
+    }
+
+    Connection(Standby standby) {
+      this.address = standby.address;
+      this.link = standby.adopt(this);
     }
 
     @Override
@@ -336,6 +344,7 @@ public final class Session {
     public void onProgress() {
       try (var held = lock()) {
         if (connection == this) {
+          quietSinceNanos = platform.nanoTime();
           liveness.onProgress();
         }
       }
@@ -354,30 +363,84 @@ public final class Session {
   private void connect() {
     try (var held = lock()) {
       if (!closed) {
-        String address = gateways.next();
-        connection = new Connection(address);
-        liveness.onConnecting();
-        if (succession.wantsIdentities()) {
-          Consumer<Reply> identify =
-              reply -> {
-                if (reply instanceof Reply.Status answer) {
-                  succession.onIdentified(address, answer.status().identity());
-                }
-              };
-          send(new Exchange(new Request.Admin.Status(), null, identify, null));
-        }
-        Request open = new Request.Open(cache.identity(), cache.epoch(), cache.through(), operator);
-        send(new Exchange(open, null, null, null));
-        flushLater();
+        askToOpen(new Connection(gateways.next()));
       }
     }
+  }
+
+  private void askToOpen(Connection fresh) {
+    connection = fresh;
+    liveness.onConnecting();
+    if (succession.wantsIdentities()) {
+      Consumer<Reply> identify =
+          reply -> {
+            if (reply instanceof Reply.Status answer) {
+              succession.onIdentified(fresh.address, answer.status().identity());
+            }
+          };
+      send(new Exchange(new Request.Admin.Status(), null, identify, null));
+    }
+    Request open = new Request.Open(cache.identity(), cache.epoch(), cache.through(), operator);
+    send(new Exchange(open, null, null, null));
+    flushLater();
+  }
+
+  private void prepareToMove(String address, Motive motive) {
+    closeStandby();
+    standby = new Standby(this, hello, address, motive);
+  }
+
+  /** Moves to the standby if its time has come, or gives it up. Needs the lock. */
+  void considerMoving() {
+    if (!(standby instanceof Standby next && connection instanceof Connection current)) {
+      return;
+    }
+    if (next.motive == Motive.SILENCE && !liveness.isSuspect()) {
+      closeStandby();
+    } else if (next.hasFailed()) {
+      closeStandby();
+      if (nextBut(current.address, next.address) instanceof String other) {
+        standby = next.retryAt(other);
+      }
+    } else if (next.isReady()) {
+      if (liveness.isWorthLeaving()) {
+        drop(current, Liveness.FELL_SILENT, false);
+      } else if (next.motive != Motive.SILENCE && sent.isEmpty()) {
+        drop(current, next.motive.reason, false);
+      } else if (next.motive == Motive.SENT_AWAY && !current.leaving) {
+        current.leaving = true;
+        platform.schedule(LEAVING_NANOS, () -> current.onClosed(next.motive.reason, false));
+      }
+    }
+  }
+
+  private @Nullable String nextBut(String... passedOver) {
+    return java.util.stream.Stream.generate(gateways::next)
+        .limit(passedOver.length + 1)
+        .filter(address -> !List.of(passedOver).contains(address))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void closeStandby() {
+    if (standby != null) {
+      standby.link.close();
+      counters.retire(standby.link);
+      standby = null;
+    }
+  }
+
+  long takeCallId() {
+    return ++lastCallId;
   }
 
   private @Nullable Exchange apply(Connection from, Answer answer) {
     Reply reply = answer.reply();
     Answer.Changes changes = answer.changes();
     // A push shows only that the gateway can speak, not that it hears.
+    long now = platform.nanoTime();
     if (answer.id() != 0) {
+      quietSinceNanos = now;
       liveness.onReply(reply);
     }
     // It stays among the sent until all is done, so that it is lost if anything here throws.
@@ -389,7 +452,7 @@ public final class Session {
     }
     if (changes != null && from.open) {
       cache.advance(changes);
-      movedAtNanos = platform.nanoTime();
+      movedAtNanos = now;
     }
     if (exchange != null) {
       if (exchange.onReply != null) {
@@ -403,24 +466,17 @@ public final class Session {
       tenant.onAnswer();
     }
     sent.remove(answer.id());
-    if (reply instanceof Reply.Leave leave && gateways.flee(from.address, leave.address())) {
-      from.leaving = true;
-      platform.schedule(LEAVING_NANOS, () -> from.onClosed(SENT_AWAY, false));
-    }
     sendQueued();
-    if (reply instanceof Reply.Redirect redirect) {
-      from.redirectedTo = redirect.address();
+    if (reply instanceof Reply.Leave leave) {
+      prepareToMove(leave.address(), Motive.SENT_AWAY);
+    } else if (reply instanceof Reply.Redirect redirect
+        && standby == null
+        && gateways.follow(redirect.address())) {
+      prepareToMove(redirect.address(), Motive.REFERRED);
     } else if (reply instanceof Reply.Members members && from.open) {
       learn(from, members.gateways());
     }
-    if (from.leaving && sent.isEmpty()) {
-      drop(from, SENT_AWAY, false);
-    } else if (!from.leaving
-        && from.redirectedTo != null
-        && sent.isEmpty()
-        && gateways.follow(from.redirectedTo)) {
-      drop(from, "it referred the client to " + from.redirectedTo, false);
-    }
+    considerMoving();
     return exchange;
   }
 
@@ -494,7 +550,13 @@ public final class Session {
     if (closed) {
       return;
     }
-    platform.schedule(gateways.onFailed(), this::connect);
+    long pauseNanos = gateways.onFailed();
+    if (standby instanceof Standby next) {
+      standby = null;
+      askToOpen(new Connection(next));
+    } else {
+      platform.schedule(pauseNanos, this::connect);
+    }
     String why = denial;
     if (why != null && gateways.allHaveFailed()) {
       denial = null;
@@ -531,9 +593,12 @@ public final class Session {
     }
     Request request = exchange.request;
     exchange.sent = true;
-    lastCallId++;
+    long id = takeCallId();
+    if (sent.isEmpty()) {
+      quietSinceNanos = platform.nanoTime();
+    }
     if (!(request instanceof Request.Forget || request instanceof Request.Release)) {
-      sent.put(lastCallId, exchange);
+      sent.put(id, exchange);
     }
     if (!(request instanceof Request.Heartbeat)) {
       counters.onRequest();
@@ -542,7 +607,7 @@ public final class Session {
     if (resting) {
       scheduleTick(0);
     }
-    current.link.send(new Call(lastCallId, request));
+    current.link.send(new Call(id, request));
     unflushed = true;
   }
 
@@ -606,8 +671,19 @@ public final class Session {
     }
     boolean workDue =
         sent.values().stream().anyMatch(call -> !(call.request instanceof Request.Heartbeat));
-    String failure = liveness.tick(!sent.isEmpty(), workDue);
-    if (failure != null) {
+    long quietNanos = sent.isEmpty() ? 0 : platform.nanoTime() - quietSinceNanos;
+    String failure = liveness.tick(quietNanos, workDue);
+    if (standby != null) {
+      standby.tick();
+      considerMoving();
+    } else if (current.open
+        && liveness.isSuspect()
+        && nextBut(current.address) instanceof String other) {
+      prepareToMove(other, Motive.SILENCE);
+    }
+    if (!current.equals(connection)) {
+      return;
+    } else if (failure != null) {
       drop(current, failure, false);
       return;
     }

@@ -21,18 +21,6 @@ final class GatewaysTest {
     assertThat(firstGateways(List.of("b:1"))).containsExactly("b:1");
   }
 
-  @Test
-  void aReferralToANodeOutOfReachIsFollowedOnlyOnce() {
-    try (var platform = new ScriptedCluster()) {
-      Gateways gateways = new Gateways(platform, CLUSTER);
-      assertThat(gateways.follow("c:1")).isTrue();
-      gateways.onOpened("a:1", CLUSTER);
-      assertThat(gateways.follow("c:1")).isFalse();
-      gateways.onOpened("c:1", CLUSTER);
-      assertThat(gateways.follow("c:1")).isTrue();
-    }
-  }
-
   private static Set<String> firstGateways(List<String> given) {
     Set<String> used = new HashSet<>();
     try (var platform = new ScriptedCluster()) {

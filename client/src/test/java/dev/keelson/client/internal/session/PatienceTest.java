@@ -21,7 +21,7 @@ class PatienceTest {
     liveness.onConnecting();
     for (long nanos = 0; nanos < 1_000_000_000; nanos += Liveness.TICK_NANOS) {
       liveness.onReply(new Reply.Committed(1));
-      assertThat(liveness.tick(true, true)).isNull();
+      assertThat(liveness.tick(0, true)).isNull();
     }
     assertThat(ticksUntilFailure()).isEqualTo(first);
   }
@@ -45,7 +45,7 @@ class PatienceTest {
 
   private int silentTicks() {
     int ticks = 1;
-    while (liveness.tick(true, true) == null) {
+    while (liveness.tick(Liveness.TICK_NANOS, true) == null && !liveness.isWorthLeaving()) {
       ticks++;
     }
     return ticks;

@@ -5,15 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.internal.cache.Cache;
-import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.protocol.Answer;
-import dev.keelson.protocol.Call;
-import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.PageImage;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -23,10 +19,10 @@ class SessionTest {
   private static final long IDENTITY = 7;
   private static final long PAGE = 10;
 
-  private final List<ManualLink> links = new ArrayList<>();
-  private final List<Runnable> timers = new ArrayList<>();
+  private final ManualPlatform platform = new ManualPlatform();
+  private final List<ManualPlatform.ManualLink> links = platform.links;
   private final Cache cache = new Cache(1 << 20);
-  private Session session = new Session(new ManualPlatform(), ClientOptions.of("a:1"), cache);
+  private final Session session = new Session(platform, ClientOptions.of("a:1"), cache);
 
   @Test
   void aCallWaitsUntilTheSessionIsOpen() {
@@ -53,12 +49,12 @@ class SessionTest {
   @Test
   void aConnectionThatWasLeftHasNoMoreSay() {
     open();
-    ManualLink left = links.getLast();
+    var left = links.getLast();
     reconnect();
     welcome(IDENTITY, true);
-    left.listener.onAnswer(new Answer(0, changes(9), Reply.DONE));
+    left.listener().onAnswer(new Answer(0, changes(9), Reply.DONE));
     assertThat(cache.through()).isEqualTo(5);
-    left.listener.onClosed("late", false);
+    left.listener().onClosed("late", false);
     assertThat(session.isOpen()).isTrue();
   }
 
@@ -66,7 +62,7 @@ class SessionTest {
   void changesBeforeTheWelcomeDoNotMoveTheCache() {
     open();
     reconnect();
-    links.getLast().listener.onAnswer(new Answer(0, changes(9), Reply.DONE));
+    links.getLast().listener().onAnswer(new Answer(0, changes(9), Reply.DONE));
     assertThat(cache.through()).isEqualTo(5);
   }
 
@@ -93,22 +89,11 @@ class SessionTest {
     submit(new Request.Fetch(5, List.of(query)));
     cache.install(5, new Cache.Ask(query, null), new PageImage(PAGE, List.of(), true, List.of()));
     submit(Request.Sync.PLAIN);
-    assertThat(links.getLast().calls).noneMatch(call -> call.request() instanceof Request.Forget);
+    assertThat(links.getLast().calls()).noneMatch(call -> call.request() instanceof Request.Forget);
 
     answer(Request.Fetch.class, new Reply.Pages(List.of()));
     submit(Request.Sync.PLAIN);
-    assertThat(links.getLast().calls).anyMatch(call -> call.request() instanceof Request.Forget);
-  }
-
-  @Test
-  void aReferralIsFollowedOnlyOnceNoCallWouldBeLost() {
-    session = new Session(new ManualPlatform(), ClientOptions.of("a:1", "b:1"), cache);
-    submit(Request.Sync.PLAIN);
-    answer(Request.Open.class, new Reply.Welcome(IDENTITY, true, List.of("a:1", "b:1"), false));
-    links.getLast().listener.onAnswer(new Answer(0, changes(5), new Reply.Redirect("b:1")));
-    assertThat(session.isOpen()).isTrue();
-    answer(Request.Sync.class, new Reply.Synced(List.of()));
-    assertThat(session.isOpen()).isFalse();
+    assertThat(links.getLast().calls()).anyMatch(call -> call.request() instanceof Request.Forget);
   }
 
   private Exchange submit(Request request) {
@@ -121,9 +106,8 @@ class SessionTest {
   }
 
   private void reconnect() {
-    timers.clear();
-    links.getLast().listener.onClosed("cut", false);
-    timers.getFirst().run();
+    links.getLast().listener().onClosed("cut", false);
+    platform.advance(10_000_000);
   }
 
   private void welcome(long identity, boolean trusted) {
@@ -131,77 +115,10 @@ class SessionTest {
   }
 
   private void answer(Class<? extends Request> kind, Reply reply) {
-    ManualLink link = links.getLast();
-    Call call = link.calls.stream().filter(c -> kind.isInstance(c.request())).findFirst().get();
-    link.listener.onAnswer(new Answer(call.id(), changes(5), reply));
+    links.getLast().answer(kind, changes(5), reply);
   }
 
   private static Answer.Changes changes(long through) {
     return new Answer.Changes(1, through, List.of());
-  }
-
-  private record ManualLink(Platform.Listener listener, List<Call> calls) implements Platform.Link {
-    @Override
-    public void send(Call call) {
-      calls.add(call);
-    }
-
-    @Override
-    public void flush() {}
-
-    @Override
-    public void close() {}
-
-    @Override
-    public long bytesSent() {
-      return 0;
-    }
-
-    @Override
-    public long bytesReceived() {
-      return 0;
-    }
-  }
-
-  private final class ManualPlatform implements Platform {
-    @Override
-    public long nanoTime() {
-      return 0;
-    }
-
-    @Override
-    public long randomLong() {
-      return 0;
-    }
-
-    @Override
-    public Link connect(String address, Hello.Client hello, Listener listener) {
-      links.add(new ManualLink(listener, new ArrayList<>()));
-      return links.getLast();
-    }
-
-    @Override
-    public void schedule(long delayNanos, Runnable task) {
-      timers.add(task);
-    }
-
-    @Override
-    public void start(String name, Runnable task) {
-      timers.add(task);
-    }
-
-    /** Every wait times out at once. */
-    @Override
-    public Signal newSignal() {
-      return new Signal() {
-        @Override
-        public boolean await(long deadlineNanos) {
-          return false;
-        }
-
-        @Override
-        public void raise() {}
-      };
-    }
   }
 }

@@ -1,0 +1,140 @@
+package dev.keelson.client.internal.session;
+
+import dev.keelson.client.internal.platform.Platform;
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Call;
+import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to the gateway that the client may move to, made while its session goes on. So no
+ * call waits for the handshake, and a gateway is not left for one that does not answer. It carries
+ * one heartbeat, and opens no session until it is {@link #adopt adopted}.
+ *
+ * <p>The client's lock guards it.
+ */
+final class Standby implements Platform.Listener {
+  private static final Request PING = new Request.Heartbeat(0, new long[0], new long[0]);
+
+  /** Short, since whatever struck the client's gateway may have struck this one too. */
+  private static final int FIRST_PATIENCE_TICKS = 4;
+
+  /** After a pause of the whole network both gateways answer at once, and the first keeps it. */
+  private static final long HEAD_START_NANOS = 40_000_000;
+
+  /** Why the client would move. */
+  enum Motive {
+    REFERRED("it referred the client to another", 1),
+    SENT_AWAY("it is slow or about to stop", 3),
+    SILENCE(Liveness.FELL_SILENT, 3);
+
+    final String reason;
+
+    /** How many gateways are tried. */
+    private final int attempts;
+
+    Motive(String reason, int attempts) {
+      this.reason = reason;
+      this.attempts = attempts;
+    }
+  }
+
+  final String address;
+  final Motive motive;
+  final Platform.Link link;
+  private final Session session;
+  private final Hello.Client hello;
+  private final int attemptsLeft;
+  private volatile Platform.@Nullable Listener adopter;
+  private boolean answered;
+  private boolean closed;
+  private int silentTicks;
+
+  Standby(Session session, Hello.Client hello, String address, Motive motive) {
+    this(session, hello, address, motive, motive.attempts - 1);
+  }
+
+  private Standby(
+      Session session, Hello.Client hello, String address, Motive motive, int attemptsLeft) {
+    this.session = session;
+    this.hello = hello;
+    this.address = address;
+    this.motive = motive;
+    this.attemptsLeft = attemptsLeft;
+    this.link = session.platform.connect(address, hello, this);
+    link.send(new Call(session.takeCallId(), PING));
+    session.platform.schedule(0, link::flush);
+  }
+
+  boolean isReady() {
+    return answered && !closed;
+  }
+
+  /** Each attempt gets twice the time of the one before, in case it is the client that is slow. */
+  boolean hasFailed() {
+    int patience = FIRST_PATIENCE_TICKS << Math.max(0, 2 - attemptsLeft);
+    return closed || (!answered && silentTicks >= patience);
+  }
+
+  /** The next attempt, at this address, or null if there have been enough. */
+  @Nullable Standby retryAt(String other) {
+    return attemptsLeft == 0 ? null : new Standby(session, hello, other, motive, attemptsLeft - 1);
+  }
+
+  void tick() {
+    silentTicks++;
+  }
+
+  /** Passes all that the link hears from now on to another listener. */
+  Platform.Link adopt(Platform.Listener listener) {
+    adopter = listener;
+    return link;
+  }
+
+  @Override
+  public void onAnswer(Answer answer) {
+    if (noteUnlessAdopted(this::onAnswered) instanceof Platform.Listener listener) {
+      listener.onAnswer(answer);
+    }
+  }
+
+  @Override
+  public void onProgress() {
+    if (noteUnlessAdopted(() -> silentTicks = 0) instanceof Platform.Listener listener) {
+      listener.onProgress();
+    }
+  }
+
+  @Override
+  public void onClosed(String reason, boolean denied) {
+    if (noteUnlessAdopted(() -> closed = true) instanceof Platform.Listener listener) {
+      listener.onClosed(reason, denied);
+    }
+  }
+
+  private void onAnswered() {
+    silentTicks = 0;
+    if (motive == Motive.SILENCE) {
+      session.platform.schedule(HEAD_START_NANOS, () -> noteUnlessAdopted(() -> answered = true));
+    } else {
+      answered = true;
+    }
+  }
+
+  /** Returns the adopter, who is to hear of the event instead, or null. */
+  private Platform.@Nullable Listener noteUnlessAdopted(Runnable note) {
+    if (adopter != null) {
+      return adopter;
+    }
+    return session.<Platform.@Nullable Listener>callInOrder(
+        () -> {
+          Platform.Listener earlier = adopter;
+          if (earlier == null) {
+            note.run();
+            session.considerMoving();
+          }
+          return earlier;
+        });
+  }
+}
