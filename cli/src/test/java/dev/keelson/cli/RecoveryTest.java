@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import static dev.keelson.cli.Impatience.assertThrownWithin;
 import static dev.keelson.cli.Clusters.at;
 import static dev.keelson.cli.Clusters.small;
 import static dev.keelson.cli.Run.keelson;
@@ -67,7 +68,7 @@ class RecoveryTest {
   }
 
   @Test
-  void anInterruptedRestoreShowsNothingAndIsFinishedByTheNext() throws IOException {
+  void anInterruptedRestoreShowsNothingAndIsFinishedByTheNext() throws Exception {
     Path file = scratch.resolve("backup");
     Map<Long, ByteBuffer> objects;
     Map<String, Long> roots;
@@ -90,8 +91,7 @@ class RecoveryTest {
 
     try (LocalCluster fresh = Clusters.started(scratch.resolve("fresh"), small(1));
         Database database = Database.connect(fresh.clientOptions());
-        Database early =
-            Database.connect(fresh.clientOptions().withTimeout(Duration.ofSeconds(2)));
+        Database early = Database.connect(fresh.clientOptions());
         AdminClient operator = AdminClient.connect(fresh.clientOptions())) {
       Restore restore = Restore.of(List.of(file), (_, _) -> {});
       assertThatThrownBy(
@@ -104,7 +104,7 @@ class RecoveryTest {
                         }
                       }))
           .hasMessage("interrupted");
-      assertThatThrownBy(() -> early.read(View::roots)).isInstanceOf(UnavailableException.class);
+      assertThrownWithin(Duration.ofSeconds(2), () -> early.read(View::roots)).isInstanceOf(UnavailableException.class);
       assertThat(keelson("status", at(fresh)).succeeds()).contains("serves nobody");
       assertThat(everything(operator.database()).size()).isBetween(2, objects.size());
       assertThat(operator.database().read(View::roots)).containsOnlyKeys(Restore.UNFINISHED);

@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import static dev.keelson.cli.Impatience.assertThrownWithin;
 import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -102,7 +103,7 @@ class RestoreTest {
   }
 
   @Test
-  void aRehearsalAtOneNodesAddressGetsNoCommits() throws IOException {
+  void aRehearsalAtOneNodesAddressGetsNoCommits() throws Exception {
     Cluster real = cluster(3);
     long home = connect(real.options()).update(tx -> tx.createApart(VALUE));
     Path file = backup(real);
@@ -114,7 +115,7 @@ class RestoreTest {
 
     List<Database> clients = new ArrayList<>();
     while (clients.size() < 16) {
-      clients.add(connect(real.options().withTimeout(Duration.ofSeconds(5))));
+      clients.add(connect(real.options()));
       clients.getLast().write(tx -> tx.create(VALUE, home));
     }
     real.nodes.get(1).close();
@@ -122,7 +123,7 @@ class RestoreTest {
         .as("a new client, while the one real node that is up has no quorum")
         .isInstanceOf(UnavailableException.class);
     real.stop();
-    assertThatThrownBy(() -> clients.getFirst().write(tx -> tx.create(VALUE)))
+    assertThrownWithin(Duration.ofSeconds(5), () -> clients.getFirst().write(tx -> tx.create(VALUE)))
         .isInstanceOf(KeelsonException.class);
     assertThatThrownBy(() -> connect(real.options().withTimeout(Duration.ofSeconds(8))))
         .as("a new client, while no real node answers")
@@ -140,9 +141,9 @@ class RestoreTest {
   }
 
   @Test
-  void nodesThatJoinedDuringASessionCountAgainstARehearsal() throws IOException {
+  void nodesThatJoinedDuringASessionCountAgainstARehearsal() throws Exception {
     Cluster real = cluster(1);
-    Database client = connect(real.options().withTimeout(BRIEF));
+    Database client = connect(real.options());
     client.write(tx -> tx.create(VALUE));
     Path file = backup(real);
     try (Admin admin = Admin.connect(real.options())) {
@@ -153,7 +154,7 @@ class RestoreTest {
     client.read(View::commitNumber);
     real.stop();
     keelson("restore", file, successor(real, real.addresses).at()).succeeds();
-    assertThatThrownBy(() -> client.write(tx -> tx.create(VALUE)))
+    assertThrownWithin(BRIEF, () -> client.write(tx -> tx.create(VALUE)))
         .isInstanceOf(UnavailableException.class);
   }
 
@@ -161,7 +162,7 @@ class RestoreTest {
   void aClientThatStaysUpSeesOnlyTheWholeRestore() throws Exception {
     Cluster old = cluster(1);
     Database client = connect(old.options());
-    Database impatient = connect(old.options().withTimeout(BRIEF));
+    Database impatient = connect(old.options());
     long id = client.update(tx -> tx.createApart(VALUE));
     Path file = backup(old);
     BlockingQueue<List<Watch.Change>> changes = new LinkedBlockingQueue<>();
@@ -171,7 +172,7 @@ class RestoreTest {
 
     old.stop();
     Cluster target = successor(old, old.addresses);
-    assertThatThrownBy(() -> impatient.read(view -> view.get(id)))
+    assertThrownWithin(BRIEF, () -> impatient.read(view -> view.get(id)))
         .isInstanceOf(UnavailableException.class);
     assertThatThrownBy(() -> connect(old.options().withTimeout(BRIEF)))
         .isInstanceOf(UnavailableException.class);
@@ -185,14 +186,14 @@ class RestoreTest {
   }
 
   @Test
-  void aClientThatStaysUpIgnoresAnEmptyDatabaseThatWaitsForNoRestore() throws IOException {
+  void aClientThatStaysUpIgnoresAnEmptyDatabaseThatWaitsForNoRestore() throws Exception {
     Cluster old = cluster(1);
-    Database client = connect(old.options().withTimeout(BRIEF));
+    Database client = connect(old.options());
     long id = client.update(tx -> tx.createApart(VALUE));
     old.stop();
     Cluster empty = start(old.addresses, "--authority-from=" + old.folder.path(), "--empty");
     assertThat(connect(empty.options()).<Long>read(View::commitNumber)).isZero();
-    assertThatThrownBy(() -> client.read(view -> view.get(id)))
+    assertThrownWithin(BRIEF, () -> client.read(view -> view.get(id)))
         .isInstanceOf(UnavailableException.class);
   }
 
