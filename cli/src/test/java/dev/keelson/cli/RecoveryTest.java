@@ -1,8 +1,8 @@
 package dev.keelson.cli;
 
-import static dev.keelson.cli.Impatience.assertThrownWithin;
 import static dev.keelson.cli.Clusters.at;
 import static dev.keelson.cli.Clusters.small;
+import static dev.keelson.cli.Impatience.assertThrownWithin;
 import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,7 +13,6 @@ import dev.keelson.client.Snapshot;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -104,7 +103,8 @@ class RecoveryTest {
                         }
                       }))
           .hasMessage("interrupted");
-      assertThrownWithin(Duration.ofSeconds(2), () -> early.read(View::roots)).isInstanceOf(UnavailableException.class);
+      assertThrownWithin(Duration.ofSeconds(2), () -> early.read(View::roots))
+          .isInstanceOf(UnavailableException.class);
       assertThat(keelson("status", at(fresh)).succeeds()).contains("serves nobody");
       assertThat(everything(operator.database()).size()).isBetween(2, objects.size());
       assertThat(operator.database().read(View::roots)).containsOnlyKeys(Restore.UNFINISHED);

@@ -123,7 +123,8 @@ class RestoreTest {
         .as("a new client, while the one real node that is up has no quorum")
         .isInstanceOf(UnavailableException.class);
     real.stop();
-    assertThrownWithin(Duration.ofSeconds(5), () -> clients.getFirst().write(tx -> tx.create(VALUE)))
+    assertThrownWithin(
+            Duration.ofSeconds(5), () -> clients.getFirst().write(tx -> tx.create(VALUE)))
         .isInstanceOf(KeelsonException.class);
     assertThatThrownBy(() -> connect(real.options().withTimeout(Duration.ofSeconds(8))))
         .as("a new client, while no real node answers")
