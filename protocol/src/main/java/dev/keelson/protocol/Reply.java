@@ -156,6 +156,13 @@ public sealed interface Reply {
   @Tag(40)
   record Popular(long[] pages) implements Reply {}
 
+  /**
+   * Sent unasked: the cluster is overloaded, so for this long each update should begin with a
+   * {@link Request.Refresh}, at which it can wait before it has read anything.
+   */
+  @Tag(71)
+  record Crowded(int millis) implements Reply {}
+
   /** Why a request was refused. */
   enum Reason {
     /** A leader changed or a shard did not answer. Try again soon, through the same gateway. */

@@ -260,7 +260,6 @@ public sealed interface Request {
    * @param holdMillis how long it expects to hold them, if it gives way to their writers; else 0
    * @param limitMillis how long after the grant others may stop waiting for it
    * @param wanted as in a {@link Refresh}
-   * @param startsUpdate as in a {@link Refresh}
    */
   @Tag(13)
   record Reserve(
@@ -269,8 +268,7 @@ public sealed interface Request {
       ObjectSet exclusive,
       long holdMillis,
       long limitMillis,
-      List<Held> wanted,
-      boolean startsUpdate)
+      List<Held> wanted)
       implements Sequenced {
     public int pageCount() {
       return shared.pageCount() + exclusive.pageCount();

@@ -87,22 +87,26 @@ final class Scene {
   }
 
   Scene(int nodes, int rememberedChanges, Conditions conditions, long retainedLogBytes) {
-    long second = World.SECONDS;
-    Tuning tuning =
+    this(
+        nodes,
+        conditions,
         new Tuning(
             1 << 20,
-            second,
+            World.SECONDS,
             1 << 24,
-            2 * second,
+            2 * World.SECONDS,
             rememberedChanges,
             retainedLogBytes,
             1 << 24,
             1 << 20,
             1 << 30,
-            300 * second,
-            64,
+            300 * World.SECONDS,
+            48,
             nodes > 3 ? 64 << 10 : 0,
-            1);
+            1));
+  }
+
+  Scene(int nodes, Conditions conditions, Tuning tuning) {
     cluster = new Cluster(world, conditions, tuning);
     cluster.found(nodes, 2, 3);
     await(

@@ -202,7 +202,8 @@ final class Gateways implements LedgerView.Listener {
       switch (message) {
         case ToCore.Send(int to, PeerMessage sent) -> context.send(to, sent);
         case ToCore.AwaitPresent(long ticket) ->
-            quorumRead.whenPresent(() -> mailbox.send(new ToGateway.Present(ticket)));
+            quorumRead.whenPresent(
+                () -> mailbox.send(new ToGateway.Present(ticket, quorumRead.lagMicros())));
         case ToCore.AskStatus(long call) -> answer(call, new Reply.Status(status.get()));
         case ToCore.Vouch(long call) -> answer(call, vouch());
         case ToCore.Report latest -> {

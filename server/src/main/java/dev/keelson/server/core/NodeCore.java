@@ -56,7 +56,6 @@ public final class NodeCore implements NodeLogic {
   private final Gateways gateways;
   private final Checkpointer checkpointer;
   private final Outliers outliers;
-  private final Period ticking = new Period(CoreContext.TICK_MICROS);
   private final Period reporting = new Period(REPORT_MICROS);
   private final Period offering = new Period(PeerMessage.LoadReport.PERIOD_MICROS);
   private @Nullable Sequencer sequencer;
@@ -192,7 +191,7 @@ public final class NodeCore implements NodeLogic {
 
   @Override
   public long step() {
-    if (ticking.isDue(context.now())) {
+    if (context.ticker.isDue(context.now())) {
       tick();
     }
     deliverOwnMessages();
@@ -211,7 +210,7 @@ public final class NodeCore implements NodeLogic {
     raft.flush();
     outliers.step();
     gateways.publishLogState();
-    context.wakeBy(raft.hasWorkDue() ? context.now() : ticking.nextMicros());
+    context.wakeBy(raft.hasWorkDue() ? context.now() : context.ticker.nextMicros());
     return context.takeWakeTime();
   }
 
@@ -251,6 +250,7 @@ public final class NodeCore implements NodeLogic {
     gauges.addAll(shards.gauges());
     gauges.add(new NodeStatus.Measure("restoring", ledger.isRestoring() ? 1 : 0));
     gauges.add(new NodeStatus.Measure("unsettled_batches", feed.unsettledBatches()));
+    gauges.add(new NodeStatus.Measure("core_lag_micros", context.ticker.lagMicros()));
     gauges.addAll(context.host().gauges());
     List<AgentContext> agents = new ArrayList<>(gateways.contexts());
     agents.add(context);

@@ -1,152 +1,192 @@
 package dev.keelson.server.gateway;
 
+import dev.keelson.protocol.Reply;
 import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.IntSupplier;
 
 /**
- * How many updates a gateway lets run at once. Past what the cluster can do, more of them only make
- * each one slower, a slower one meets more conflicts, and the retries add to the load. So the
- * excess waits for a {@link Permit}, if possible before its body runs, and keeps it through its
- * retries.
+ * Limits the transactions that a gateway has under way. Past what the threads can carry, more only
+ * make each one slower, a slower one meets more conflicts, and the retries add to the load.
  *
- * <p>The limit falls while read indexes take much longer than they do unloaded, which means that
- * this node or the sequencer lacks CPU. A slow disk does not lower it. A permit expires soon, so
- * commits that wait for a reservation or for a dead shard keep nobody out.
+ * <p>The excess waits where waiting costs nothing: a read at its read index, and an update at a
+ * refresh before its body. A commit never waits, since it would go stale. Instead its client is
+ * told to begin its next updates with that refresh.
+ *
+ * <p>The limit only stops sudden bursts, until this thread or a core that commits depend on
+ * {@linkplain dev.keelson.server.support.Ticker lags} badly. From then until nobody waits, it aims
+ * at a short lag. A slow network, a slow disk or a dead shard cause no lag, so they lower nothing.
  */
 final class Admission {
-  private static final int MAX_PER_STEP = 64;
-  private static final long SLACK_MICROS = 3_000;
-  private static final long EXPIRY_MICROS = 60_000;
+  private static final long ADAPT_MICROS = 50_000;
+  private static final int ASK_FIRST_MILLIS = 2000;
 
-  /** One update's place among those that are let in. */
-  static final class Permit {
-    private long sinceMicros;
+  /** Until the cluster is overloaded, the limit is at least this many times its floor. */
+  private static final int BURST = 8;
+
+  /** At each tick. An update that sends no commit is forgotten in about a tenth of a second. */
+  private static final double FADE = 0.9;
+
+  /** The kinds take turns, so a flood of one does not hold up the others. */
+  enum Kind {
+    READ,
+    UPDATE,
+    /** Writers of a hot object go one at a time, so they cannot make up for a wait. */
+    HOT_UPDATE
   }
 
-  private record Waiter(long arrivedMicros, Consumer<Permit> onAdmitted) {}
+  private record Waiter(long call, long arrivedMicros, Runnable start) {}
+
+  private static final List<Kind> KINDS = List.of(Kind.values());
 
   private final AgentContext context;
+  private final Sessions sessions;
   private final int least;
 
-  /** The room that a quiet gateway has for a sudden burst. */
-  private final int burst;
+  /** Counts the read indexes and commits in flight. */
+  private final IntSupplier inFlight;
 
-  /** The permits that count, the oldest first. */
-  private final LinkedHashSet<Permit> permits = new LinkedHashSet<>();
+  private final Period adapting = new Period(ADAPT_MICROS);
 
-  private final ArrayDeque<Waiter> waiting = new ArrayDeque<>();
-  private final Period period = new Period(100_000);
-  private int limit;
-  private long unloadedMicros;
+  /** Within a kind, the sessions take turns. */
+  private final Map<Kind, SequencedMap<Session, ArrayDeque<Waiter>>> queues =
+      new EnumMap<>(Kind.class);
 
-  // Of this period.
-  private final LongArrayList syncMicros = new LongArrayList();
-  private int peakPermits;
+  private int waiting;
+  private int turn;
+  private double limit;
+  private boolean overloaded;
 
-  Admission(AgentContext context) {
+  /** About how many updates are running their bodies, and will send commits. */
+  private double expected;
+
+  // Since the limit last adapted.
+  private double peak;
+  private boolean wasCrowded;
+
+  Admission(AgentContext context, Sessions sessions, IntSupplier inFlight) {
+    this.inFlight = inFlight;
     this.context = context;
-    least = context.tuning().leastUpdates();
-    burst = 2 * least;
-    limit = burst;
+    this.sessions = sessions;
+    least = context.tuning().leastAdmitted();
+    limit = BURST * least;
   }
 
   int limit() {
-    return limit;
+    return (int) limit;
   }
 
-  /** Whether a new update would be let in without waiting. */
-  boolean isOpen() {
-    return waiting.isEmpty() && permits.size() < limit;
-  }
-
-  /** Whether so many updates run that the limit may matter. */
+  /** Whether so much is under way that the limit may matter. */
   boolean isBusy() {
-    return peakPermits >= least / 2;
+    return waiting > 0 || inFlight.getAsInt() >= least;
   }
 
-  /** Whether a new update should be refused, since it would wait too long. */
-  boolean isBacklogged() {
-    return waiting.size() >= GatewayLimits.MAX_WAITING_UPDATES
-        || (waiting.peek() instanceof Waiter first
-            && context.now() - first.arrivedMicros > GatewayLimits.MAX_ADMISSION_WAIT_MICROS);
-  }
-
-  /** Hands over a permit that counts, in a later step and in order of arrival. */
-  void await(Consumer<Permit> onAdmitted) {
-    context.count(Counter.UPDATES_DEFERRED);
-    waiting.add(new Waiter(context.now(), onAdmitted));
-  }
-
-  /** Makes a permit count from now on, whether or not there is room. */
-  Permit hold(Permit permit) {
-    permit.sinceMicros = context.now();
-    permits.addLast(permit);
-    peakPermits = Math.max(peakPermits, permits.size());
-    return permit;
-  }
-
-  void release(Permit permit) {
-    permits.remove(permit);
-  }
-
-  /** Keeps a permit for the session's next commit. */
-  void keepFor(Session session, Permit permit) {
-    session.permits.removeIf(kept -> !permits.contains(kept));
-    session.permits.add(hold(permit));
-  }
-
-  /** A permit that was kept for the session and has not expired, or null. */
-  @Nullable Permit takeKept(Session session) {
-    while (session.permits.poll() instanceof Permit permit) {
-      if (permits.contains(permit)) {
-        return permit;
-      }
+  /** Starts a call, now or when its turn comes, or refuses it if that takes too long. */
+  void admit(Session session, long call, Kind kind, Runnable start) {
+    if (isCrowded()) {
+      context.count(Counter.UPDATES_DEFERRED);
+      queue(kind)
+          .computeIfAbsent(session, _ -> new ArrayDeque<>(2))
+          .add(new Waiter(call, context.now(), start));
+      waiting++;
+    } else {
+      start(kind, start);
     }
-    return null;
   }
 
-  /** Records the latency of a read index, which the limit adapts to. */
-  void onSynced(long micros) {
-    syncMicros.add(micros);
+  /** A commit has arrived, whether or not its update was admitted. */
+  void onCommit(Session session) {
+    expected = Math.max(0, expected - 1);
+    if (isCrowded() && context.now() >= session.remindMicros) {
+      session.remindMicros = context.now() + ASK_FIRST_MILLIS * 1000 / 2;
+      sessions.tell(session, new Reply.Crowded(ASK_FIRST_MILLIS));
+    }
+  }
+
+  /** An update that has lost keeps its place for its next attempt. */
+  void onConflict() {
+    expected++;
+  }
+
+  /** Adapts the limit to the latest lag. While no news of that comes, the limit stands. */
+  void onLag(long lagMicros) {
+    if (!adapting.isDue(context.now())) {
+      return;
+    }
+    overloaded = lagMicros > GatewayLimits.OVERLOAD_LAG_MICROS || (overloaded && wasCrowded);
+    if (overloaded) {
+      double factor = Math.sqrt((double) GatewayLimits.TARGET_LAG_MICROS / Math.max(1, lagMicros));
+      limit = Math.max(least, Math.min(limit, peak) * Math.clamp(factor, 0.6, 1.1));
+    } else {
+      limit = Math.max(Math.max(BURST * least, 2 * peak), 0.99 * limit);
+    }
+    peak = 0;
+    wasCrowded = false;
   }
 
   void step() {
-    for (int i = 0; i < MAX_PER_STEP && !waiting.isEmpty() && permits.size() < limit; i++) {
-      waiting.removeFirst().onAdmitted.accept(hold(new Permit()));
+    while (waiting > 0 && hasRoom()) {
+      turn = (turn + 1) % KINDS.size();
+      startNext(KINDS.get(turn));
     }
+    peak = Math.max(peak, inFlight.getAsInt() + expected);
+    wasCrowded |= isCrowded();
   }
 
   void tick() {
-    long now = context.now();
-    long expiredMicros = now - EXPIRY_MICROS - 8 * unloadedMicros;
-    while (!permits.isEmpty() && permits.getFirst().sinceMicros < expiredMicros) {
-      permits.removeFirst();
-    }
-    if (period.isDue(now) && !syncMicros.isEmpty()) {
-      syncMicros.unstableSort(null);
-      adapt(syncMicros.getLong(syncMicros.size() / 2));
-      syncMicros.clear();
-      peakPermits = permits.size();
+    expected *= FADE;
+    for (Kind kind : KINDS) {
+      queue(kind).forEach(this::refuseOverdue);
+      queue(kind).values().removeIf(ArrayDeque::isEmpty);
     }
   }
 
-  private void adapt(long medianMicros) {
-    // With so few let in, what slowness remains is not of this gateway's making.
-    if (medianMicros < unloadedMicros || limit == least) {
-      unloadedMicros = medianMicros;
+  private void refuseOverdue(Session session, ArrayDeque<Waiter> waiters) {
+    long overdueMicros = context.now() - GatewayLimits.MAX_ADMISSION_WAIT_MICROS;
+    while (waiters.peek() instanceof Waiter first && first.arrivedMicros < overdueMicros) {
+      waiters.remove();
+      waiting--;
+      sessions.refuse(
+          session, first.call, Reply.Reason.OVERLOADED, "Too many transactions are waiting");
     }
-    boolean slow = medianMicros > unloadedMicros + Math.max(unloadedMicros / 2, SLACK_MICROS);
-    int next =
-        slow
-            ? limit * 7 / 8
-            : Math.min(Math.ceilDiv(limit * 9, 8), Math.max(burst, 2 * peakPermits));
-    limit = Math.clamp(next, least, GatewayLimits.MAX_RUNNING_UPDATES);
+  }
+
+  private void startNext(Kind kind) {
+    Map.Entry<Session, ArrayDeque<Waiter>> first = queue(kind).pollFirstEntry();
+    if (first != null) {
+      Waiter next = first.getValue().remove();
+      waiting--;
+      if (!first.getValue().isEmpty()) {
+        queue(kind).put(first.getKey(), first.getValue());
+      }
+      if (!first.getKey().closed) {
+        start(kind, next.start);
+      }
+    }
+  }
+
+  private void start(Kind kind, Runnable start) {
+    expected += kind == Kind.READ ? 0 : 1;
+    start.run();
+  }
+
+  private SequencedMap<Session, ArrayDeque<Waiter>> queue(Kind kind) {
+    return queues.computeIfAbsent(kind, _ -> new LinkedHashMap<>());
+  }
+
+  private boolean isCrowded() {
+    return waiting > 0 || !hasRoom();
+  }
+
+  private boolean hasRoom() {
+    return inFlight.getAsInt() + expected < limit;
   }
 }

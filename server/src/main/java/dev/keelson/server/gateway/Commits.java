@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * The life of a commit at its gateway.
  *
  * <pre>
- * QUEUED --a permit, room at the replicas, and no conflict in the feed--> STAGING
+ * QUEUED --room at the replicas, and no conflict in the feed--> STAGING
  * QUEUED --the same, and its writes go in the log--> STAGED
  * STAGING --a majority of every shard--> STAGED
  * STAGED --a leader is known--> ASKED --its commit result--> answered
@@ -72,7 +72,7 @@ final class Commits {
   private final Affinity affinity;
   private final CommitRoute route;
 
-  /** The commits that have a permit, and wait for room at the replicas. */
+  /** The commits that wait for room at the replicas. */
   private final Set<Commit> queued = new LinkedHashSet<>();
 
   private final Long2ObjectLinkedOpenHashMap<Commit> inFlight =
@@ -108,7 +108,7 @@ final class Commits {
     this.route = route;
   }
 
-  /** The size of the values of the commits in flight. It takes a permit over them. */
+  /** The size of the values of the commits in flight. It takes a pass over them. */
   long bytesInFlight() {
     return inFlight.values().stream().mapToLong(one -> one.bytes).sum();
   }
@@ -134,12 +134,8 @@ final class Commits {
   void commit(Session session, long call, Request.Commit request) {
     long bytes = CommitChecks.bytesOf(request);
     Reply objection = CommitChecks.check(request, session.name, feed.ledger());
-    Admission.Permit permit = objection == null ? permitFor(session, request) : null;
-    if (objection == null && permit == null && admission.isBacklogged()) {
-      objection = new Refused(Reason.OVERLOADED, "Too many commits are waiting at this gateway");
-    }
     if (objection == null) {
-      new Commit(session, call, request, bytes).begin(permit);
+      new Commit(session, call, request, bytes).begin();
     } else {
       readerPools.release(session, request.reservation());
       answer(session, call, objection);
@@ -190,17 +186,10 @@ final class Commits {
         : null;
   }
 
-  /** A holder of a reservation is let in at once, and so is an update that has its permit. */
-  private Admission.@Nullable Permit permitFor(Session session, Request.Commit request) {
-    Admission.Permit kept = admission.takeKept(session);
-    return kept == null && (request.reservation() != 0 || admission.isOpen())
-        ? new Admission.Permit()
-        : kept;
-  }
-
   private void answer(Session session, long call, Reply reply) {
     if (reply instanceof Reply.Conflict conflict) {
       context.count(Counter.CONFLICTS);
+      admission.onConflict();
       if (conflicts.size() < MAX_REPORTED_CONFLICTS) {
         conflict.newer().forEach(newer -> conflicts.add(newer.id()));
       }
@@ -232,7 +221,6 @@ final class Commits {
     private final long bytes;
     private final long key = context.openCall((_, result) -> onResult(result));
     private final long arrivedMicros = context.now();
-    private Admission.@Nullable Permit permit;
 
     private long checkedThrough;
     private long expiryMillis;
@@ -254,22 +242,15 @@ final class Commits {
       this.blind = blindIds.length == 0 ? ObjectSet.EMPTY : ObjectSet.of(blindIds);
     }
 
-    void begin(Admission.@Nullable Permit given) {
+    void begin() {
+      admission.onCommit(session);
       inFlight.put(key, this);
-
-      if (given == null) {
-        admission.await(this::admit);
-      } else {
-        admit(admission.hold(given));
+      if (admission.isBusy()) {
+        session.updateKind =
+            route.changesHotObject(request.writes())
+                ? Admission.Kind.HOT_UPDATE
+                : Admission.Kind.UPDATE;
       }
-    }
-
-    private void admit(Admission.Permit given) {
-      if (!inFlight.containsKey(key)) {
-        admission.release(given);
-        return;
-      }
-      permit = given;
       proceed();
     }
 
@@ -479,11 +460,6 @@ final class Commits {
     }
 
     private void conclude(Reply reply) {
-      if (permit != null && reply instanceof Reply.Conflict) {
-        admission.keepFor(session, permit);
-      } else if (permit != null) {
-        admission.release(permit);
-      }
       if (reply instanceof Reply.Committed(long number)) {
         check(number <= feed.ledger().commitNumber(), "an answer follows its invalidations (I5)");
 

@@ -23,6 +23,7 @@ import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Latency;
 import dev.keelson.server.support.Period;
+import dev.keelson.server.support.Ticker;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Principal.Role;
@@ -63,7 +64,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
   private final Heartbeats heartbeats;
   private final Revocations revocations;
   private final Period housekeeping = new Period(1_000_000);
-  private final Period ticking = new Period(AgentContext.TICK_MICROS);
+  private final Ticker ticker = new Ticker();
   private final Period reporting = new Period(REPORT_MICROS);
 
   /** The writes of the decisions that are left in the batch that is being applied. */
@@ -89,7 +90,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     this.logReads = new LogReads(feed, sessions, reader);
     this.affinity = new Affinity(context, core, feed, sessions);
     this.evacuation = new Evacuation(context, core, feed, sessions);
-    this.admission = new Admission(context);
+    this.admission = new Admission(context, sessions, this::inFlight);
     this.commits =
         new Commits(
             context,
@@ -102,7 +103,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
             affinity,
             new CommitRoute(context, feed, hot));
     this.deltaWrites = new DeltaWrites(context, feed, values, commits::bytesInFlight);
-    this.readIndex = new ReadIndex(context, core, feed, sessions, admission::onSynced);
+    this.readIndex = new ReadIndex(context, core, feed, sessions);
     this.heartbeats = new Heartbeats(context, feed, sessions, forwarder);
     feed.subscribe(this);
   }
@@ -118,7 +119,10 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
       case ToGateway.Restored(Ledger.Image ledger) -> feed.skipTo(new Ledger(ledger));
       case ToGateway.Lent lent -> fetches.onLent(lent.replicas());
       case ToGateway.LogState state -> core.onLogState(state);
-      case ToGateway.Present(long ticket) -> core.onPresent(ticket);
+      case ToGateway.Present(long ticket, long lagMicros) -> {
+        core.onPresent(ticket);
+        admission.onLag(Math.max(lagMicros, ticker.lagMicros()));
+      }
       case ToGateway.Received(int from, PeerMessage received) -> onReceived(from, received);
       case ToGateway.Advice advice -> {
         context.avoid(advice.avoided());
@@ -209,7 +213,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
 
   @Override
   public long step() {
-    if (ticking.isDue(context.now())) {
+    if (ticker.isDue(context.now())) {
       tick();
     }
     revocations.catchUp();
@@ -222,7 +226,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     values.step();
     reader.step();
     core.flush();
-    context.wakeBy(ticking.nextMicros());
+    context.wakeBy(ticker.nextMicros());
     return context.takeWakeTime();
   }
 
@@ -238,6 +242,10 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
       case PeerMessage.Shed shed -> affinity.shed(shed.toNode(), shed.sessions());
       default -> throw new IllegalStateException("A gateway was sent " + message.getClass());
     }
+  }
+
+  private int inFlight() {
+    return commits.inFlight() + readIndex.inFlight();
   }
 
   private void tick() {
@@ -320,11 +328,11 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
           core.ask(ToCore.Vouch::new, reply -> sessions.answer(session, call, reply));
       case Request.Open open when !session.open -> open(session, call, open);
       case Request.Describe _ when session.open -> sessions.answer(session, call, describe());
-      case Request.Sync sync when session.open -> sync(session, call, sync);
-      case Request.Refresh refresh when session.open ->
-          admit(session, call, refresh.startsUpdate(), () -> refresh(session, call, refresh));
-      case Request.Reserve reserve when session.open ->
-          admit(session, call, reserve.startsUpdate(), () -> reserve(session, call, reserve));
+      case Request.Sync sync when session.open ->
+          admission.admit(session, call, Admission.Kind.READ, () -> sync(session, call, sync));
+      case Request.Refresh refresh when session.open && refresh.startsUpdate() ->
+          admission.admit(session, call, session.updateKind, () -> refresh(session, call, refresh));
+      case Request.Refresh refresh when session.open -> refresh(session, call, refresh);
       case Request.Fetch fetch when session.open -> fetches.fetch(session, call, fetch);
       case Request.OfLog ofLog when session.open -> logReads.serve(session, call, ofLog);
       case Request.Scan scan when session.open -> fetches.scan(session, call, scan);
@@ -385,14 +393,6 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     }
   }
 
-  /** An update costs nothing while it waits for a grant, and its commit needs no permit. */
-  private void reserve(Session session, long call, Request.Reserve request) {
-    if (admission.takeKept(session) instanceof Admission.Permit kept) {
-      admission.release(kept);
-    }
-    forward(session, call, request);
-  }
-
   /** Others wait while the client reads what it has reserved, so the values come along. */
   private void grant(Session session, long call, Request.Reserve reserve, Reply grant) {
     List<Version> wanted = atHand(reserve.wanted());
@@ -447,22 +447,6 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
               call,
               new Reply.Welcome(ledger.identity(), trusted, gateways(), ledger.isRestored()));
         });
-  }
-
-  /** An update that must wait is best held before it reads, so that it has nothing to go stale. */
-  private void admit(Session session, long call, boolean startsUpdate, Runnable then) {
-    if (!startsUpdate || admission.isOpen()) {
-      then.run();
-    } else if (admission.isBacklogged()) {
-      sessions.refuse(
-          session, call, Reason.OVERLOADED, "Too many updates are waiting at this gateway");
-    } else {
-      admission.await(
-          permit -> {
-            admission.keepFor(session, permit);
-            then.run();
-          });
-    }
   }
 
   private void refresh(Session session, long call, Request.Refresh request) {

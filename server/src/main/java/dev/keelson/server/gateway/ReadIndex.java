@@ -8,7 +8,6 @@ import dev.keelson.server.support.Period;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongConsumer;
 
 /**
  * Serves the sessions' read index requests, and closes the sessions when it cannot reach a
@@ -29,9 +28,6 @@ final class ReadIndex {
   private final LedgerView feed;
   private final Sessions sessions;
 
-  /** Hears how many microseconds each wait for the present took. */
-  private final LongConsumer onSynced;
-
   private final Period probing = new Period(PROBE_MICROS);
 
   /** The sessions that wait to be opened. Others that are not open only ask for the status. */
@@ -41,19 +37,19 @@ final class ReadIndex {
   private long probeMicros = Long.MAX_VALUE;
 
   private long startingUntilMicros;
+  private int inFlight;
 
-  ReadIndex(
-      AgentContext context,
-      CoreLink core,
-      LedgerView feed,
-      Sessions sessions,
-      LongConsumer onSynced) {
-    this.onSynced = onSynced;
+  ReadIndex(AgentContext context, CoreLink core, LedgerView feed, Sessions sessions) {
     this.context = context;
     this.core = core;
     this.feed = feed;
     this.sessions = sessions;
     this.startingUntilMicros = context.now() + STARTING_MICROS;
+  }
+
+  /** The read indexes that open sessions are waiting for. */
+  int inFlight() {
+    return inFlight;
   }
 
   /** Runs the task after a read index. While those are stalled, new calls are refused instead. */
@@ -62,10 +58,15 @@ final class ReadIndex {
       context.count(Counter.SESSIONS_DROPPED);
       sessions.close(session);
     } else if (session.open) {
-      timeWait(task);
+      inFlight++;
+      core.whenPresent(
+          () -> {
+            inFlight--;
+            task.run();
+          });
     } else {
       opening.add(session);
-      timeWait(
+      core.whenPresent(
           () -> {
             opening.remove(session);
             task.run();
@@ -74,7 +75,7 @@ final class ReadIndex {
   }
 
   /**
-   * Updates need no syncs, so the probes may be all that shows how long one takes.
+   * Updates need no read index, so the probes may be all that brings news of the cores' lag.
    *
    * @param eager whether to probe at every tick
    */
@@ -89,7 +90,7 @@ final class ReadIndex {
         && !sessions.all().isEmpty()
         && (probing.isDue(now) || eager)) {
       probeMicros = now;
-      timeWait(this::onProbed);
+      core.whenPresent(this::onProbed);
     }
   }
 
@@ -98,15 +99,6 @@ final class ReadIndex {
       startingUntilMicros = Long.MIN_VALUE;
     }
     probeMicros = Long.MAX_VALUE;
-  }
-
-  private void timeWait(Runnable task) {
-    long startMicros = context.now();
-    core.whenPresent(
-        () -> {
-          onSynced.accept(context.now() - startMicros);
-          task.run();
-        });
   }
 
   private boolean isStalled(long now) {

@@ -204,13 +204,7 @@ final class ReaderPools {
       forwarder.forward(
           principal,
           new Request.Reserve(
-              id,
-              first.shared(),
-              ObjectSet.EMPTY,
-              first.holdMillis(),
-              limitMillis,
-              List.of(),
-              false),
+              id, first.shared(), ObjectSet.EMPTY, first.holdMillis(), limitMillis, List.of()),
           members::isEmpty,
           this::onAnswer);
     }

@@ -3,7 +3,6 @@ package dev.keelson.server.gateway;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.server.host.ClientLink;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +34,11 @@ final class Session {
   /** Its place in the news of {@link Trends}. */
   long trendsHeard;
 
-  /** The permits of its updates whose bodies are running. Some may have expired. */
-  final ArrayDeque<Admission.Permit> permits = new ArrayDeque<>(1);
+  /** Where its updates wait under overload, judged by its last commit. */
+  Admission.Kind updateKind = Admission.Kind.UPDATE;
+
+  /** When it may next be told that the gateway is crowded. */
+  long remindMicros = Long.MIN_VALUE;
 
   /** By object, the newest change that it has not been told of; null for none. */
   @Nullable Long2ObjectOpenHashMap<Sessions.Change> pending;

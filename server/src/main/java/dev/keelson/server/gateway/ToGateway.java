@@ -32,8 +32,12 @@ public sealed interface ToGateway {
   /** This node's replicas, which the gateway may read on its own thread. */
   record Lent(LocalReplicas replicas) implements ToGateway {}
 
-  /** Answers {@link ToCore.AwaitPresent}, and all of the gateway's earlier ones. */
-  record Present(long ticket) implements ToGateway {}
+  /**
+   * Answers {@link ToCore.AwaitPresent}, and all of the gateway's earlier ones.
+   *
+   * @param lagMicros the worst lag among this node's core, the leader's and the rest of a majority
+   */
+  record Present(long ticket, long lagMicros) implements ToGateway {}
 
   /** A message from a node, which may be this one. */
   record Received(int from, PeerMessage message) implements ToGateway {}

@@ -16,7 +16,7 @@ import dev.keelson.protocol.Limits;
  *     pages
  * @param shardBytes a shard's soft size cap
  * @param deadNodeMicros the silence after which a node's replicas are rebuilt on others
- * @param leastUpdates how many updates a gateway lets run at once, however slow the cluster is
+ * @param leastAdmitted how many transactions a gateway has under way, however its threads lag
  * @param loggedWriteBytes the largest commit whose writes may go in the log instead of being staged
  * @param gateways how many gateway agents the node has
  */
@@ -31,14 +31,11 @@ public record Tuning(
     long valueCacheBytes,
     long shardBytes,
     long deadNodeMicros,
-    int leastUpdates,
+    int leastAdmitted,
     long loggedWriteBytes,
     int gateways) {
   /** More would only wait for the core. */
   private static final int MAX_GATEWAYS = 4;
-
-  /** It takes about this many updates in flight to keep a core busy across a network. */
-  private static final int UPDATES_PER_CORE = 32;
 
   /** Each gateway needs room for the largest request and the largest answers. */
   private static final long HEAP_BYTES_PER_GATEWAY = 1L << 30;
@@ -61,7 +58,7 @@ public record Tuning(
         heapBytes / 32,
         8L << 30,
         300_000_000,
-        Math.clamp((long) UPDATES_PER_CORE * cores, 64, 512),
+        48,
         64 << 10,
         Math.clamp(Math.min(cores / 3, heapBytes / HEAP_BYTES_PER_GATEWAY), 1, MAX_GATEWAYS));
   }
@@ -80,7 +77,7 @@ public record Tuning(
         valueCacheBytes / halves,
         shardBytes,
         deadNodeMicros,
-        Math.ceilDiv(leastUpdates, halves),
+        leastAdmitted,
         loggedWriteBytes,
         gateways);
   }

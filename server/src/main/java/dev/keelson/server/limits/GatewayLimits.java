@@ -31,13 +31,16 @@ public final class GatewayLimits {
    */
   public static final long STAGE_LIFE_MILLIS = 20_000;
 
-  /** The ceiling of the adaptive limit on updates, which only slow networks and disks reach. */
-  public static final int MAX_RUNNING_UPDATES = 2048;
+  /**
+   * Events that wait this long for a thread mean overload. Holding updates back costs each a
+   * request, so a cluster that is only nearly full is left alone.
+   */
+  public static final long OVERLOAD_LAG_MICROS = 6_000;
 
-  /** Bounds the memory of the queue for admission. */
-  public static final int MAX_WAITING_UPDATES = 1 << 14;
+  /** The lag that admission then aims at. Longer steps would save no more wake-ups. */
+  public static final long TARGET_LAG_MICROS = 2_000;
 
-  /** Once the oldest update has queued this long, new ones are refused so that clients back off. */
+  /** A transaction that has waited this long to be let in is refused, and its client backs off. */
   public static final long MAX_ADMISSION_WAIT_MICROS = 1_000_000;
 
   /**

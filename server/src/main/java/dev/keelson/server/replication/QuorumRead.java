@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,7 @@ public final class QuorumRead {
   private long startMicros = Long.MIN_VALUE;
   private long retryMicros;
   private long overlapMicros = MIN_OVERLAP_MICROS;
+  private long lagMicros;
 
   public QuorumRead(CoreContext context, Raft raft) {
     this.context = context;
@@ -68,6 +70,11 @@ public final class QuorumRead {
   /** Runs the task once this node has applied every commit acknowledged before this call. */
   public void whenPresent(Runnable task) {
     waitingForNext.add(task);
+  }
+
+  /** The worst lag of this node's core and of the cores that made the last round's majority. */
+  public long lagMicros() {
+    return Math.max(lagMicros, context.ticker.lagMicros());
   }
 
   /** Whether a round is open in which most voters have not answered. */
@@ -200,6 +207,10 @@ public final class QuorumRead {
       return false;
     }
     quick = agreeing.subList(0, majority);
+    lagMicros = 0;
+    for (int voter : quick) {
+      lagMicros = Math.max(lagMicros, Objects.requireNonNull(answers.get(voter)).lagMicros());
+    }
     raft.whenApplied(leaders.commitIndex(), () -> round.tasks.forEach(Runnable::run));
     return true;
   }

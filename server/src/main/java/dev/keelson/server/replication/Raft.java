@@ -251,7 +251,8 @@ public final class Raft {
         log.term(),
         !rejoining,
         established ? commitIndex : 0,
-        established ? log.voters() : List.of());
+        established ? log.voters() : List.of(),
+        context.ticker.lagMicros());
   }
 
   long identity() {

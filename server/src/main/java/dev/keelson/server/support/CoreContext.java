@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The core agent's context, which also has the host and the write-ahead log. */
 public final class CoreContext extends AgentContext {
+  public final Ticker ticker = new Ticker();
+
   private record AfterDurable(long ticket, Runnable task) {}
 
   private final Host host;

@@ -144,10 +144,17 @@ public sealed interface PeerMessage {
    *
    * @param counts false while it is rejoining
    * @param commitIndex from a leader that has committed in its term, with its voters; otherwise 0
+   * @param lagMicros how long events wait for its core's thread
    */
   @Tag(7)
   record Present(
-      long identity, long round, long term, boolean counts, long commitIndex, List<Integer> voters)
+      long identity,
+      long round,
+      long term,
+      boolean counts,
+      long commitIndex,
+      List<Integer> voters,
+      long lagMicros)
       implements ToQuorumRead {}
 
   /** For the sequencer's leader. */

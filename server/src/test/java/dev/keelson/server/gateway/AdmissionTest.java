@@ -1,73 +1,127 @@
 package dev.keelson.server.gateway;
 
+import static dev.keelson.server.gateway.Admission.Kind.HOT_UPDATE;
+import static dev.keelson.server.gateway.Admission.Kind.READ;
+import static dev.keelson.server.gateway.Admission.Kind.UPDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.protocol.Reply;
 import dev.keelson.server.host.Tuning;
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.shard.ShardReader;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.ManualHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
   private final ManualHost host = new ManualHost();
-  private final Admission admission = new Admission(host.context(Tuning.forHeap(1 << 26)));
+  private final CoreContext context = host.context(Tuning.forHeap(1 << 26));
+  private final LedgerView feed = new LedgerView(16);
+  private final Values values =
+      new Values(context, feed, new HotObjects(feed), new ShardReader(context, feed));
+  private final Sessions sessions = new Sessions(context, feed, values);
+  private final List<Reply> replies = new ArrayList<>();
+  private final List<String> started = new ArrayList<>();
+  private int inFlight;
+  private final Admission admission = new Admission(context, sessions, () -> inFlight);
+  private final Session ann = connect();
+  private final Session bob = connect();
 
   @Test
-  void keepsTheQueueShortWhereMoreInFlightOnlyTakeLonger() {
-    flood(30, inFlight -> Math.max(1_000, inFlight * 50L));
-    assertThat(admission.limit()).isBetween(64, 150);
+  void findsTheLimitAtWhichThreadsKeepUp() {
+    flood(5, count -> count * 20L);
+    assertThat(admission.limit()).isBetween(90, 110);
   }
 
   @Test
-  void letsManyInWhereSyncsAreSlowWhateverTheLoad() {
-    flood(3, _ -> 1_000);
-    flood(8, _ -> 30_000);
-    assertThat(admission.limit()).isEqualTo(2048);
+  void letsEveryoneInWhileNoThreadLags() {
+    flood(1, count -> count * 20L);
+    flood(3, _ -> 300);
+    assertThat(admission.limit()).isGreaterThan(5000);
   }
 
   @Test
-  void commitsThatAreStuckKeepNobodyOutForLong() {
-    fill();
-    List<Integer> admitted = new ArrayList<>();
-    admission.await(_ -> admitted.add(1));
-    admission.await(_ -> admitted.add(2));
-    runUntil(50_000);
-    assertThat(admitted).isEmpty();
-    runUntil(100_000);
-    assertThat(admitted).containsExactly(1, 2);
+  void keepsItsFloorHoweverThreadsLag() {
+    flood(5, _ -> 1_000_000);
+    assertThat(admission.limit()).isEqualTo(context.tuning().leastAdmitted());
   }
 
   @Test
-  void aLongWaitTurnsNewWorkAway() {
-    fill();
-    admission.await(_ -> {});
-    assertThat(admission.isBacklogged()).isFalse();
-    host.now += 1_100_000;
-    assertThat(admission.isBacklogged()).isTrue();
+  void kindsAndSessionsTakeTurns() {
+    inFlight = admission.limit();
+    IntStream.range(0, 3).forEach(_ -> ask(ann, UPDATE, "ann"));
+    ask(bob, UPDATE, "bob");
+    ask(bob, READ, "read");
+    ask(bob, HOT_UPDATE, "hot");
+    assertThat(started).isEmpty();
+
+    inFlight = 0;
+    admission.step();
+    assertThat(started).containsExactly("ann", "hot", "read", "bob", "ann", "ann");
   }
 
-  /** Keeps the gateway full, with syncs whose time depends on how many updates are in flight. */
-  private void flood(int seconds, IntToLongFunction micros) {
+  @Test
+  void aCommitAtACrowdedGatewayTellsItsClientOnceToAskFirst() {
+    admission.onCommit(ann);
+    assertThat(replies).isEmpty();
+
+    inFlight = admission.limit();
+    admission.onCommit(ann);
+    admission.onCommit(ann);
+    assertThat(replies).singleElement().isInstanceOf(Reply.Crowded.class);
+  }
+
+  @Test
+  void updatesThatSendNoCommitKeepNobodyOutForLong() {
+    IntStream.range(0, admission.limit()).forEach(_ -> admission.admit(ann, 1, UPDATE, () -> {}));
+    ask(bob, UPDATE, "bob");
+    admission.step();
+    assertThat(started).isEmpty();
+
+    runFor(10_000);
+    assertThat(started).containsExactly("bob");
+  }
+
+  @Test
+  void aCallThatHasWaitedASecondIsRefused() {
+    inFlight = admission.limit();
+    ask(ann, READ, "ann");
+    runFor(900_000);
+    assertThat(replies).isEmpty();
+
+    runFor(200_000);
+    inFlight = 0;
+    admission.step();
+    assertThat(started).isEmpty();
+    assertThat(replies)
+        .singleElement()
+        .hasFieldOrPropertyWithValue("reason", Reply.Reason.OVERLOADED);
+  }
+
+  /** Keeps the gateway full, with a lag that depends on how many transactions are in flight. */
+  private void flood(int seconds, IntToLongFunction lagMicros) {
     for (long end = host.now + seconds * 1_000_000L; host.now < end; ) {
-      List<Admission.Permit> inFlight = fill();
-      admission.onSynced(micros.applyAsLong(inFlight.size()));
-      inFlight.forEach(admission::release);
-      runUntil(host.now + 10_000);
+      inFlight = admission.limit() + 1;
+      runFor(10_000);
+      admission.onLag(lagMicros.applyAsLong(inFlight));
     }
   }
 
-  private List<Admission.Permit> fill() {
-    List<Admission.Permit> held = new ArrayList<>();
-    while (admission.isOpen()) {
-      held.add(admission.hold(new Admission.Permit()));
-    }
-    return held;
+  private void ask(Session session, Admission.Kind kind, String name) {
+    admission.admit(session, 1, kind, () -> started.add(name));
   }
 
-  private void runUntil(long micros) {
-    host.now = micros;
+  private void runFor(long micros) {
+    host.now += micros;
     admission.tick();
     admission.step();
+  }
+
+  private Session connect() {
+    return sessions.connect(TestSessions.linkTo(answer -> replies.add(answer.reply())));
   }
 }

@@ -42,7 +42,7 @@ class ReadIndexTest {
     Session session = sessions.connect(TestSessions.unheard(1).link);
     session.open = true;
     ReadIndex readIndex =
-        new ReadIndex(context, new CoreLink(context, new DeafCore()), feed, sessions, _ -> {});
+        new ReadIndex(context, new CoreLink(context, new DeafCore()), feed, sessions);
 
     readIndex.tick(LONG_AFTER_THE_START, true);
     readIndex.tick(LONG_AFTER_THE_START + GatewayLimits.STALLED_MICROS + 1, true);

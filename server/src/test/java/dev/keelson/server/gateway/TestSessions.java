@@ -3,25 +3,31 @@ package dev.keelson.server.gateway;
 import dev.keelson.protocol.Answer;
 import dev.keelson.server.host.ClientLink;
 import dev.keelson.server.wire.Principal;
+import java.util.function.Consumer;
 
 final class TestSessions {
   private TestSessions() {}
 
   /** A session whose answers go nowhere. */
   static Session unheard(int number) {
-    ClientLink link =
-        new ClientLink() {
-          @Override
-          public Principal principal() {
-            return new Principal("ann", Principal.Role.READER);
-          }
+    return new Session(number, linkTo(_ -> {}), 0);
+  }
 
-          @Override
-          public void send(Answer answer) {}
+  /** A reader's link, whose answers go here. */
+  static ClientLink linkTo(Consumer<Answer> answers) {
+    return new ClientLink() {
+      @Override
+      public Principal principal() {
+        return new Principal("ann", Principal.Role.READER);
+      }
 
-          @Override
-          public void close() {}
-        };
-    return new Session(number, link, 0);
+      @Override
+      public void send(Answer answer) {
+        answers.accept(answer);
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 }

@@ -71,7 +71,7 @@ class QuorumReadTest {
     deposeUnawares();
     var read = group.read(1);
     long round = group.sent(AskPresent.class, 1, 3).getLast().round();
-    group.deliver(3, 1, new Present(IDENTITY, round, group.raft(3).term(), true, 0, List.of()));
+    group.deliver(3, 1, new Present(IDENTITY, round, group.raft(3).term(), true, 0, List.of(), 0));
 
     assertThat(read).isNotDone();
   }
@@ -149,10 +149,10 @@ class QuorumReadTest {
     long round = group.sent(AskPresent.class, 1, 3).getLast().round();
     long term = group.raft(1).term();
 
-    group.deliver(3, 1, new Present(IDENTITY, round + 1, term, true, 0, List.of()));
-    group.deliver(3, 1, new Present(IDENTITY + 1, round, term, true, 0, List.of()));
+    group.deliver(3, 1, new Present(IDENTITY, round + 1, term, true, 0, List.of(), 0));
+    group.deliver(3, 1, new Present(IDENTITY + 1, round, term, true, 0, List.of(), 0));
     assertThat(read).isNotDone();
-    group.deliver(3, 1, new Present(IDENTITY, round, term, true, 0, List.of()));
+    group.deliver(3, 1, new Present(IDENTITY, round, term, true, 0, List.of(), 0));
     assertThat(read).isDone();
   }
 

@@ -321,7 +321,7 @@ class ReservationsTest {
 
   private static Request.Reserve request(
       long id, ObjectSet shared, ObjectSet exclusive, long hold, long limit) {
-    return new Request.Reserve(id, shared, exclusive, hold, limit, List.of(), false);
+    return new Request.Reserve(id, shared, exclusive, hold, limit, List.of());
   }
 
   private void commit(long reservation, long... written) {

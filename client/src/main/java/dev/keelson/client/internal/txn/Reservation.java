@@ -15,15 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reservation {
   /** What is asked for. See {@link Request.Reserve}. */
-  record Terms(
-      ObjectSet shared,
-      ObjectSet exclusive,
-      long holdMillis,
-      long limitMillis,
-      boolean startsUpdate) {
+  record Terms(ObjectSet shared, ObjectSet exclusive, long holdMillis, long limitMillis) {
     Request request(long id, List<Request.Held> wanted) {
-      return new Request.Reserve(
-          id, shared, exclusive, holdMillis, limitMillis, wanted, startsUpdate);
+      return new Request.Reserve(id, shared, exclusive, holdMillis, limitMillis, wanted);
     }
   }
 

@@ -89,10 +89,8 @@ final class Reserver {
 
   /**
    * Reserves for a body that is about to read a hot object, and tells whether that moved the cache.
-   *
-   * @param startsUpdate whether the gateway has not heard of this update yet
    */
-  boolean reserveForHotRead(long id, boolean startsUpdate) {
+  boolean reserveForHotRead(long id) {
     if (asked) {
       return false;
     }
@@ -104,7 +102,7 @@ final class Reserver {
       long hold = millis(nanos);
       long limit = (long) Math.ceil(READER_SLACK * hold);
       await(
-          new Reservation.Terms(reads, ObjectSet.EMPTY, hold, limit, startsUpdate),
+          new Reservation.Terms(reads, ObjectSet.EMPTY, hold, limit),
           reads,
           shared.fetcher.newDeadline());
     }
@@ -190,7 +188,7 @@ final class Reserver {
     boolean givesWay = contested.without(written).pageCount() > 0;
     await(
         new Reservation.Terms(
-            read.without(written), written.toSet(), givesWay ? hold : 0, limitMillis, false),
+            read.without(written), written.toSet(), givesWay ? hold : 0, limitMillis),
         contested.toSet(),
         deadline);
     if (reservation == null) {

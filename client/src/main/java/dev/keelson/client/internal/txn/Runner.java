@@ -41,6 +41,7 @@ public final class Runner {
   private final StartPolicy updates = new StartPolicy();
   private final HotObjectUsage hotUsage = new HotObjectUsage();
   private final OwnCommits ownCommits = new OwnCommits();
+  private final Crowding crowding;
 
   // Apart, so that reads do not wait behind updates of a busy object.
   private final ConcurrencyLimiter readLimiter;
@@ -51,6 +52,8 @@ public final class Runner {
     this.session = shared.session;
     readLimiter = new ConcurrencyLimiter(session);
     updateLimiter = new ConcurrencyLimiter(session);
+    crowding = new Crowding(session.platform);
+    session.addTenant(crowding);
     session.addTenant(readLimiter);
     session.addTenant(updateLimiter);
   }
@@ -108,10 +111,11 @@ public final class Runner {
       Cache cache, Function<? super Tx, T> body, Deadline deadline, Permit permit) {
     long lastAttemptNanos = deadline.endNanos();
     long present = Attempt.NO_READ_INDEX;
-    boolean askedFirst = asksFirst(updates);
+    boolean askedFirst = asksFirst(updates) || crowding.isCrowded();
     if (askedFirst) {
       shared.fetcher.refresh(cache, cache.favourite(), true, deadline);
     }
+    boolean admitted = askedFirst;
     Tx.Start start = askedFirst ? Tx.Start.FRESH : Tx.Start.STALE;
     Reserver reserver = new Reserver(shared, hotUsage, cache, permit);
     PageMasks lastReads = new PageMasks();
@@ -156,6 +160,10 @@ public final class Runner {
         }
         present = retry(tx);
         lastReads = tx.reads;
+        if (!admitted && reserver.reservation() == null && crowding.isCrowded()) {
+          admitted = true;
+          shared.fetcher.refresh(cache, 0, true, deadline);
+        }
         start = reserver.prepareRetry(deadline);
       }
     } finally {

@@ -377,7 +377,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
 
   @Override
   boolean movesForHotObject(long id) {
-    if (reserver == null || !reserver.reserveForHotRead(id, !refreshed)) {
+    if (reserver == null || !reserver.reserveForHotRead(id)) {
       boolean fresh = refreshed && session.platform.nanoTime() - refreshedNanos <= FRESH_NANOS;
       if (fresh
           || (reserver != null

@@ -1,0 +1,38 @@
+package dev.keelson.server.support;
+
+import java.util.Arrays;
+
+/**
+ * Tells an agent when to tick, and measures its <em>lag</em>: how late the ticks run. A tick waits
+ * for the thread as any event does, so lag shows a queue for CPU, and not a slow network or disk.
+ */
+public final class Ticker {
+  private static final int SAMPLES = 5;
+
+  private final Period period = new Period(AgentContext.TICK_MICROS);
+  private final long[] lateMicros = new long[SAMPLES];
+  private long ticks;
+  private long lagMicros;
+
+  /** Whether a tick is due. If so, it counts as run. */
+  public boolean isDue(long now) {
+    long dueMicros = period.nextMicros();
+    if (!period.isDue(now)) {
+      return false;
+    }
+    lateMicros[(int) (ticks % SAMPLES)] = ticks++ == 0 ? 0 : now - dueMicros;
+    long[] sorted = lateMicros.clone();
+    Arrays.sort(sorted);
+    lagMicros = sorted[SAMPLES / 2];
+    return true;
+  }
+
+  public long nextMicros() {
+    return period.nextMicros();
+  }
+
+  /** The median of the last few ticks, so that one pause is not taken for overload. */
+  public long lagMicros() {
+    return lagMicros;
+  }
+}
