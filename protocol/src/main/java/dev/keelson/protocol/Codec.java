@@ -32,9 +32,15 @@ public final class Codec<T> {
   }
 
   public byte[] encode(T value) {
-    Output out = new Output();
-    write(value, out);
-    return out.toArray();
+    return encode(value, new Output());
+  }
+
+  /** The same by way of a buffer that the caller keeps, so that none has to grow each time. */
+  public byte[] encode(T value, Output scratch) {
+    write(value, scratch);
+    byte[] bytes = scratch.toArray();
+    scratch.clear();
+    return bytes;
   }
 
   public T decode(byte[] bytes) {

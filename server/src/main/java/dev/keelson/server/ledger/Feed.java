@@ -1,5 +1,6 @@
 package dev.keelson.server.ledger;
 
+import dev.keelson.protocol.Output;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.replication.StateMachine;
@@ -37,6 +38,7 @@ public final class Feed extends LedgerView implements StateMachine {
   /** Only the sequencer looks at the core's changes, and seldom further back than a second. */
   private static final int MAX_REMEMBERED_CHANGES = 1 << 20;
 
+  private final Output scratch = new Output();
   private List<Unsettled> unsettled = new ArrayList<>();
 
   public Feed(Tuning tuning) {
@@ -113,7 +115,7 @@ public final class Feed extends LedgerView implements StateMachine {
     byte[] kept =
         lasting.size() == batch.commands().size()
             ? data
-            : Batch.CODEC.encode(new Batch(batch.timeMillis(), lasting));
+            : Batch.CODEC.encode(new Batch(batch.timeMillis(), lasting), scratch);
     // Before the batch is applied, since a replica that it places here replays its decisions.
     if (through > before) {
       unsettled.add(new Unsettled(before, through, shards.stream().asLongStream().toArray(), kept));

@@ -3,6 +3,7 @@ package dev.keelson.server.sequencer;
 import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Output;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.ledger.ChangeLog;
 import dev.keelson.server.ledger.Ledger;
@@ -41,6 +42,7 @@ final class SpeculativeState {
 
   private final ArrayDeque<Proposed> proposed = new ArrayDeque<>();
   private final List<Command> commands = new ArrayList<>();
+  private final Output scratch = new Output();
   private List<LongConsumer> waiters = new ArrayList<>();
   private long committedNumber;
   private boolean open;
@@ -167,7 +169,7 @@ final class SpeculativeState {
       commands.add(new Command.Timestamp(context.host().wallMillis()));
     }
     if (open) {
-      raft.propose(term, Batch.CODEC.encode(new Batch(ledger.timeMillis(), commands)));
+      raft.propose(term, Batch.CODEC.encode(new Batch(ledger.timeMillis(), commands), scratch));
     }
     proposed.add(new Proposed(raft.lastIndex(), ledger.commitNumber(), waiters));
     waiters = new ArrayList<>();
