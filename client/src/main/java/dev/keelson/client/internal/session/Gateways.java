@@ -2,10 +2,7 @@ package dev.keelson.client.internal.session;
 
 import dev.keelson.client.internal.platform.Platform;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,18 +14,9 @@ final class Gateways {
   private final Platform platform;
   private final List<String> given;
   private final List<String> order = new ArrayList<>();
-  private final Set<String> unreached = new HashSet<>();
   private int next;
   private int failures;
   private boolean drawn;
-
-  /** The gateway that sent the client away, until it has reached another. */
-  private @Nullable String fled;
-
-  private @Nullable String current;
-
-  /** The last gateway whose connection ended unasked. */
-  private @Nullable String failed;
 
   Gateways(Platform platform, List<String> given) {
     this.platform = platform;
@@ -38,8 +26,16 @@ final class Gateways {
 
   String next() {
     next %= order.size();
-    current = order.get(next++);
-    return current;
+    return order.get(next++);
+  }
+
+  /** The next in turn that is none of these, or null if there is no other. */
+  @Nullable String nextBut(String... passedOver) {
+    return Stream.generate(this::next)
+        .limit(order.size())
+        .filter(address -> !List.of(passedOver).contains(address))
+        .findFirst()
+        .orElse(null);
   }
 
   /**
@@ -55,50 +51,20 @@ final class Gateways {
     return !order.getFirst().equals(address);
   }
 
-  /**
-   * Makes this gateway the next to be tried, unless the client was given its choice, or was sent
-   * there before and did not get in.
-   */
-  boolean follow(String address) {
-    if (given.size() == 1 || !unreached.add(address)) {
-      return false;
-    }
-    order.remove(address);
-    order.addFirst(address);
-    next = 0;
-    return true;
-  }
-
-  /**
-   * Makes that gateway the next to be tried, unless the client has just come back to this one for
-   * want of any other. It comes back after two failures, since a slow gateway is better than none.
-   */
-  boolean flee(String from, String to) {
-    if (from.equals(fled)) {
-      fled = null;
-      return false;
-    }
-    fled = from;
-    order.removeAll(List.of(from, to));
-    // The gateway may not know yet what the client has just found out about that node.
-    order.add(to.equals(failed) ? order.size() : 0, to);
-    order.add(Math.min(2, order.size()), from);
-    next = 0;
-    return true;
+  /** A client that was given one address has made its choice. */
+  boolean followsReferrals() {
+    return given.size() > 1;
   }
 
   /** Notes a session's start. Its gateway will be the last to be tried again. */
   void onOpened(String address, List<String> learned) {
     failures = 0;
-    unreached.remove(address);
-    fled = address.equals(fled) ? fled : null;
     drawn = true;
     arrange(learned, address);
   }
 
   /** Notes a connection's end, and returns how long to wait before the next. */
   long onFailed() {
-    failed = Objects.equals(current, fled) ? failed : current;
     int rounds = Math.min(failures++ / order.size(), 10);
     return Math.floorMod(
         platform.randomLong(), Math.min(FIRST_PAUSE_NANOS << rounds, LONGEST_PAUSE_NANOS));

@@ -399,7 +399,7 @@ public final class Session {
       closeStandby();
     } else if (next.hasFailed()) {
       closeStandby();
-      if (nextBut(current.address, next.address) instanceof String other) {
+      if (gateways.nextBut(current.address, next.address) instanceof String other) {
         standby = next.retryAt(other);
       }
     } else if (next.isReady()) {
@@ -412,14 +412,6 @@ public final class Session {
         platform.schedule(LEAVING_NANOS, () -> current.onClosed(next.motive.reason, false));
       }
     }
-  }
-
-  private @Nullable String nextBut(String... passedOver) {
-    return java.util.stream.Stream.generate(gateways::next)
-        .limit(passedOver.length + 1)
-        .filter(address -> !List.of(passedOver).contains(address))
-        .findFirst()
-        .orElse(null);
   }
 
   private void closeStandby() {
@@ -471,7 +463,7 @@ public final class Session {
       prepareToMove(leave.address(), Motive.SENT_AWAY);
     } else if (reply instanceof Reply.Redirect redirect
         && standby == null
-        && gateways.follow(redirect.address())) {
+        && gateways.followsReferrals()) {
       prepareToMove(redirect.address(), Motive.REFERRED);
     } else if (reply instanceof Reply.Members members && from.open) {
       learn(from, members.gateways());
@@ -678,7 +670,7 @@ public final class Session {
       considerMoving();
     } else if (current.open
         && liveness.isSuspect()
-        && nextBut(current.address) instanceof String other) {
+        && gateways.nextBut(current.address) instanceof String other) {
       prepareToMove(other, Motive.SILENCE);
     }
     if (!current.equals(connection)) {
