@@ -2,7 +2,7 @@ package dev.keelson.cli;
 
 import dev.keelson.client.KeelsonException;
 import dev.keelson.server.host.DamagedBlockException;
-import dev.keelson.server.node.Preloading;
+import dev.keelson.server.node.Node;
 import dev.keelson.server.node.StartupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -59,7 +59,7 @@ public final class Main {
 
   public static void main(String[] arguments) {
     if (arguments.length > 0 && arguments[0].equals("node")) {
-      Preloading.start();
+      Node.preload();
     }
     System.exit(commandLine().execute(arguments));
   }

@@ -88,6 +88,11 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  /** Speeds up a later {@link #start}, the more the earlier it is called. Returns at once. */
+  public static void preload() {
+    Preloading.start();
+  }
+
   /**
    * Starts a node, and returns once it has recovered its folder and is listening.
    *

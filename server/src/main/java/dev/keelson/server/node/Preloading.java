@@ -2,7 +2,6 @@ package dev.keelson.server.node;
 
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.core.NodeImage;
-import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.node.net.Tls;
 import dev.keelson.server.node.net.Transport;
 import dev.keelson.server.wire.Batch;
@@ -15,14 +14,13 @@ import java.util.function.Supplier;
  * Most of a node's start goes on loading libraries and deriving codecs. This does that on the other
  * cores, ahead of the thread that needs them. If it fails, so does that thread, which reports it.
  */
-public final class Preloading {
+final class Preloading {
   private Preloading() {}
 
-  /** Returns at once. The earlier in the process's life, the more it saves. */
-  public static void start() {
+  static void start() {
     inBackground(Tls::preload);
     inBackground(Transport::handlers);
-    inBackground(() -> List.of(WalRecord.CODEC, NodeImage.CODEC, Feed.CODEC, Batch.CODEC));
+    inBackground(() -> List.of(WalRecord.CODEC, NodeImage.CODEC, Batch.CODEC));
     inBackground(() -> List.of(Wire.CALL, PeerMessage.CODEC));
   }
 
