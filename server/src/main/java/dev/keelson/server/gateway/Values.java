@@ -97,6 +97,7 @@ final class Values {
           Objects.requireNonNullElse(
               base == null ? null : Delta.between(base, version.bytes()), NO_DELTA);
       keep(key, delta);
+      offer(version.id(), version.number(), version.bytes()); // The next delta starts from it.
     }
     return delta.length == 0
         ? version
