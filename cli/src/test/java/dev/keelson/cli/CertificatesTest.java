@@ -1,6 +1,7 @@
 package dev.keelson.cli;
 
 import static dev.keelson.cli.Clusters.PATIENCE;
+import static dev.keelson.cli.Clusters.assertShutOut;
 import static dev.keelson.cli.Clusters.at;
 import static dev.keelson.cli.Clusters.small;
 import static dev.keelson.cli.Run.keelson;
@@ -104,8 +105,7 @@ class CertificatesTest {
       assertThatThrownBy(() -> Database.connect(options))
           .isInstanceOf(AccessDeniedException.class)
           .hasMessageContaining("walt expired at");
-      assertThatThrownBy(() -> db.write(tx -> tx.put(id, new byte[] {2})))
-          .isInstanceOf(AccessDeniedException.class)
+      assertShutOut(() -> db.write(tx -> tx.put(id, new byte[] {2})))
           .hasMessageContaining("walt expired at");
 
       copyCertificate(issue("walt", "renewed", DAY), folder);

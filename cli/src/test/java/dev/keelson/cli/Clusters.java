@@ -1,8 +1,16 @@
 package dev.keelson.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.keelson.client.AccessDeniedException;
+import dev.keelson.client.InDoubtException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.assertj.core.api.AbstractThrowableAssert;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** Small clusters of real processes, for tests. */
 final class Clusters {
@@ -40,6 +48,17 @@ final class Clusters {
             out)
         .succeeds();
     return out;
+  }
+
+  /**
+   * Asserts that a client whose session is being ended may not write. A commit that crosses the end
+   * of its connection is in doubt, since its client may no longer ask what became of it.
+   */
+  static AbstractThrowableAssert<?, ?> assertShutOut(ThrowingCallable write) {
+    Throwable first = catchThrowable(write);
+    assertThat(first instanceof InDoubtException ? first.getCause() : first)
+        .isInstanceOf(AccessDeniedException.class);
+    return assertThatThrownBy(write).isInstanceOf(AccessDeniedException.class);
   }
 
   /** The command-line options that reach the cluster as its admin. */

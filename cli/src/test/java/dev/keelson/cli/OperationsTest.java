@@ -1,6 +1,7 @@
 package dev.keelson.cli;
 
 import static dev.keelson.cli.Clusters.PATIENCE;
+import static dev.keelson.cli.Clusters.assertShutOut;
 import static dev.keelson.cli.Clusters.at;
 import static dev.keelson.cli.Clusters.small;
 import static dev.keelson.cli.Run.keelson;
@@ -101,8 +102,7 @@ class OperationsTest {
       keelson("credentials", "revoke", "admin", at(cluster)).failsWith("shut you out");
 
       keelson("credentials", "revoke", "walt", at(cluster)).succeeds();
-      assertThatThrownBy(() -> writer.write(tx -> tx.delete(id)))
-          .isInstanceOf(AccessDeniedException.class);
+      assertShutOut(() -> writer.write(tx -> tx.delete(id)));
       keelson("status", walt).failsWith("revoked");
       assertThat(reader.<byte[]>read(view -> view.get(id))).containsExactly(1);
     }
