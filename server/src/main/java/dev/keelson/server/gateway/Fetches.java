@@ -314,9 +314,19 @@ final class Fetches {
           answered++;
           countIfHot(local.get(i), versions);
           results.set(places[i], versions);
+          if (queries.size() == 1 && queries.getFirst().wantsOneSlot()) {
+            versions.forEach(this::keepAsBase);
+          }
         }
       }
       context.count(Counter.PAGES_FROM_SHARDS, answered);
+    }
+
+    /** The client will hold this version, so its next change may travel as a delta. */
+    private void keepAsBase(Version version) {
+      if (version.bytes().length > Values.PUSHED_BYTES) {
+        values.offer(version.id(), version.number(), version.bytes());
+      }
     }
 
     private void readFromShard(int shard, List<Integer> places) {
