@@ -6,8 +6,6 @@ import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
-import java.util.EnumMap;
-import java.util.Map;
 import java.util.function.LongConsumer;
 
 /**
@@ -22,75 +20,162 @@ final class Follower {
   /** An overflow page holds little, so this many cost as much as a full one. */
   private static final int OVERFLOW_CHEAPNESS = 3;
 
+  /**
+   * So do this many objects that ship alone. That holds only for the last chance to guess them: an
+   * earlier guess saves just the one wait for them all.
+   */
+  private static final int SCATTERED_CHEAPNESS = 3;
+
   private static final int MAX_GUESSES = 1024;
 
   /** How much of a value is searched, and how much of what was read before a miss. */
   private static final int SEARCHED_BYTES = 32 << 10;
 
-  private static final int RECENT_PAGES = 16;
+  /**
+   * A value that names more pages than this has scattered targets, which are fetched as a batch.
+   */
+  private static final int SCATTERED_PAGES = 24;
 
-  private enum Holder {
-    /** The object that a read waited for, or with which it turned to a guessed page. */
-    WANTED,
-    /** Another object of that page. */
-    BESIDE,
-    /** An object read earlier, which also names the one that is missed now. */
-    REFERRER,
-    GUESSED,
-    CHANGED
+  /** Noting a guess is about as much work as searching this many bytes. */
+  private static final int BYTES_A_GUESS = 256;
+
+  /** After this much work without a guess that paid, only a sample of a kind is searched. */
+  private static final int FRUITLESS_BYTES = 1 << 20;
+
+  private static final int SAMPLE_SPACING = 16;
+
+  /** One kind of object that holds references, and the accounts of its classes. */
+  private final class Holder {
+    private final Source near;
+    private final Source nearAfterHome;
+    private final Source far;
+    private final Source farAfterHome;
+    private final Source scattered;
+    private long fruitlessBytes;
+    private int passedOver;
+
+    Holder(Distance distance, boolean isBeingRead) {
+      near = new Source(distance, 1, isBeingRead);
+      nearAfterHome = new Source(distance, 1, isBeingRead);
+      far = new Source(distance, 1, isBeingRead);
+      farAfterHome = new Source(distance, OVERFLOW_CHEAPNESS, isBeingRead);
+      scattered = new Source(distance, isBeingRead ? SCATTERED_CHEAPNESS : 1, isBeingRead);
+    }
+
+    /** Whether to search this time. A sample is enough to tell when searching pays again. */
+    boolean isWorthSearching() {
+      return fruitlessBytes < FRUITLESS_BYTES || ++passedOver % SAMPLE_SPACING == 0;
+    }
+
+    void follow(Batch batch, Page page, long slots) {
+      for (long rest = slots & page.known(); rest != 0; rest &= rest - 1) {
+        fruitlessBytes += search(page, Long.numberOfTrailingZeros(rest), addNamed);
+        guessNamed(batch, page.id);
+      }
+    }
+
+    /** Makes guesses of the references that were found in one value. */
+    void guessNamed(Batch batch, long home) {
+      if (named.pageCount() == 0) {
+        return;
+      }
+      batch.cache.expect(named.pageCount(), named::page);
+      int paid = batch.toFetch.size();
+      int unpaid = batch.unpaid();
+      int together = named.pageCount() > SCATTERED_PAGES ? named.pageCount() : 1;
+      boolean namedHome = false;
+      for (int i = 0; i < named.pageCount() && batch.toFetch.size() < MAX_GUESSES; i++) {
+        long page = named.page(i);
+        namedHome |= page == home;
+        boolean alone =
+            together > 1 && Guess.shipsAlone(batch.cache, page, named.mask(i), together);
+        Source source = alone ? scattered : sourceOf(Math.abs(page - home), namedHome);
+        batch.add(source, page, named.mask(i), together);
+      }
+      fruitlessBytes += (long) BYTES_A_GUESS * (batch.unpaid() - unpaid);
+      if (batch.toFetch.size() > paid) {
+        fruitlessBytes = 0;
+      }
+      named.clear();
+    }
+
+    private Source sourceOf(long pagesAway, boolean namedHome) {
+      if (pagesAway <= NEAR_PAGES) {
+        return namedHome ? nearAfterHome : near;
+      }
+      return namedHome ? farAfterHome : far;
+    }
   }
-
-  private record Sources(Source near, Source nearAfterHome, Source far, Source farAfterHome) {}
 
   final References references = new References();
 
-  private final Map<Holder, Sources> sources = new EnumMap<>(Holder.class);
-  private final Distance distance;
+  /** The object that a read waited for, or with which it turned to a guessed page. */
+  private final Holder wanted;
+
+  /** Another object of that page. */
+  private final Holder beside;
+
+  /** An object read earlier, which also names the one that is missed now. */
+  private final Holder referrer;
+
+  private final Holder guessed;
+  private final Holder changed;
+
   private final Cursor at = new Cursor();
+  private final PageMasks named = new PageMasks();
+  private final LongConsumer addNamed = named::add;
 
   Follower(Distance distance) {
-    this.distance = distance;
+    wanted = new Holder(distance, true);
+    beside = new Holder(distance, false);
+    referrer = new Holder(distance, true);
+    guessed = new Holder(distance, false);
+    changed = new Holder(distance, false);
   }
 
   /** Follows slots that have come, of which a read wants one. */
   void onWanted(Batch batch, Page page, long id, long slots) {
-    follow(batch, Holder.WANTED, page, Ids.bit(id));
-    follow(batch, Holder.BESIDE, page, slots & ~Ids.bit(id));
+    if (wanted.isWorthSearching()) {
+      wanted.follow(batch, page, Ids.bit(id));
+    }
+    if (slots != Ids.bit(id) && beside.isWorthSearching()) {
+      beside.follow(batch, page, slots & ~Ids.bit(id));
+    }
   }
 
   void onGuessed(Batch batch, Page page, long slots) {
-    follow(batch, Holder.GUESSED, page, slots);
+    if (guessed.isWorthSearching()) {
+      guessed.follow(batch, page, slots);
+    }
   }
 
   void onChanged(Batch batch, Version version) {
     byte[] value = version.bytes();
-    references.find(value, 0, value.length, guesser(batch, Holder.CHANGED, Ids.page(version.id())));
+    if (changed.isWorthSearching()) {
+      references.find(value, 0, value.length, addNamed);
+      changed.fruitlessBytes += value.length;
+      changed.guessNamed(batch, Ids.page(version.id()));
+    }
   }
 
   /** Finds the object that was lately read and names the missed one, and follows it. */
-  void onMiss(Batch batch, long missed, PageMasks reads) {
+  void onMiss(Batch batch, long missed, PageMasks latestFirst) {
     boolean[] found = {false};
     LongConsumer check = id -> found[0] |= id == missed;
     int bytes = 0;
-    for (int i = reads.pageCount() - 1; i >= Math.max(0, reads.pageCount() - RECENT_PAGES); i--) {
-      if (!(batch.cache.page(reads.page(i)) instanceof Page page)) {
+    for (int i = 0; i < latestFirst.pageCount(); i++) {
+      if (!(batch.cache.page(latestFirst.page(i)) instanceof Page page)) {
         continue;
       }
-      for (long rest = reads.mask(i) & page.known(); rest != 0; rest &= rest - 1) {
+      for (long rest = latestFirst.mask(i) & page.known(); rest != 0; rest &= rest - 1) {
         bytes += search(page, Long.numberOfTrailingZeros(rest), check);
         if (found[0]) {
-          follow(batch, Holder.REFERRER, page, Long.lowestOneBit(rest));
+          referrer.follow(batch, page, Long.lowestOneBit(rest));
         }
         if (found[0] || bytes > SEARCHED_BYTES) {
           return;
         }
       }
-    }
-  }
-
-  private void follow(Batch batch, Holder holder, Page page, long slots) {
-    for (long rest = slots & page.known(); rest != 0; rest &= rest - 1) {
-      search(page, Long.numberOfTrailingZeros(rest), guesser(batch, holder, page.id));
     }
   }
 
@@ -100,38 +185,5 @@ final class Follower {
     int length = Math.clamp(at.length, 0, SEARCHED_BYTES);
     references.find(at.bytes, at.offset, at.offset + length, found);
     return length;
-  }
-
-  /** Makes guesses of the references in one value. */
-  private LongConsumer guesser(Batch batch, Holder holder, long home) {
-    return new LongConsumer() {
-      private boolean namedHome;
-
-      @Override
-      public void accept(long id) {
-        long page = Ids.page(id);
-        namedHome |= page == home;
-        if (batch.toFetch.size() < MAX_GUESSES) {
-          batch.add(sourceOf(holder, Math.abs(page - home), namedHome), page, Ids.bit(id));
-        }
-      }
-    };
-  }
-
-  private Source sourceOf(Holder holder, long pagesAway, boolean namedHome) {
-    Sources own = sources.get(holder);
-    if (own == null) {
-      own =
-          new Sources(
-              new Source(distance),
-              new Source(distance),
-              new Source(distance),
-              new Source(distance, OVERFLOW_CHEAPNESS));
-      sources.put(holder, own);
-    }
-    if (pagesAway <= NEAR_PAGES) {
-      return namedHome ? own.nearAfterHome : own.near;
-    }
-    return namedHome ? own.farAfterHome : own.far;
   }
 }

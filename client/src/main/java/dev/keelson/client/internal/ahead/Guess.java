@@ -21,8 +21,17 @@ final class Guess {
 
   final long page;
 
+  /** How many scattered pages were guessed along with it, or 1. */
+  final int together;
+
   /** All that have made this guess before it was queued. */
   final List<Source> sources = new ArrayList<>(1);
+
+  /**
+   * Whether an object that is being read names it. It is then read at once or never, so it goes
+   * first, and takes no room from other guesses.
+   */
+  boolean imminent;
 
   long slots;
   State state = State.NOTED;
@@ -43,16 +52,22 @@ final class Guess {
   long unreadBytes;
 
   /** What a fetch of these objects would bring or verify, or 0 if they need none. */
-  static long slotsToFetch(Cache cache, long id, long slots) {
+  static long slotsToFetch(Cache cache, long id, long slots, int together) {
     Page page = cache.page(id);
-    long unknown = page == null ? slots : slots & ~page.known();
-    if (unknown != 0) {
-      return cache.granularity.slotsToFetch(id, page, unknown, 1);
+    long known = page == null ? 0 : page.known();
+    if ((slots & ~known) != 0) {
+      return cache.granularity.slotsToFetch(id, known, slots & ~known, together);
     }
     return page == null || page.verified() >= cache.through() ? 0 : page.known();
   }
 
-  Guess(long page, long slots) {
+  /** Whether a fetch of these objects would leave the rest of their page. */
+  static boolean shipsAlone(Cache cache, long id, long slots, int together) {
+    return (slotsToFetch(cache, id, slots, together) & ~slots) == 0;
+  }
+
+  Guess(long page, long slots, int together) {
+    this.together = together;
     this.page = page;
     this.slots = slots;
   }

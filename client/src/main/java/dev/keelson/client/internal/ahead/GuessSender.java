@@ -58,9 +58,9 @@ final class GuessSender {
   private final Distance distance;
   private final Consumer<List<Guess>> onCached;
 
-  /** Guesses that come of what is being read now, the latest first. They go before all others. */
+  // The queues, in the order in which they are served. The first two have the latest first.
+  private final ArrayDeque<Guess> imminent = new ArrayDeque<>();
   private final ArrayDeque<Guess> urgent = new ArrayDeque<>();
-
   private final ArrayDeque<Guess> later = new ArrayDeque<>();
   private final List<Call> inFlight = new ArrayList<>();
   private final ArrayDeque<Guess> holdingRoom = new ArrayDeque<>();
@@ -87,17 +87,26 @@ final class GuessSender {
   }
 
   int queued() {
-    return urgent.size() + later.size();
+    return imminent.size() + urgent.size() + later.size();
   }
 
+  /** Queues guesses that come of what is being read now. */
   void addUrgent(List<Guess> batch) {
-    batch.reversed().forEach(urgent::addFirst);
-    onAdded(urgent, batch);
+    // The tail of a long list is not imminent, and would be evicted before it is read.
+    double pages = room(session.cache(), URGENT_SHARE, 0) / bytesPerPage;
+    for (Guess guess : batch) {
+      guess.imminent &= pages > 0;
+      pages -= guess.imminent ? (double) Long.bitCount(guess.slots) / Ids.SLOTS : 0;
+    }
+    for (Guess guess : batch.reversed()) {
+      (guess.imminent ? imminent : urgent).addFirst(guess);
+    }
+    onAdded(batch);
   }
 
   void addLater(List<Guess> batch) {
     later.addAll(batch);
-    onAdded(later, batch);
+    onAdded(batch);
   }
 
   /** Posts as much of the queues as may go now, and tells whether that was anything. */
@@ -112,10 +121,12 @@ final class GuessSender {
     }
     freeOldRoom(now);
     Cache cache = session.cache();
-    double urgentPages = allowedPages(cache, URGENT_SHARE);
-    double laterPages = allowedPages(cache, LATER_SHARE);
+    double imminentPages = allowedPages(cache, URGENT_SHARE, 0);
+    double urgentPages = allowedPages(cache, URGENT_SHARE, unreadBytes);
+    double laterPages = allowedPages(cache, LATER_SHARE, unreadBytes);
     for (boolean sent = false; ; sent = true) {
       Call call = new Call();
+      fill(call, imminent, imminentPages, now);
       fill(call, urgent, urgentPages, now);
       fill(call, later, laterPages, now);
       if (call.asks.isEmpty()) {
@@ -134,18 +145,27 @@ final class GuessSender {
     List.copyOf(inFlight).forEach(call -> end(call).forEach(guesses::drop));
   }
 
-  private void onAdded(ArrayDeque<Guess> queue, List<Guess> batch) {
-    batch.forEach(guess -> guess.sinceNanos = session.platform.nanoTime());
+  private void onAdded(List<Guess> batch) {
+    long now = batch.isEmpty() ? 0 : session.platform.nanoTime();
+    batch.forEach(guess -> guess.sinceNanos = now);
+    trim(imminent);
+    trim(urgent);
+    trim(later);
+  }
+
+  private void trim(ArrayDeque<Guess> queue) {
     while (queue.size() > MAX_QUEUED) {
       dropIfQueued(queue.removeLast());
     }
   }
 
   /** How many pages may be in flight, if unread guesses may take this share of a full cache. */
-  private double allowedPages(Cache cache, int share) {
-    long free = cache.budgetBytes() - cache.bytes();
-    long room = Math.max(free, cache.budgetBytes() / share - unreadBytes);
-    return Math.min(distance.windowPages(), room / bytesPerPage);
+  private double allowedPages(Cache cache, int share, long heldBytes) {
+    return Math.min(distance.windowPages(), room(cache, share, heldBytes) / bytesPerPage);
+  }
+
+  private static long room(Cache cache, int share, long heldBytes) {
+    return Math.max(cache.budgetBytes() - cache.bytes(), cache.budgetBytes() / share - heldBytes);
   }
 
   private void freeOldRoom(long now) {
@@ -208,7 +228,8 @@ final class GuessSender {
     // What a read has fetched meanwhile is no guess.
     List<Guess> lacking =
         call.guesses.stream()
-            .filter(guess -> Guess.slotsToFetch(cache, guess.page, guess.slots) != 0)
+            .filter(
+                guess -> Guess.slotsToFetch(cache, guess.page, guess.slots, guess.together) != 0)
             .toList();
     fetching.install(cache, snapshot, call.asks, reply);
     long bytes = answer.pages().stream().mapToLong(GuessSender::sizeOf).sum();
@@ -218,9 +239,11 @@ final class GuessSender {
         page.guessedSlots |= guess.slots;
         guess.state = State.CACHED;
         guess.sinceNanos = now;
-        guess.unreadBytes = bytes / call.guesses.size();
-        unreadBytes += guess.unreadBytes;
-        holdingRoom.add(guess);
+        if (!guess.imminent) {
+          guess.unreadBytes = bytes / call.guesses.size();
+          unreadBytes += guess.unreadBytes;
+          holdingRoom.add(guess);
+        }
         cached.add(guess);
       }
     }

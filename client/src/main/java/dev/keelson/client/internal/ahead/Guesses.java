@@ -34,9 +34,19 @@ final class Guesses {
       this.cache = cache;
     }
 
-    /** Guesses some of a page's objects. Returns the page's guess, or null if it needs none. */
-    @Nullable Guess add(Source source, long page, long wanted) {
-      long slots = Guess.slotsToFetch(cache, page, wanted);
+    /** How many of its guesses were only noted. */
+    int unpaid() {
+      return unpaid.size();
+    }
+
+    /** Guesses a whole page. Returns its guess, or null if it needs none. */
+    @Nullable Guess add(Source source, long page) {
+      return add(source, page, Ids.ALL_SLOTS, 1);
+    }
+
+    /** Guesses some of a page's objects, among so many pages that are missed together. */
+    @Nullable Guess add(Source source, long page, long wanted, int together) {
+      long slots = Guess.slotsToFetch(cache, page, wanted, together);
       if (slots == 0 || !References.canHoldObjects(page)) {
         return null;
       }
@@ -49,11 +59,15 @@ final class Guesses {
         if (guess != null) {
           drop(guess);
         }
-        guess = new Guess(page, slots);
+        guess = new Guess(page, slots, together);
         byPage.put(page, guess);
       }
       if (guess.state == State.QUEUED) {
         guess.slots |= slots;
+        if (source.isImminent() && source.canPay()) {
+          guess.imminent = true;
+          toFetch.add(guess);
+        }
         return guess;
       }
       boolean isNew = !guess.sources.contains(source);
@@ -74,6 +88,7 @@ final class Guesses {
     private void pay(Source source, Guess guess) {
       source.charge();
       guess.state = State.QUEUED;
+      guess.imminent = source.isImminent();
       guess.siblings = List.of();
       toFetch.add(guess);
       paid.add(guess);

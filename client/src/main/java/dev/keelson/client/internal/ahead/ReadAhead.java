@@ -57,10 +57,11 @@ public final class ReadAhead implements Session.Tenant {
    * Is told that a read did not find its object. If a guess in flight is bringing that, it waits a
    * while for the guess, and tells that it did.
    *
-   * @param reads what the view has read, the latest pages last
+   * @param reads what the view has read, if it keeps a record
    */
-  public boolean onMiss(Cache cache, long id, @Nullable PageMasks reads) {
-    Arrival arrival = session.<@Nullable Arrival>callInOrder(() -> guessAround(cache, id, reads));
+  public boolean onMiss(Cache cache, long id, Trail trail, @Nullable PageMasks reads) {
+    Arrival arrival =
+        session.<@Nullable Arrival>callInOrder(() -> guessAround(cache, id, trail, reads));
     if (arrival == null) {
       return false;
     }
@@ -92,7 +93,8 @@ public final class ReadAhead implements Session.Tenant {
           if (guess != null && guess.state == State.CACHED) {
             sender.onRead(guess);
             // It stands for a miss, and without those the cache never learns whether pages pay.
-            cache.granularity.onMiss(page.id, null, Ids.bit(id), 1);
+            cache.granularity.onMiss(
+                page.id, page.known() & ~guess.slots, Ids.bit(id), guess.together);
             follower.references.learn(page.id);
             follower.onWanted(batch, page, id, guess.slots);
             guesses.confirm(guess);
@@ -122,7 +124,7 @@ public final class ReadAhead implements Session.Tenant {
     changed.forEach(version -> follower.onChanged(batch, version));
     if (answer.reply() instanceof Reply.Popular news) {
       for (long page : news.pages()) {
-        batch.add(popular, page, Ids.ALL_SLOTS);
+        batch.add(popular, page);
       }
     }
     sender.addLater(batch.toFetch);
@@ -162,8 +164,9 @@ public final class ReadAhead implements Session.Tenant {
   }
 
   /** Returns what to wait for, if a guess in flight covers the missed object. */
-  private @Nullable Arrival guessAround(Cache cache, long id, @Nullable PageMasks reads) {
-    long lacking = Guess.slotsToFetch(cache, Ids.page(id), Ids.bit(id));
+  private @Nullable Arrival guessAround(
+      Cache cache, long id, Trail trail, @Nullable PageMasks reads) {
+    long lacking = Guess.slotsToFetch(cache, Ids.page(id), Ids.bit(id), 1);
     if (lacking == 0 || cache.isVoid()) {
       return null;
     }
@@ -174,9 +177,7 @@ public final class ReadAhead implements Session.Tenant {
         guesses.confirm(guess);
         batch.addSiblingsOf(guess);
       }
-      if (reads != null) {
-        follower.onMiss(batch, id, reads);
-      }
+      follower.onMiss(batch, id, trail.recentReads(reads));
       if (guess != null && guess.run != null) {
         runs.advance(batch, guess.run, guess.page, true);
       } else if (lacking == Ids.ALL_SLOTS) {

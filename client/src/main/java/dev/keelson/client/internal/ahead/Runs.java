@@ -2,7 +2,6 @@ package dev.keelson.client.internal.ahead;
 
 import dev.keelson.client.internal.ahead.Guess.State;
 import dev.keelson.client.internal.ahead.Guesses.Batch;
-import dev.keelson.protocol.Ids;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -63,7 +62,7 @@ final class Runs {
 
   private static void extend(Batch batch, Run run, Source source, long from) {
     for (int i = 1; i <= run.reach; i++) {
-      Guess guess = batch.add(source, from + (long) i * run.direction.step, Ids.ALL_SLOTS);
+      Guess guess = batch.add(source, from + (long) i * run.direction.step);
       if (guess != null) {
         guess.run = run;
         if (guess.state == State.NOTED && i >= FIRST_REACH) {

@@ -17,16 +17,23 @@ final class Source {
 
   private final Distance distance;
   private final int cheapness;
+  private final boolean imminent;
   private int credit;
 
   Source(Distance distance) {
-    this(distance, 1);
+    this(distance, 1, false);
   }
 
   /** For guesses of which this many cost as much as an ordinary one. */
-  Source(Distance distance, int cheapness) {
+  Source(Distance distance, int cheapness, boolean imminent) {
+    this.imminent = imminent;
     this.cheapness = cheapness;
     this.distance = distance;
+  }
+
+  /** See {@link Guess#imminent}. */
+  boolean isImminent() {
+    return imminent;
   }
 
   boolean canPay() {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -116,6 +117,16 @@ public final class Cache {
 
   public @Nullable Page page(long id) {
     return pages.get(id);
+  }
+
+  /** Makes it quicker to look at these pages next. */
+  public void expect(int count, IntToLongFunction ids) {
+    pages.load(count, ids, false);
+  }
+
+  /** Makes it quicker to add objects to these pages next. */
+  public void expectToChange(int count, IntToLongFunction ids) {
+    pages.load(count, ids, true);
   }
 
   public long through() {

@@ -31,6 +31,9 @@ public final class Granularity {
   /** Up to this many pages come whole while the cache has never been short of room. */
   private static final int FEW_PAGES = 8;
 
+  /** So does a page of which this many objects are cached, since the database may well fit. */
+  private static final int ROOMY_SLOTS = 4;
+
   private static final int TYPICAL_PAGE_BYTES = 32 << 10;
   private static final int MIN_MISSED_PAGES = 128;
   private static final int MAX_MISSED_PAGES = 512;
@@ -41,12 +44,18 @@ public final class Granularity {
 
   private static final int SAMPLES_PER_BATCH = 4;
 
+  /** Among many batches, a single miss's page is soon read again by chance, and at little cost. */
+  private static final int SINGLE_HORIZON_MISSES = 4 * MAX_MISSED_PAGES;
+
   /** The last sampled misses of one class. */
   private final class Samples {
     private final long[] pages = new long[SAMPLES];
 
     /** The slots that were cached or wanted at the miss, whose reads prove nothing. */
     private final long[] excluded = new long[SAMPLES];
+
+    /** How many misses there had been when each was taken. */
+    private final long[] takenAt = new long[SAMPLES];
 
     private final int[] furtherReads = new int[SAMPLES];
     private final int readsToPay;
@@ -69,14 +78,17 @@ public final class Granularity {
       skipped = isSettled || batch ? spacing - 1 : 0;
       int sum = 0;
       for (int i = 0; i < SAMPLES; i++) {
-        long read = table.get(pages[i]) instanceof Page sampled ? sampled.readSlots() : 0;
-        read = (read | missedLately(pages[i])) & ~excluded[i];
-        furtherReads[i] = Math.max(furtherReads[i], Long.bitCount(read));
+        if (batch || misses - takenAt[i] <= SINGLE_HORIZON_MISSES) {
+          long read = table.get(pages[i]) instanceof Page sampled ? sampled.readSlots() : 0;
+          read = (read | missedLately(pages[i])) & ~excluded[i];
+          furtherReads[i] = Math.max(furtherReads[i], Long.bitCount(read));
+        }
         sum += furtherReads[i];
       }
       pays = sum >= readsToPay * (isSettled ? SAMPLES : next);
       pages[next] = page;
       excluded[next] = slots;
+      takenAt[next] = misses;
       furtherReads[next] = 0;
       next = (next + 1) % SAMPLES;
       isSettled |= next == 0;
@@ -97,6 +109,7 @@ public final class Granularity {
   private @Nullable Page lastArrived;
 
   private boolean roomy = true;
+  private long misses;
 
   Granularity(PageTable table, long budgetBytes) {
     this.table = table;
@@ -109,32 +122,34 @@ public final class Granularity {
   /**
    * The slots to fetch for a miss, which it also learns from.
    *
+   * @param known the slots that were cached before
    * @param wanted slots that the cache does not know
    * @param batchPages how many pages are missed together
    */
-  public long onMiss(long id, @Nullable Page page, long wanted, int batchPages) {
+  public long onMiss(long id, long known, long wanted, int batchPages) {
     if (lastArrived != null && table.get(lastArrived.id) == null) {
       noteMissed(lastArrived.id, lastArrived.readSlots());
     }
     lastArrived = null;
+    misses++;
     if (samplesFor(id, wanted, batchPages) instanceof Samples samples) {
       int spacing = Math.max(missed.length / 2 / SAMPLES, batchPages / SAMPLES_PER_BATCH);
-      samples.offer(id, wanted | known(page) | missedLately(id), spacing, batchPages > 1);
+      samples.offer(id, wanted | known | missedLately(id), spacing, batchPages > 1);
     }
-    long slots = slotsToFetch(id, page, wanted, batchPages);
+    long slots = slotsToFetch(id, known, wanted, batchPages);
     noteMissed(id, wanted);
     return slots;
   }
 
   /** The same for a guess, which teaches nothing. */
-  public long slotsToFetch(long id, @Nullable Page page, long wanted, int batchPages) {
+  public long slotsToFetch(long id, long known, long wanted, int batchPages) {
     Samples samples = samplesFor(id, wanted, batchPages);
     boolean whole =
         samples == null
             || samples.pays
             || id == Ids.ROOT_PAGE
-            || (roomy && batchPages <= FEW_PAGES);
-    return whole ? ~known(page) : wanted;
+            || (roomy && (batchPages <= FEW_PAGES || Long.bitCount(known) >= ROOMY_SLOTS));
+    return whole ? ~known : wanted;
   }
 
   /** Has the next miss on this page fetch all of it. */
@@ -170,9 +185,5 @@ public final class Granularity {
 
   private int cellOf(long id) {
     return 2 * PageTable.home(id, missed.length / 2 - 1);
-  }
-
-  private static long known(@Nullable Page page) {
-    return page == null ? 0 : page.known();
   }
 }

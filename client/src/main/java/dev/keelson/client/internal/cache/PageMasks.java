@@ -9,7 +9,8 @@ import java.util.function.LongUnaryOperator;
 public final class PageMasks {
   private static final long[] NONE = {};
   private static final int[] NO_CELLS = {0};
-  private static final int FIRST_PAGES = 64;
+  private static final int FIRST_PAGES = 8;
+  private static final int USUAL_PAGES = 128;
   private static final int MAX_KEPT_PAGES = 4096;
 
   private long[] pages = NONE;
@@ -100,12 +101,14 @@ public final class PageMasks {
   }
 
   /** Empties the set. It keeps its room, unless that is very large or was hardly used. */
-  void clear() {
-    if (pages.length > Math.min(MAX_KEPT_PAGES, Math.max(2 * FIRST_PAGES, 16 * count))) {
+  public void clear() {
+    if (count == 0 && pages.length <= USUAL_PAGES) {
+      return;
+    } else if (pages.length > Math.min(MAX_KEPT_PAGES, Math.max(USUAL_PAGES, 16 * count))) {
       pages = NONE;
       masks = NONE;
       cells = NO_CELLS;
-    } else if (count > 0) {
+    } else {
       Arrays.fill(masks, 0, count, 0);
       Arrays.fill(cells, 0);
     }
@@ -147,7 +150,7 @@ public final class PageMasks {
   }
 
   private void grow() {
-    int capacity = Math.max(FIRST_PAGES, count * 2);
+    int capacity = Math.max(FIRST_PAGES, count * (count < USUAL_PAGES ? 4 : 2));
     pages = Arrays.copyOf(pages, capacity);
     masks = Arrays.copyOf(masks, capacity);
     cells = new int[capacity * 2];

@@ -1,9 +1,11 @@
 package dev.keelson.client.internal.cache;
 
+import dev.keelson.protocol.Ids;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +15,13 @@ import org.jspecify.annotations.Nullable;
 final class PageTable {
   private static final VarHandle CELL = MethodHandles.arrayElementVarHandle(Page[].class);
 
+  private static final int MIN_LOADED_PAGES = 4;
+
   private volatile @Nullable Page[] cells = new Page[64];
   private int size;
+
+  @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from dropping the loads.
+  private long loaded;
 
   /** A page's first cell. The product's top bits keep consecutive pages from colliding. */
   static int home(long page, int mask) {
@@ -30,6 +37,38 @@ final class PageTable {
         return page;
       }
     }
+  }
+
+  /**
+   * Brings pages into the processor's cache. Each pass follows one pointer for all of them, so its
+   * misses overlap, where taking the pages one by one would take the misses in turn.
+   */
+  void load(int count, IntToLongFunction ids, boolean withValues) {
+    if (count < MIN_LOADED_PAGES) {
+      return;
+    }
+    @Nullable Page[] table = cells;
+    @Nullable Page[] found = new Page[count];
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      found[i] = table[home(ids.applyAsLong(i), table.length - 1)];
+    }
+    for (Page page : found) {
+      sum += page == null ? 0 : page.id + page.lastUsed;
+    }
+    for (int i = 0; i < count; i++) {
+      found[i] = get(ids.applyAsLong(i));
+    }
+    for (Page page : found) {
+      sum += page == null ? 0 : page.known();
+    }
+    for (int i = 0; withValues && i < count; i++) {
+      sum +=
+          found[i] instanceof Page page && page.known() != Ids.ALL_SLOTS
+              ? page.packed().readAhead()
+              : 0;
+    }
+    loaded = sum;
   }
 
   /** Adds a page that is not there. */

@@ -19,10 +19,8 @@ final class Asks {
   /**
    * The queries that make these objects' versions known at a snapshot. Values that are large, or
    * were withheld from a change, may still be missing afterwards.
-   *
-   * @param guess whether nobody has asked to read them yet
    */
-  public static List<Ask> forObjects(Cache cache, long snapshot, PageMasks wanted, boolean guess) {
+  static List<Ask> forObjects(Cache cache, long snapshot, PageMasks wanted) {
     int batchPages = 0;
     for (int i = 0; i < wanted.pageCount(); i++) {
       batchPages += unknown(cache.page(wanted.page(i)), wanted.mask(i)) == 0 ? 0 : 1;
@@ -33,10 +31,7 @@ final class Asks {
       Page page = cache.page(id);
       long slots = unknown(page, wanted.mask(i));
       if (slots != 0) {
-        slots =
-            guess
-                ? cache.granularity.slotsToFetch(id, page, slots, batchPages)
-                : cache.granularity.onMiss(id, page, slots, batchPages);
+        slots = cache.granularity.onMiss(id, known(page), slots, batchPages);
       }
       if (slots != 0 || (page != null && page.verified() < snapshot)) {
         addTracking(id, page, slots, snapshot, asks);
@@ -54,7 +49,8 @@ final class Asks {
         return List.of(oneValue(id, page, snapshot));
       }
       List<Ask> asks = new ArrayList<>(2);
-      long slots = unknown == 0 ? 0 : cache.granularity.onMiss(Ids.page(id), page, unknown, 1);
+      long slots =
+          unknown == 0 ? 0 : cache.granularity.onMiss(Ids.page(id), known(page), unknown, 1);
       addTracking(Ids.page(id), page, slots, snapshot, asks);
       return asks;
     }
@@ -143,7 +139,11 @@ final class Asks {
   }
 
   static long unknown(@Nullable Page page, long slots) {
-    return page == null ? slots : slots & ~page.known();
+    return slots & ~known(page);
+  }
+
+  private static long known(@Nullable Page page) {
+    return page == null ? 0 : page.known();
   }
 
   private static Ask oneValue(long id, @Nullable Page page, long snapshot) {

@@ -2,6 +2,7 @@ package dev.keelson.client.internal.view;
 
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.ahead.ReadAhead;
+import dev.keelson.client.internal.ahead.Trail;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Cache.Ask;
 import dev.keelson.client.internal.cache.Copy;
@@ -108,8 +109,14 @@ public final class Fetcher {
    *
    * @param reads what the view has read so far, if it keeps a record
    */
-  Found load(Cache cache, long snapshot, long id, boolean withValue, @Nullable PageMasks reads) {
-    boolean waited = readAhead.onMiss(cache, id, reads);
+  Found load(
+      Cache cache,
+      long snapshot,
+      long id,
+      boolean withValue,
+      Trail trail,
+      @Nullable PageMasks reads) {
+    boolean waited = readAhead.onMiss(cache, id, trail, reads);
     Caller caller = new Caller(session, timeoutNanos);
     @Nullable Found[] latest = {null};
     while (true) {
@@ -152,6 +159,7 @@ public final class Fetcher {
     List<Ask> asks = new ArrayList<>();
     session.runInOrder(
         () -> {
+          cache.expect(wanted.pageCount(), wanted::page);
           for (int i = 0; i < wanted.pageCount(); i++) {
             Page page = cache.page(wanted.page(i));
             long slots = wanted.mask(i);
@@ -165,7 +173,7 @@ public final class Fetcher {
               readAhead.onPrefetch(wanted.page(i));
             }
           }
-          asks.addAll(Asks.forObjects(cache, snapshot, missed, false));
+          asks.addAll(Asks.forObjects(cache, snapshot, missed));
         });
     if (missed.pageCount() == 0) {
       return missed;
@@ -411,6 +419,7 @@ public final class Fetcher {
 
   static void install(Cache cache, long snapshot, List<Ask> asks, Reply reply) {
     if (reply instanceof Reply.Pages(List<PageImage> images)) {
+      cache.expectToChange(asks.size(), i -> asks.get(i).query().page());
       for (int i = 0; i < asks.size(); i++) {
         if (images.size() != asks.size() || images.get(i).page() != asks.get(i).query().page()) {
           throw new MalformedException("the pages that came are not those asked for");

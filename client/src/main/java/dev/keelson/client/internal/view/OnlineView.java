@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.view;
 
+import dev.keelson.client.internal.ahead.Trail;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.cache.Packed;
@@ -32,6 +33,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   public final long clock;
 
   private volatile long snapshot;
+  private final Trail trail = new Trail();
   private long pageId = NO_PAGE;
   private @Nullable FetchedPages fetched;
   private int readsInPage;
@@ -76,6 +78,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
       return false;
     }
     checkOpen();
+    trail.add(id);
     pageId = Ids.page(id);
     page = cache.page(pageId);
     mayBeCold = page != null && page.lastUsed != clock;
@@ -154,7 +157,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   }
 
   private void tryToLoad(long id, Need need) {
-    Fetcher.Found found = fetcher.load(cache, snapshot, id, need == Need.VALUE, readSet());
+    Fetcher.Found found = fetcher.load(cache, snapshot, id, need == Need.VALUE, trail, readSet());
     page = found.page();
     if (page != null) {
       noteIfGuessed(page, id);
@@ -206,6 +209,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
         want(wanted, id);
       }
       prefetch(wanted);
+      readAhead(ids, 0, Math.min(ids.length, OVERLAPPED_READS));
     }
   }
 

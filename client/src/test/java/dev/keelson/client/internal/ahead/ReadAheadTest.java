@@ -10,6 +10,7 @@ import dev.keelson.client.internal.Client;
 import dev.keelson.client.internal.ScriptedCluster;
 import dev.keelson.client.internal.ScriptedTest;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.nio.ByteBuffer;
@@ -63,6 +64,55 @@ class ReadAheadTest extends ScriptedTest {
     long before = db.stats().fetchWaits();
     Arrays.stream(heads, 20, 60).forEach(this::readAssembly);
     assertThat(db.stats().fetchWaits() - before).as("not 21 each").isLessThanOrEqualTo(40 * 3);
+  }
+
+  @Test
+  void aPartThatIsMissedLateInALongAssemblyBringsTheRest() {
+    long[] heads = assemblies(40, 60);
+    for (long head : heads) {
+      db.read(view -> view.getMany(Arrays.copyOf(partsOf(view, head), 30)));
+    }
+    Arrays.stream(heads, 0, 20).forEach(this::readAssembly);
+    long before = db.stats().fetchWaits();
+    Arrays.stream(heads, 20, 40).forEach(this::readAssembly);
+    assertThat(db.stats().fetchWaits() - before).as("not 30 each").isLessThanOrEqualTo(20 * 3);
+  }
+
+  @Test
+  void scatteredPartsAreGuessedAloneEvenWhileTheCacheHasRoom() {
+    Arrays.stream(assemblies(20, 60)).forEach(this::readAssembly);
+    assertThat(cluster.seen(Request.Fetch.class))
+        .filteredOn(Request.Fetch::guess)
+        .flatMap(Request.Fetch::queries)
+        .hasSizeGreaterThan(1000)
+        .allMatch(PageQuery::wantsOneSlot);
+  }
+
+  @Test
+  void referencesAreFollowedAgainAfterALongSpellInWhichNonePaid() {
+    long[] heads = assemblies(400);
+    Arrays.stream(heads, 0, 300).forEach(head -> read(db, head));
+    Arrays.stream(heads, 300, 360).forEach(this::readAssembly);
+    long before = db.stats().fetchWaits();
+    Arrays.stream(heads, 360, 400).forEach(this::readAssembly);
+    assertThat(db.stats().fetchWaits() - before).isLessThanOrEqualTo(40 * 3);
+  }
+
+  @Test
+  void unreadGuessesInASmallCacheDoNotHoldBackTheNextAssembly() {
+    Database small = cluster.connect(ScriptedCluster.options().withCacheBytes(1 << 20));
+    long[] heads = assemblies(200, 40);
+    Consumer<long[]> readHalves =
+        some -> {
+          for (long head : some) {
+            small.read(
+                view -> LongStream.of(partsOf(view, head)).limit(20).mapToObj(view::get).toList());
+          }
+        };
+    readHalves.accept(Arrays.copyOf(heads, 100));
+    long before = small.stats().fetchWaits();
+    readHalves.accept(Arrays.copyOfRange(heads, 100, 200));
+    assertThat(small.stats().fetchWaits() - before).isLessThanOrEqualTo(100 * 3);
   }
 
   @Test
@@ -225,11 +275,16 @@ class ReadAheadTest extends ScriptedTest {
 
   /** Heads that list their parts, all on pages of their own. */
   private long[] assemblies(int count) {
+    return assemblies(count, PARTS);
+  }
+
+  private long[] assemblies(int count, int partsEach) {
     Map<Long, byte[]> values = new HashMap<>();
     long[] heads = new long[count];
     for (int i = 0; i < count; i++) {
-      int first = i * (PARTS + 1);
-      long[] parts = LongStream.rangeClosed(first + 1, first + PARTS).map(n -> spaced(n)).toArray();
+      int first = i * (partsEach + 1);
+      long[] parts =
+          LongStream.rangeClosed(first + 1, first + partsEach).map(n -> spaced(n)).toArray();
       LongStream.of(parts).forEach(part -> values.put(part, new byte[400]));
       heads[i] = spaced(first);
       values.put(heads[i], listing(parts));
