@@ -1,0 +1,30 @@
+# Tests that failed by chance
+
+One test failed in CI and passed everywhere else, and two others had been given several tries. Rerunning the suite finds a failure of one in fifty too slowly,
+so we read every test that uses threads, sockets or a clock, and made the machine worse on purpose.
+
+| method | found |
+|---|---|
+| The whole suite again and again, on eight cores shared with builds | A lone node that closed its sessions, a lost base for deltas, a commit that crossed a revocation |
+| Five or six test JVMs on one or two cores | Read-ahead tests that depended on the real round trip: 2 of 6 runs failed |
+| A preloaded library that delays one fsync in ten by up to 1 s | A bulk commit that was refused while its disk kept taking it |
+| Stopping a test's processes at random for up to 1.2 s | Only the status page's test. The clients count ticks and not time, so a common pause does little |
+| Reading | Ports that were probed and bound later. We never saw a clash |
+
+## Faults of the product
+
+- **Bulk staging had a fixed deadline,** 2 s and a second for each 10 MB. A slower disk got a refusal that blamed the replicas, and then the same 48 MB again. It now goes on while pieces become durable, up to the life of staged writes.
+- **A cluster's only node closed its sessions** when a read index took a second, so that they would try another node. They came back and sent their large calls again.
+- **A large object that turned hot was sent whole once,** since its new value came with the feed and the one before was not kept.
+
+## Faults of the tests
+
+- The test that failed in CI let a reader race four clients that never read. When the reader won, it waited for nobody, and nobody had been dropped yet. We first
+  suspected a late log line. Counters showed no drop at all in the failing runs.
+- The scripted client tests ran on the real clock. They now have one on which computing takes no time. They had passed 1,400 times under random pauses, so we nearly left them alone. Starving them was what showed it.
+- Allocation is counted in a JVM that only interprets, since asking for a compilation allocates on the asking thread.
+- A full disk gains room when its log shrinks. Our first fix was a file sized from the data, which forgot the log and the reserve, 13 MB, and failed 2 runs in 6. The file is now far too large, and is removed before the room matters.
+
+## What remains
+
+Tests with real processes still assume that nothing stalls for many seconds. `FlowControlTest` expects no refusal, `ContainmentTest` gives its client 5 s, and `CertificatesTest` must connect within its certificate's 8 s.
