@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -80,48 +81,40 @@ public final class LocalCluster implements AutoCloseable {
       lasting = other.lasting;
     }
 
+    private Spec copy(Consumer<Spec> change) {
+      Spec changed = new Spec(this);
+      change.accept(changed);
+      return changed;
+    }
+
     /** How many to start with. */
     public Spec withShards(int shards) {
-      Spec changed = new Spec(this);
-      changed.shards = shards;
-      return changed;
+      return copy(changed -> changed.shards = shards);
     }
 
     public Spec withReplication(int replication) {
-      Spec changed = new Spec(this);
-      changed.replication = replication;
-      return changed;
+      return copy(changed -> changed.replication = replication);
     }
 
     public Spec withTls(boolean tls) {
-      Spec changed = new Spec(this);
-      changed.tls = tls;
-      return changed;
+      return copy(changed -> changed.tls = tls);
     }
 
     public Spec withHeapMegabytes(int heapMegabytes) {
-      Spec changed = new Spec(this);
-      changed.heapMegabytes = heapMegabytes;
-      return changed;
+      return copy(changed -> changed.heapMegabytes = heapMegabytes);
     }
 
     public Spec withJvmOptions(List<String> jvmOptions) {
-      Spec changed = new Spec(this);
-      changed.jvmOptions = List.copyOf(jvmOptions);
-      return changed;
+      return copy(changed -> changed.jvmOptions = List.copyOf(jvmOptions));
     }
 
     /** A list for {@code taskset}, such as {@code 0-3}, or null for all. */
     public Spec withCpus(@Nullable String cpus) {
-      Spec changed = new Spec(this);
-      changed.cpus = cpus;
-      return changed;
+      return copy(changed -> changed.cpus = cpus);
     }
 
     public Spec withDiskLimitBytes(long diskLimitBytes) {
-      Spec changed = new Spec(this);
-      changed.diskLimitBytes = diskLimitBytes;
-      return changed;
+      return copy(changed -> changed.diskLimitBytes = diskLimitBytes);
     }
 
     /**
@@ -129,23 +122,17 @@ public final class LocalCluster implements AutoCloseable {
      * in front. It is called once for each node, in order.
      */
     public Spec withAdvertise(UnaryOperator<String> advertise) {
-      Spec changed = new Spec(this);
-      changed.advertise = advertise;
-      return changed;
+      return copy(changed -> changed.advertise = advertise);
     }
 
     /** Node 1's port, which the others follow, in place of any free ports. */
     public Spec withFirstPort(int firstPort) {
-      Spec changed = new Spec(this);
-      changed.firstPort = firstPort;
-      return changed;
+      return copy(changed -> changed.firstPort = firstPort);
     }
 
     /** Whether the nodes outlive this process. */
     public Spec withLasting(boolean lasting) {
-      Spec changed = new Spec(this);
-      changed.lasting = lasting;
-      return changed;
+      return copy(changed -> changed.lasting = lasting);
     }
   }
 

@@ -9,6 +9,7 @@ import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.TemporalAccessor;
+import java.time.zone.ZoneOffsetTransition;
 import java.util.function.ToLongFunction;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -29,25 +30,30 @@ record Moment(ToLongFunction<History> finder) {
       if (text.matches("\\d{1,18}")) {
         return new Moment(_ -> Long.parseLong(text));
       }
-      try {
-        Instant time = timeOf(text);
-        return new Moment(history -> history.commitAt(time));
-      } catch (DateTimeParseException | TypeConversionException e) {
-        throw new TypeConversionException("'" + text + "' is not " + FORMS);
-      }
+      Instant time = timeOf(text, ZoneId.systemDefault());
+      return new Moment(history -> history.commitAt(time));
     }
+  }
 
-    private static Instant timeOf(String text) {
+  static Instant timeOf(String text, ZoneId zone) {
+    TemporalAccessor time;
+    try {
       if (!text.contains("T")) {
-        Duration age = new DurationConverter().convert(text);
-        return Instant.now().minus(age);
+        return Instant.now().minus(new DurationConverter().convert(text));
       }
-      TemporalAccessor time =
+      time =
           DateTimeFormatter.ISO_DATE_TIME.parseBest(
               text, OffsetDateTime::from, LocalDateTime::from);
-      return time instanceof LocalDateTime local
-          ? local.atZone(ZoneId.systemDefault()).toInstant()
-          : Instant.from(time);
+    } catch (DateTimeParseException | TypeConversionException e) {
+      throw new TypeConversionException("'" + text + "' is not " + FORMS);
     }
+    if (!(time instanceof LocalDateTime local)) {
+      return Instant.from(time);
+    } else if (zone.getRules().getTransition(local) instanceof ZoneOffsetTransition change) {
+      throw new TypeConversionException(
+          "the clocks in %s change around '%s', so add its offset, %s or %s"
+              .formatted(zone, text, change.getOffsetBefore(), change.getOffsetAfter()));
+    }
+    return local.atZone(zone).toInstant();
   }
 }

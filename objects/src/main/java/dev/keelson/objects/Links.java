@@ -12,8 +12,12 @@ final class Links {
   /** The ids within fields of these names, or within all if none is given. */
   static long[] in(byte[] stored, Set<String> fields) {
     LongStream.Builder ids = LongStream.builder();
-    if (Document.isDocument(stored)) {
-      collect(Document.decode(stored).fields(), fields, fields.isEmpty(), ids);
+    try {
+      if (Document.isDocument(stored)) {
+        collect(Document.decode(stored).fields(), fields, fields.isEmpty(), ids);
+      }
+    } catch (WrongTypeException e) {
+      // Plain bytes that begin as a document does refer to nothing.
     }
     return ids.build().toArray();
   }

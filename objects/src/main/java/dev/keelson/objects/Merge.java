@@ -43,53 +43,13 @@ final class Merge {
   static ObjectNode object(
       RecordBinding record, JsonNode stored, ObjectNode written, Consumer<PartlyKnown> onRemoved) {
     if (Views.identical(record.view(stored), stored)) {
-      return (ObjectNode) restoreParts(written);
+      return (ObjectNode) PassedOn.restoreParts(written);
     }
     record.checkIsVersion(stored);
     Merge merge = new Merge();
     ObjectNode merged = merge.fields(record, stored, record.tracedView(stored), written, "");
     merge.certainRemovals().forEach(onRemoved);
     return merged;
-  }
-
-  /** A written node, with what the program cannot see put back in each record that it passes on. */
-  static JsonNode restore(JsonNode written) {
-    if (!(written instanceof PassedOn record)) {
-      return restoreParts(written);
-    }
-    // Not simply the origin: a constructor may have handed out a collection that can be changed.
-    ObjectNode whole = object(record.binding(), record.origin(), record, removed -> {});
-    JsonNode type = record.path(SealedBinding.TYPE_FIELD);
-    return type.isMissingNode()
-        ? whole.without(SealedBinding.TYPE_FIELD)
-        : whole.set(SealedBinding.TYPE_FIELD, type);
-  }
-
-  private static JsonNode restoreParts(JsonNode written) {
-    if (!(written instanceof PassedOn) && !passesAnyOn(written)) {
-      return written;
-    }
-    if (written.isArray()) {
-      ArrayNode array = JsonNodeFactory.instance.arrayNode(written.size());
-      for (JsonNode item : written) {
-        array.add(restore(item));
-      }
-      return array;
-    }
-    ObjectNode object = JsonNodeFactory.instance.objectNode();
-    for (Map.Entry<String, JsonNode> field : written.properties()) {
-      object.set(field.getKey(), restore(field.getValue()));
-    }
-    return object;
-  }
-
-  private static boolean passesAnyOn(JsonNode written) {
-    for (JsonNode part : written) {
-      if (part instanceof PassedOn || passesAnyOn(part)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** The records with unknown fields that have left the object. Throws if one may not have. */
@@ -172,7 +132,7 @@ final class Merge {
   private JsonNode replace(Binding binding, JsonNode stored, JsonNode written, String path) {
     vacated.add(new Place(binding, stored, path));
     added.add(binding, written, path);
-    return restore(written);
+    return PassedOn.restore(written);
   }
 
   private JsonNode nested(RecordBinding record, JsonNode stored, JsonNode written, String path) {

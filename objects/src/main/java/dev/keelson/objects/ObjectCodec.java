@@ -57,7 +57,7 @@ final class ObjectCodec<T> implements Decoder<T> {
   /** Encodes a new object. */
   byte[] encode(T value) {
     Document written = write(value);
-    return new Document(written.type(), (ObjectNode) Merge.restore(written.fields()))
+    return new Document(written.type(), (ObjectNode) PassedOn.restore(written.fields()))
         .encodePortably();
   }
 

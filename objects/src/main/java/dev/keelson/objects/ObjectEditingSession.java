@@ -1,15 +1,16 @@
 package dev.keelson.objects;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.client.Database;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.EditingSession.Edit;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,19 +89,6 @@ public final class ObjectEditingSession {
   }
 
   private static void references(byte[] value, LongConsumer id) {
-    try {
-      if (Document.isDocument(value)) {
-        references(Document.decode(value).fields(), id);
-      }
-    } catch (WrongTypeException e) {
-      // Plain bytes that begin as a document does refer to nothing.
-    }
-  }
-
-  private static void references(JsonNode node, LongConsumer id) {
-    if (Document.isReference(node)) {
-      id.accept(Document.target(node));
-    }
-    node.forEach(part -> references(part, id));
+    LongStream.of(Links.in(value, Set.of())).forEach(id);
   }
 }

@@ -98,7 +98,7 @@ final class TreeScan<E> implements Spliterator<E> {
     }
   }
 
-  /** Never splits: a view is for one thread. */
+  /** Never splits, since the calls of a view take turns. */
   @Override
   public @Nullable Spliterator<E> trySplit() {
     return null;
