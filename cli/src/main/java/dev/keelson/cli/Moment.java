@@ -1,7 +1,6 @@
 package dev.keelson.cli;
 
 import dev.keelson.client.History;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
@@ -49,7 +48,9 @@ record Moment(ToLongFunction<History> finder) {
     }
     if (!(time instanceof LocalDateTime local)) {
       return Instant.from(time);
-    } else if (zone.getRules().getTransition(local) instanceof ZoneOffsetTransition change) {
+    }
+    ZoneOffsetTransition change = zone.getRules().getTransition(local);
+    if (change != null) {
       throw new TypeConversionException(
           "the clocks in %s change around '%s', so add its offset, %s or %s"
               .formatted(zone, text, change.getOffsetBefore(), change.getOffsetAfter()));

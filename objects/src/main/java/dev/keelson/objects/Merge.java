@@ -42,6 +42,24 @@ final class Merge {
   /** The fields to store for an object. See {@link ObjectCodec#encodeOver}. */
   static ObjectNode object(
       RecordBinding record, JsonNode stored, ObjectNode written, Consumer<PartlyKnown> onRemoved) {
+    if (!(written instanceof PassedOn instance)
+        || record.unknownPart(instance.origin()).equals(record.unknownPart(stored))) {
+      return record(record, stored, written, onRemoved);
+    }
+    record.checkIsVersion(stored);
+    List<String> own = record.unknownFields(stored);
+    if (!own.isEmpty()) {
+      throw new PartlyKnown(record, stored, "", own)
+          .refusal(
+              "the value was read from elsewhere, or before that field changed. To keep this"
+                  + " object's own, build a new record");
+    }
+    return record(record, stored, written, onRemoved).setAll(record.unknownPart(instance.origin()));
+  }
+
+  /** The next version of a stored record. */
+  static ObjectNode record(
+      RecordBinding record, JsonNode stored, ObjectNode written, Consumer<PartlyKnown> onRemoved) {
     if (Views.identical(record.view(stored), stored)) {
       return (ObjectNode) PassedOn.restoreParts(written);
     }

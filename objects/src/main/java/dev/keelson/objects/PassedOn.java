@@ -33,7 +33,7 @@ final class PassedOn extends ObjectNode {
       return restoreParts(written);
     }
     // Not simply the origin: a constructor may have handed out a collection that can be changed.
-    ObjectNode whole = Merge.object(record.binding(), record.origin(), record, removed -> {});
+    ObjectNode whole = Merge.record(record.binding(), record.origin(), record, removed -> {});
     JsonNode type = record.path(SealedBinding.TYPE_FIELD);
     return type.isMissingNode()
         ? whole.without(SealedBinding.TYPE_FIELD)

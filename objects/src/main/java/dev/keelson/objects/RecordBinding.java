@@ -77,7 +77,7 @@ final class RecordBinding implements Binding {
   }
 
   /** A stored node's unknown fields, with their values. */
-  JsonNode unknownPart(JsonNode node) {
+  ObjectNode unknownPart(JsonNode node) {
     ObjectNode part = JsonNodeFactory.instance.objectNode();
     unknownFields(node).forEach(field -> part.set(field, node.get(field)));
     return part;

@@ -413,6 +413,17 @@ class OlderToolTest {
   }
 
   @Test
+  void objectsThatSwapTheirValuesDoNotMixUpUnknownFields() {
+    Ref<Old.Tag> red = store(new New.Tag("a", "red")).as(Old.Tag.class);
+    Ref<Old.Tag> blue = store(new New.Tag("b", "blue")).as(Old.Tag.class);
+    assertRefused("colour", tx -> tx.put(red, tx.get(blue)));
+
+    Ref<Old.Tag> plain = store(new Old.Tag("c"));
+    db.write(tx -> tx.put(plain, tx.get(blue)));
+    assertThat(read(plain.as(New.Tag.class))).isEqualTo(new New.Tag("b", "blue"));
+  }
+
+  @Test
   void aRecordThatIsRebuiltOnItsWayToAnotherObjectDoesNotDropUnknownFields() {
     Ref<Old.Pipe> from = store(PIPE).as(Old.Pipe.class);
     Old.Pipe empty = new Old.Pipe("Q", List.of(), List.of(), Optional.empty(), Map.of());
