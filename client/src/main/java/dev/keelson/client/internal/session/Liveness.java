@@ -35,6 +35,7 @@ public final class Liveness {
   private static final int IDLE_PROBE_TICKS = 16;
   private static final int FORGIVEN_TICKS = 6;
   private static final int MAX_PATIENCE = 6;
+  private static final int OUTAGE_PATIENCE = 3;
 
   private boolean heard;
   private boolean connecting;
@@ -58,6 +59,15 @@ public final class Liveness {
     connecting = true;
     onlyNode = false;
     heard = false;
+  }
+
+  /**
+   * Every node has been tried in vain. The first that answers may wait for the others to start, and
+   * leaving it would only cost another cold node a handshake.
+   */
+  void onOutage() {
+    patience = Math.max(patience, OUTAGE_PATIENCE);
+    promptTicks = 0;
   }
 
   /** Bytes of a large message moved. Calls behind it cannot be answered yet. */

@@ -543,6 +543,9 @@ public final class Session {
       return;
     }
     long pauseNanos = gateways.onFailed();
+    if (gateways.allHaveFailed()) {
+      liveness.onOutage();
+    }
     if (standby instanceof Standby next) {
       standby = null;
       askToOpen(new Connection(next));

@@ -115,6 +115,22 @@ class MovingTest {
   }
 
   @Test
+  void afterAnOutageTheFirstNodeThatAnswersIsGivenTimeForAnElection() {
+    for (int failed = 0; failed < NODES.size(); failed++) {
+      links.getLast().listener().onClosed("refused", false);
+      platform.advance(0);
+    }
+    ManualLink starting = links.getLast();
+    for (int tick = 0; tick < 32; tick++) {
+      platform.advance(TICK_NANOS);
+      if (starting.awaits(Request.Heartbeat.class)) {
+        answerPing(starting);
+      }
+    }
+    assertThat(starting.closed()).isFalse();
+  }
+
+  @Test
   void closingClosesTheStandbyToo() {
     tell(new Reply.Leave("b:1"));
     session.close();
