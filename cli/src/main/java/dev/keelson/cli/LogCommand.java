@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.Commit;
 import dev.keelson.client.Database;
 import dev.keelson.client.History;
+import dev.keelson.client.SnapshotTooOldException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -61,7 +62,7 @@ final class LogCommand extends Subcommand {
       History history = database.history();
       String name = object;
       long id = name != null ? database.read(v -> ObjectNames.idOf(v, name)) : 0;
-      long after = since == null ? -1 : since.commitIn(history);
+      long after = since == null ? -1 : startOf(since, history);
       long newest = history.newest();
       if (after > newest) {
         throw new CommandException(
@@ -78,6 +79,18 @@ final class LogCommand extends Subcommand {
       }
     }
     return 0;
+  }
+
+  /** A time before the database was made leaves nothing out, unlike one whose commits are gone. */
+  private static long startOf(Moment since, History history) {
+    try {
+      return since.commitIn(history);
+    } catch (SnapshotTooOldException e) {
+      if (history.oldest() > 0) {
+        throw e;
+      }
+      return 0;
+    }
   }
 
   private void printCommits(History history, long after, long newest) {

@@ -2,6 +2,7 @@ package dev.keelson.cli;
 
 import dev.keelson.client.History;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
@@ -16,7 +17,7 @@ import picocli.CommandLine.TypeConversionException;
 /** A place in the history, as a command line gives it. */
 record Moment(ToLongFunction<History> finder) {
   static final String FORMS =
-      "a commit number, a time such as 2026-03-01T14:30 or an age such as 90m or 2d";
+      "a commit number, a date or time such as 2026-03-01T14:30, or an age such as 90m or 2d";
 
   long commitIn(History history) {
     return finder.applyAsLong(history);
@@ -37,7 +38,9 @@ record Moment(ToLongFunction<History> finder) {
   static Instant timeOf(String text, ZoneId zone) {
     TemporalAccessor time;
     try {
-      if (!text.contains("T")) {
+      if (text.matches("\\d{4}-\\d{2}-\\d{2}")) {
+        return LocalDate.parse(text).atStartOfDay(zone).toInstant();
+      } else if (!text.contains("T")) {
         return Instant.now().minus(new DurationConverter().convert(text));
       }
       time =

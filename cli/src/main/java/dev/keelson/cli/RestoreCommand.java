@@ -27,7 +27,7 @@ final class RestoreCommand extends Subcommand {
     ClientOptions cluster = connection.clientOptions();
     Restore restore = Restore.of(files, progress().meter("Checked"));
     restore.into(cluster, progress().meter("Restored"));
-    out().println("Restored " + BackupCommand.describe(restore.contents()));
+    restore.chain().forEach(each -> out().println("Restored " + BackupCommand.describe(each)));
     return 0;
   }
 }

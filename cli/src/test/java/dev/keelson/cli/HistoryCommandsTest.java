@@ -8,6 +8,7 @@ import dev.keelson.cli.backup.Backup;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
 import dev.keelson.objects.Keelson;
+import dev.keelson.objects.ObjectHistory.Difference;
 import dev.keelson.objects.Ref;
 import dev.keelson.testkit.TestDatabase;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -26,6 +28,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The log, the past, undo, and the backups that build on an earlier one. */
 class HistoryCommandsTest {
+  record Valve() {}
+
   record Pipe(int bore) {}
 
   @TempDir Path folder;
@@ -60,6 +64,11 @@ class HistoryCommandsTest {
     assertThat(keelson("get", pipe.id(), "--at", 2, cluster).succeeds()).contains("100");
     assertThat(keelson("get", pipe.id(), "--at", then, cluster).succeeds()).contains("\": 80");
     keelson("get", pipe.id(), "--at", "9d", cluster).failsWith("does not reach back");
+    assertThat(keelson("log", "--since", "2020-02-29", cluster).succeeds().lines()).hasSize(3);
+    keelson("log", "--since", "2021-02-29", cluster).failsWith("a commit number");
+    assertThat(db.history().changes(3, Pipe.class))
+        .containsExactly(new Difference<>(pipe, Optional.of(new Pipe(100)), Optional.empty()));
+    assertThat(db.history().changes(3, Valve.class)).isEmpty();
     keelson("get", pipe.id(), "--at", 4, cluster).failsWith("no commit 4");
     keelson("get", pipe.id(), "--at", "yesterday", cluster).failsWith("a commit number");
 
@@ -107,6 +116,7 @@ class HistoryCommandsTest {
       assertThat(keelson("log", at(target)).succeeds()).isEmpty();
       keelson("get", ids[1], "--at", last, at(target)).succeeds();
       keelson("get", ids[1], "--at", last - 1, at(target)).failsWith("no longer reaches");
+      keelson("log", "--since", "9d", at(target)).failsWith("begins after commit " + last);
       keelson("undo", last, at(target)).failsWith("no longer reaches");
     }
   }

@@ -4,6 +4,9 @@ import dev.keelson.client.ClientOptions;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.Ref;
 import dev.keelson.objects.Root;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -17,6 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Several engineers, each with a connection and a cache of their own, lay and remove pipes in one
@@ -39,7 +43,8 @@ public final class PipeRouting {
   private PipeRouting() {}
 
   /** Takes the addresses of some nodes, or none for the local cluster. */
-  public static void main(String[] addresses) throws InterruptedException, ExecutionException {
+  public static void main(String[] addresses)
+      throws IOException, InterruptedException, ExecutionException {
     ClientOptions options =
         ClientOptions.of(addresses.length > 0 ? addresses : new String[] {"127.0.0.1:7400"});
     Report report = run(options);
@@ -52,7 +57,13 @@ public final class PipeRouting {
         report.clashes().size());
     System.out.println(report.blunder());
     report.clashes().forEach(System.out::println);
-    WorkingDay.run(options).forEach(System.out::println);
+    Path laptop = Files.createTempDirectory("laptop");
+    WorkingDay.run(options, laptop.resolve("ada.cache")).forEach(System.out::println);
+    try (Stream<Path> files = Files.walk(laptop)) {
+      for (Path file : files.toList().reversed()) {
+        Files.delete(file);
+      }
+    }
     System.exit(report.clashes().isEmpty() ? 0 : 1);
   }
 

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.client.ConflictException;
 import dev.keelson.objects.Keelson;
 import dev.keelson.testkit.TestDatabase;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class PipeRoutingTest {
   @AutoClose static final TestDatabase DATABASE = TestDatabase.start(3);
@@ -42,14 +44,16 @@ class PipeRoutingTest {
   }
 
   @Test
-  void aClaimLastsTheNightAndAClashingEditIsRoutedAgain() {
-    List<String> story = WorkingDay.run(DATABASE.options());
+  void aClaimLastsTheNightAndAClashingEditIsRoutedAgain(@TempDir Path laptop) {
+    List<String> story = WorkingDay.run(DATABASE.options(), laptop.resolve("cache"));
     assertThat(story.getFirst()).contains("claimed by ada", "pump room");
     assertThat(story.subList(1, story.size()))
         .containsExactly(
-            "Ada sees [fuel], and Bo []",
+            "On the train, Ada sees [drain]",
+            "bo has laid vent",
+            "Ada sees [drain, fuel, vent], and Bo [drain, vent]",
             "Ada's save clashes, so she redoes [lay fuel]",
-            "Bo sees [fire, fuel], with clashes []");
+            "Bo sees [drain, fire, fuel, vent], with clashes []");
     assertThat(alice.claims()).isEmpty();
   }
 

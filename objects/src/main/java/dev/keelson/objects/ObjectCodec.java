@@ -35,6 +35,11 @@ final class ObjectCodec<T> implements Decoder<T> {
     return type;
   }
 
+  /** Whether a stored object is of this type, whatever its fields. */
+  boolean isTypeOf(byte[] bytes) {
+    return Document.isDocument(bytes) && family().has(Document.decode(bytes).type());
+  }
+
   @Override
   public T decode(byte[] bytes) {
     Document document = Document.decode(bytes);

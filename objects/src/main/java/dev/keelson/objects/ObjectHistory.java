@@ -5,6 +5,8 @@ import dev.keelson.client.History;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.UndoRefusedException;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -30,6 +32,14 @@ public final class ObjectHistory {
       return change.value();
     }
   }
+
+  /**
+   * What a commit did to one object.
+   *
+   * @param before empty if it did not exist
+   * @param after empty if it was deleted
+   */
+  public record Difference<T>(Ref<T> ref, Optional<T> before, Optional<T> after) {}
 
   private final History history;
 
@@ -60,6 +70,34 @@ public final class ObjectHistory {
   /** The number of the last commit. */
   public long newest() {
     return history.newest();
+  }
+
+  /** The commit after which the log of commits begins. It is 0 if nothing has been dropped. */
+  public long oldest() {
+    return history.oldest();
+  }
+
+  /** The last commit made by this time, on the servers' clock. */
+  public long commitAt(Instant time) {
+    return history.commitAt(time);
+  }
+
+  /** What a commit did to objects of this type, in order of id. Others are left out. */
+  public <T> List<Difference<T>> changes(long commit, Class<T> type) {
+    ObjectCodec<T> codec = ObjectCodec.of(type);
+    List<Difference<T>> differences = new ArrayList<>();
+    for (History.Change raw : history.changes(commit)) {
+      byte[] known = raw.after() != null ? raw.after() : raw.before();
+      if (known != null && codec.isTypeOf(known)) {
+        Ref<T> ref = new Ref<>(codec, raw.id());
+        differences.add(
+            new Difference<>(
+                ref,
+                new Change<>(ref, commit - 1, raw.before()).value(),
+                new Change<>(ref, commit, raw.after()).value()));
+      }
+    }
+    return List.copyOf(differences);
   }
 
   /** Who made a commit, when, and to which objects. */

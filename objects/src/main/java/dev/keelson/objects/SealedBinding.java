@@ -27,6 +27,10 @@ final class SealedBinding implements Binding {
     }
   }
 
+  boolean has(String name) {
+    return byName.containsKey(name);
+  }
+
   RecordBinding named(String name) {
     RecordBinding record = byName.get(name);
     if (record == null) {

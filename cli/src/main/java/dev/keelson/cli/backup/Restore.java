@@ -51,8 +51,12 @@ public final class Restore {
     return restore;
   }
 
-  /** Those of the last backup. */
-  public Contents contents() {
+  /** What each backup holds, in order. */
+  public List<Contents> chain() {
+    return List.copyOf(chain);
+  }
+
+  private Contents contents() {
     return chain.getLast();
   }
 

@@ -12,6 +12,7 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -91,7 +92,9 @@ public record CommitLog(PastReads reads) {
       }
     }
     if (low == earliest.number() && time.isBefore(Instant.ofEpochMilli(earliest.millis()))) {
-      throw new SnapshotTooOldException("The history does not reach back to " + time);
+      throw new SnapshotTooOldException(
+          "The history does not reach back to %s. It begins after commit %d."
+              .formatted(time.truncatedTo(ChronoUnit.MILLIS), low));
     }
     return low;
   }

@@ -74,11 +74,14 @@ public final class RestoreDrill {
         start(LocalCluster.create(folder.resolve("original"), spec().withTls(true)));
     seatDesks(original.clientOptions());
     awaitCommits();
-    Path file = folder.resolve("backup");
+    Path full = folder.resolve("full");
+    Path changes = folder.resolve("changes");
+    Backup.take(original.clientOptions(), full, null, SILENT, _ -> {});
+    awaitCommits();
     long backupBegan = register.tick();
-    Backup.take(original.clientOptions(), file, null, SILENT, _ -> {});
+    Backup.take(original.clientOptions(), changes, full, SILENT, _ -> {});
     long backupEnded = register.tick();
-    Restore restore = Restore.of(List.of(file), SILENT);
+    Restore restore = Restore.of(List.of(full, changes), SILENT);
     awaitCommits();
 
     rehearse(original, restore);
@@ -125,9 +128,10 @@ public final class RestoreDrill {
   }
 
   private static void restoreHalf(LocalCluster target, Restore restore) throws IOException {
+    long total = restore.chain().stream().mapToLong(each -> each.end().objects()).sum();
     Meter interrupting =
         (objects, _) -> {
-          if (objects == restore.contents().end().objects()) {
+          if (objects == total) {
             throw new CancellationException();
           }
         };

@@ -7,17 +7,20 @@ import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
 /**
- * Follows the log, reads commits of any age, and undoes its own. Each snapshot of the past goes to
- * the checker like any other read. History may be gone, since a full disk drops it.
+ * Follows the log, reads commits of any age, lists versions, and undoes its own. Each snapshot of
+ * the past goes to the checker like any other read. History may be gone, since a full disk drops
+ * it.
  */
 final class Historian {
   private static final long PAUSE_MILLIS = 200;
   private static final int FOLLOWED_COMMITS = 2000;
+  private static final int LISTED_VERSIONS = 40;
 
   private final Recorder recorder;
   private final Database database;
@@ -40,6 +43,7 @@ final class Historian {
     try {
       follow(history);
       read(history, history.commit(random.nextLong(position) + 1));
+      listVersions(history, data.hot()[random.nextInt(data.hot().length)]);
       undo(history);
     } catch (SnapshotTooOldException e) {
       position = -1;
@@ -72,6 +76,29 @@ final class Historian {
             attempt.readMany(past, keys);
             attempt.readMany(past, keys.length == 0 ? keys : data.hot());
           });
+    }
+  }
+
+  /**
+   * Each version is of a commit that wrote the object, and none is skipped before a sampled one.
+   */
+  private void listVersions(History history, long key) {
+    List<History.Revision> versions = history.versions(key).limit(LISTED_VERSIONS).toList();
+    for (History.Revision version : versions) {
+      require(
+          version.commit().stream()
+              .allMatch(
+                  commit -> commit.number() == version.number() && commit.written().contains(key)),
+          key + " was not written by commit " + version.number());
+    }
+    if (versions.size() > 1) {
+      int sampled = random.nextInt(1, versions.size());
+      History.Revision earlier = versions.get(sampled);
+      try (Snapshot past = history.asOf(versions.get(sampled - 1).number() - 1)) {
+        require(
+            past.version(key) == earlier.number() && Arrays.equals(past.get(key), earlier.value()),
+            key + " has another version after " + earlier.number());
+      }
     }
   }
 
