@@ -100,7 +100,7 @@ class NodeBoundsTest {
     start();
     RawClient client = raw();
     client.open();
-    Request swelling = new Request.Sync(Collections.nCopies(7_900_000, new Request.Held(1, 0)));
+    Request swelling = new Request.Sync(Collections.nCopies(7_900_000, new Request.Held(1, 0)), 0);
     for (int i = 0; i < 5; i++) {
       assertThat(((Reply.Refused) client.call(swelling).reply()).reason())
           .isEqualTo(Reply.Reason.LIMIT);

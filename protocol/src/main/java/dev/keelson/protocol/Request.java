@@ -36,10 +36,15 @@ public sealed interface Request {
    * Answered {@link Reply.Synced}.
    *
    * @param wanted a few objects whose newest values should come along if they are at hand
+   * @param afterCall if the connection's previous call has a higher number than this, they need
+   *     only cover what was acknowledged before that one arrived
    */
   @Tag(3)
-  record Sync(List<Held> wanted) implements Request {
-    public static final Sync PLAIN = new Sync(List.of());
+  record Sync(List<Held> wanted, long afterCall) implements Request {
+    /** As {@code afterCall}, this lets no earlier call stand in. */
+    public static final long NOW = Long.MAX_VALUE;
+
+    public static final Sync PLAIN = new Sync(List.of(), NOW);
   }
 
   /**

@@ -124,7 +124,7 @@ class SenselessCallsTest {
         case 2 -> {
           List<Request.Held> wanted = some(() -> new Request.Held(id(), number()));
           yield number() % 2 == 0
-              ? new Request.Sync(wanted)
+              ? new Request.Sync(wanted, 0)
               : new Request.Refresh(wanted, number() % 2 == 0);
         }
         case 3, 4, 5 -> new Request.Fetch(number(), some(this::query));

@@ -44,8 +44,18 @@ final class CoreLink {
 
   /** Runs the task once the gateway's feed has every commit acknowledged before this call (I3). */
   void whenPresent(Runnable task) {
-    lastTicket = sentTicket + 1;
-    awaitingPresent.add(lastTicket, task);
+    whenPresent(nextTicket(), task);
+  }
+
+  /** Names this moment: the next read index to be asked for. */
+  long nextTicket() {
+    return sentTicket + 1;
+  }
+
+  /** The same for the commits acknowledged before an earlier moment. */
+  void whenPresent(long ticket, Runnable task) {
+    lastTicket = Math.max(lastTicket, ticket);
+    awaitingPresent.add(ticket, task);
   }
 
   /** Sends a request that the core answers without asking another node. */

@@ -149,6 +149,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
         session.heardMicros = context.now();
         if (!session.closed) {
           dispatch(session, call.id(), call.request());
+          readIndex.onCall(session, call.id());
         }
       }
 
@@ -423,6 +424,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     }
     readIndex.whenPresent(
         session,
+        Request.Sync.NOW,
         () -> {
           Ledger ledger = feed.ledger();
           if (ledger.isRevoked(session.name)) {
@@ -458,6 +460,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     long arrivedMicros = context.now();
     readIndex.whenPresent(
         session,
+        request.afterCall(),
         () -> {
           context.count(Counter.SYNCS);
           long micros = context.now() - arrivedMicros;

@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway;
 
+import dev.keelson.protocol.Request;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.AgentContext;
@@ -52,14 +53,28 @@ final class ReadIndex {
     return inFlight;
   }
 
-  /** Runs the task after a read index. While those are stalled, new calls are refused instead. */
-  void whenPresent(Session session, Runnable task) {
+  /** Notes that a call has been dispatched. */
+  void onCall(Session session, long call) {
+    session.lastCall = call;
+    session.lastCallTicket = core.nextTicket();
+  }
+
+  /**
+   * Runs the task after a read index. While those are stalled, new calls are refused instead.
+   *
+   * <p>A transaction that has already made a call, such as a fetch, can use any read index that was
+   * asked for since. Under load there is one, which saves it a round trip to the leader.
+   *
+   * @param afterCall as in {@link Request.Sync}
+   */
+  void whenPresent(Session session, long afterCall, Runnable task) {
     if (isStalled(context.now()) && (session.open || session.callsInFlight == 1)) {
       context.count(Counter.SESSIONS_DROPPED);
       sessions.close(session);
     } else if (session.open) {
       inFlight++;
       core.whenPresent(
+          session.lastCall > afterCall ? session.lastCallTicket : core.nextTicket(),
           () -> {
             inFlight--;
             task.run();

@@ -28,6 +28,10 @@ final class Session {
 
   int callsInFlight;
 
+  // The number of its last call, and the first read index that was asked for after that arrived.
+  long lastCall;
+  long lastCallTicket;
+
   ReadCredits.@Nullable Account readCredit;
   int interestWeight;
 

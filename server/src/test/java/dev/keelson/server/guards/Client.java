@@ -88,9 +88,13 @@ final class Client implements ClientLink {
     return this;
   }
 
+  long lastCall() {
+    return calls.size();
+  }
+
   /** Sends the request, and lets no time pass. */
   CompletableFuture<Reply> send(Request request) {
-    long call = calls.size() + 1L;
+    long call = lastCall() + 1;
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     calls.put(call, reply);
     listener.onCall(new Call(call, request));

@@ -47,6 +47,44 @@ class ReadGuardsTest {
   }
 
   @Test
+  void syncUsesAReadIndexAskedForSinceItsTransactionsLastCall() {
+    long begun = reader.lastCall();
+    reader.fetch(created, cluster.wholePage(0));
+    cluster.connect(3);
+    var _ = cluster.hold(Present.class, 1, 3);
+
+    assertThat(reader.send(new Request.Sync(List.of(), begun))).isDone();
+  }
+
+  @Test
+  void syncUsesNoReadIndexFromBeforeItsTransaction() {
+    reader.fetch(created, cluster.wholePage(0));
+    cluster.connect(3);
+    var feed = cluster.hold(Append.class, 1, 3);
+    long number = writer.commit(put(a, "1"));
+    var sync = reader.send(new Request.Sync(List.of(), reader.lastCall()));
+    cluster.run(100);
+    assertThat(sync).isNotDone();
+
+    feed.release();
+    assertThat(reader.through).isEqualTo(number);
+  }
+
+  @Test
+  void syncUsesNoReadIndexFromBeforeItsTransactionsLastCall() {
+    var feed = cluster.hold(Append.class, 1, 3);
+    long number = writer.commit(put(a, "1"));
+    long begun = reader.lastCall();
+    reader.ask(new Request.Refresh(List.of(), false));
+    var sync = reader.send(new Request.Sync(List.of(), begun));
+    cluster.run(100);
+    assertThat(sync).isNotDone();
+
+    feed.release();
+    assertThat(reader.through).isEqualTo(number);
+  }
+
+  @Test
   void cacheIsTrustedOnlyWithinThisDatabasesHistory() {
     long epoch = reader.epoch;
     cluster.node(1).crash();

@@ -188,7 +188,7 @@ class ClientConnectionsTest {
 
   @Test
   void unansweredCallsShareATotalThatLeavesRoomForSmallOnes() throws Exception {
-    Request large = new Request.Sync(Collections.nCopies(200_000, new Request.Held(1, 0)));
+    Request large = new Request.Sync(Collections.nCopies(200_000, new Request.Held(1, 0)), 0);
     node.withholds = Request.Sync.class::isInstance;
     List<Caller> callers = new ArrayList<>();
     for (Reply reply = Reply.DONE; reply.equals(Reply.DONE); ) {

@@ -422,6 +422,13 @@ public final class Session {
     }
   }
 
+  /** Every call that is sent from now on has a higher number. */
+  public long lastCallId() {
+    try (var held = lock()) {
+      return lastCallId;
+    }
+  }
+
   long takeCallId() {
     return ++lastCallId;
   }

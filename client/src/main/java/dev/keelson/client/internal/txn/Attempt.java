@@ -13,6 +13,7 @@ import dev.keelson.client.internal.view.Fetcher;
 import dev.keelson.client.internal.view.OnlineView;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +49,9 @@ class Attempt extends OnlineView {
 
   /** A number that covers every commit acknowledged before the caller's call began (I3). */
   private long present;
+
+  /** A read index that was asked for after this call will do. */
+  private long afterCall = Request.Sync.NOW;
 
   private @Nullable Deadline deadline;
   private long waitedNanos;
@@ -118,6 +122,11 @@ class Attempt extends OnlineView {
       pinned = true;
       announcePin();
     }
+  }
+
+  /** Lets a read-only attempt take its place at any moment from now on, and not only at its end. */
+  final void settleForPresentAtStart() {
+    afterCall = session.lastCallId();
   }
 
   @Override
@@ -195,7 +204,7 @@ class Attempt extends OnlineView {
 
   /** Syncs, and advances to the present unless something that was read has changed. */
   final boolean catchUp() {
-    onReadIndex(fetcher.readIndex(cache, deadline()));
+    onReadIndex(fetcher.readIndex(cache, 0, afterCall, deadline()));
     return advance(true);
   }
 
@@ -270,7 +279,7 @@ class Attempt extends OnlineView {
     if (isConfirmed()) {
       return false;
     }
-    onReadIndex(fetcher.readIndex(cache, id, deadline()));
+    onReadIndex(fetcher.readIndex(cache, id, afterCall, deadline()));
     return true;
   }
 

@@ -10,6 +10,7 @@ import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.txn.ConcurrencyLimiter.Permit;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,7 +80,7 @@ public final class Runner {
       Cache cache, Function<View, T> body, Deadline deadline) {
     long present =
         asksFirst(reads)
-            ? shared.fetcher.readIndex(cache, cache.favourite(), deadline)
+            ? shared.fetcher.readIndex(cache, cache.favourite(), Request.Sync.NOW, deadline)
             : Attempt.NO_READ_INDEX;
     Attempt earlier = null;
     while (true) {
@@ -88,6 +89,7 @@ public final class Runner {
       if (earlier != null) {
         attempt.beLastAfter(earlier);
       }
+      attempt.settleForPresentAtStart();
       earlier = attempt;
       Returned<T> returned = run(attempt, body, deadline);
       if (returned == null || attempt.wasInterrupted()) {

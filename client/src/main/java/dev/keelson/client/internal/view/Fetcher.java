@@ -85,12 +85,19 @@ public final class Fetcher {
 
   /** Returns a number that covers every commit acknowledged before this call (I3). */
   public long readIndex(Cache cache, Deadline deadline) {
-    return readIndex(cache, 0, deadline);
+    return readIndex(cache, 0, Request.Sync.NOW, deadline);
   }
 
-  /** Also asks for the newest value of one object, unless that is 0. */
-  public long readIndex(Cache cache, long id, Deadline deadline) {
-    Caller.expect(move(cache, oneOrNone(id), Request.Sync::new, deadline), Reply.Synced.class);
+  /**
+   * Also asks for the newest value of one object, unless that is 0.
+   *
+   * @param afterCall the number need only cover what was acknowledged while this was the {@link
+   *     Session#lastCallId}
+   */
+  public long readIndex(Cache cache, long id, long afterCall, Deadline deadline) {
+    Caller.expect(
+        move(cache, oneOrNone(id), held -> new Request.Sync(held, afterCall), deadline),
+        Reply.Synced.class);
     return cache.through();
   }
 
