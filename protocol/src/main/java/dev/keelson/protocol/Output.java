@@ -12,7 +12,7 @@ public final class Output {
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final int FIRST_BYTES = 256;
-  private static final int KEPT_BYTES = 1 << 20;
+  private static final int KEPT_BYTES = 2 << 20;
 
   private byte[] bytes = new byte[FIRST_BYTES];
   private int size;
@@ -80,7 +80,9 @@ public final class Output {
 
   private void ensure(int more) {
     if (more > bytes.length - size) {
-      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), bytes.length * 2));
+      // With room for the few fields that follow a large value, or they would double it again.
+      int least = Math.addExact(size, more) + FIRST_BYTES;
+      bytes = Arrays.copyOf(bytes, Math.max(least, bytes.length * 2));
     }
   }
 }

@@ -217,6 +217,17 @@ public sealed interface Request {
   @Tag(71)
   record ReturnCredit(long ticket) implements Request {}
 
+  /**
+   * Begins a {@link Commit} that comes without its writes. They follow at once, in pieces that have
+   * the same call's number. It is answered as one call, and a refusal may come before the last
+   * piece.
+   */
+  @Tag(72)
+  record CommitHead(Commit commit, int writes) implements Request {}
+
+  @Tag(73)
+  record CommitPiece(List<Write> writes) implements Request {}
+
   /** Asks what a backup or a restore needs of the ledger. Answered {@link Reply.Described}. */
   @Tag(28)
   record Describe() implements Request {}

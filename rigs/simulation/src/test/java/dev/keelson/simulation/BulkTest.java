@@ -2,6 +2,9 @@ package dev.keelson.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.client.Database;
+import dev.keelson.client.Snapshot;
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage;
@@ -162,6 +165,46 @@ class BulkTest {
         .allMatch(PeerMessage::bulk);
     scene.world.run(100 * World.MILLIS);
     assertThat(scene.total("staged_bytes")).isZero();
+  }
+
+  @Test
+  void aBulkCommitIsAppliedInStepsThatNoReadOrCheckpointShows() {
+    Scene.User user = scene.connect(scene.leader());
+    int count = VALUES / 2;
+    long[] ids =
+        user.call(
+            db ->
+                db.update(
+                    tx -> LongStream.range(0, count).map(i -> tx.create(value(i))).toArray()));
+    scene.world.run(3 * World.SECONDS);
+    Scene.User reader = scene.connect(scene.leader());
+    Snapshot before = reader.call(Database::snapshot);
+    long number = reader.call(_ -> before.commitNumber());
+    long applied = scene.leader().measure("versions_applied");
+
+    Supplier<Long> change =
+        user.start(
+            db -> db.write(tx -> LongStream.of(ids).forEach(id -> tx.overwrite(id, value(-1)))));
+    while (scene.leader().measure("versions_applied") == applied) {
+      scene.world.run(100);
+    }
+    assertThat(scene.leader().measure("versions_applied")).isLessThan(applied + count);
+    // Memory now comes slowly too, so that a checkpoint falls due before the rest is applied.
+    scene.leader().setDiskSlowness(100);
+    for (int millis = 0; millis < 5000; millis += 10) {
+      scene.world.run(10 * World.MILLIS);
+      assertThat(
+              scene.leader().disk().objects(Ids.shard(ids[0])).stream()
+                  .filter(version -> version.number() > number)
+                  .count())
+          .isIn(0L, (long) count);
+    }
+    assertThat(change.get()).isPositive();
+
+    List<byte[]> old = reader.call(_ -> before.getMany(ids));
+    assertThat(IntStream.range(0, count)).allMatch(i -> Arrays.equals(old.get(i), value(i)));
+    assertThat(reader.<List<byte[]>>call(db -> db.read(view -> view.getMany(ids))))
+        .allMatch(value -> Arrays.equals(value, value(-1)));
   }
 
   @Test

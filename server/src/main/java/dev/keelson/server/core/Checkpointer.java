@@ -18,12 +18,17 @@ final class Checkpointer {
   /** An idle node logs only the passing of time. */
   private static final int IDLE_PERIODS = 10;
 
+  private static final long MAX_DELAY_MICROS = 3_000_000;
+
   private final CoreContext context;
   private final Raft raft;
   private final Shards shards;
   private boolean running;
   private long lastMicros;
   private long lastLoggedBytes;
+
+  /** Since when a checkpoint has been waiting to start. */
+  private long dueMicros;
 
   /**
    * Staggers checkpoints. A shard's replicas fill up together, and would otherwise all write at
@@ -36,6 +41,7 @@ final class Checkpointer {
     this.raft = raft;
     this.shards = shards;
     this.lastMicros = context.now();
+    this.dueMicros = lastMicros;
     this.share = drawShare();
   }
 
@@ -47,7 +53,9 @@ final class Checkpointer {
             || shards.unsavedBytes() >= tuning.checkpointBytes() * share
             || context.now() - lastMicros > period * share
             || context.loggedBytes() - lastLoggedBytes > 2 * tuning.checkpointBytes();
-    if (due && !running && raft.appliedIndex() > 0) {
+    if (!due || running || raft.appliedIndex() == 0) {
+      dueMicros = context.now();
+    } else if (!shards.isAmidBulk() || context.now() - dueMicros > MAX_DELAY_MICROS) {
       start();
     }
   }

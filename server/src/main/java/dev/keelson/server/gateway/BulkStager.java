@@ -86,7 +86,7 @@ final class BulkStager {
       this.key = key;
       this.onCredit = onCredit;
       for (Part part : parts) {
-        long weight = part.staged().weight();
+        long weight = part.weight();
         part.nodes()
             .forEach(node -> targets.computeIfAbsent(node, Target::new).creditBytes += weight);
       }
@@ -103,7 +103,7 @@ final class BulkStager {
         for (int node : part.nodes()) {
           Target target = targets.computeIfAbsent(node, Target::new);
           if (!target.asked) {
-            target.creditBytes = part.staged().weight();
+            target.creditBytes = part.weight();
             ask(target);
           }
         }

@@ -39,8 +39,16 @@ final class ReadCredits {
     private final Credits.Account credit;
     private int waiting;
 
+    /** The credit of its bulk answers, some of which the socket has taken by now. */
+    private final List<Claim> answered = new ArrayList<>(0);
+
     private Account(Credits.Account credit) {
       this.credit = credit;
+    }
+
+    private long unsentBytes() {
+      answered.removeIf(claim -> !claim.isHeld());
+      return answered.stream().mapToLong(Claim::bytes).sum();
     }
   }
 
@@ -143,7 +151,9 @@ final class ReadCredits {
     /** Whether an answer with this much in values may leave. If not, the read must start again. */
     boolean covers(long valueBytes) {
       long bytes = Math.min(valueBytes, MAX_ANSWER_BYTES);
-      if (bytes > limitBytes()) {
+      // A read whose credit has expired must not add to what its client has yet to take.
+      boolean expired = grantedBytes > 0 && credit == null;
+      if (bytes > limitBytes() || (expired && account.unsentBytes() >= SESSION_BYTES)) {
         return false;
       }
       release();
@@ -155,6 +165,10 @@ final class ReadCredits {
       answerer.answer(session, call, reply);
       if (credit != null) {
         session.link.releaseWhenSent(credit);
+        if (credit.isHeld() && Limits.isBulk(credit.bytes())) {
+          account.answered.removeIf(claim -> !claim.isHeld());
+          account.answered.add(credit);
+        }
         credit = null;
       }
     }

@@ -52,6 +52,10 @@ final class Stager {
       return message.makesRoom();
     }
 
+    long weight() {
+      return weight;
+    }
+
     Staged staged() {
       return message.staged();
     }

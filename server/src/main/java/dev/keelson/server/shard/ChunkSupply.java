@@ -21,20 +21,36 @@ final class ChunkSupply {
   /** An unused array of at least one size, and if possible of about the other. */
   byte[] take(int leastBytes, int usualBytes) {
     byte[] chunk = ready;
-    if (chunk == null || chunk.length < leastBytes || usualBytes < LARGE_BYTES) {
+    if (chunk == null
+        || chunk.length < leastBytes
+        || Math.max(leastBytes, usualBytes) < LARGE_BYTES) {
       chunk = new byte[Math.max(leastBytes, usualBytes)];
     } else {
       ready = null;
     }
-    if (ready == null && !ordered && usualBytes >= LARGE_BYTES) {
+    order(usualBytes);
+    return chunk;
+  }
+
+  /** Whether {@link #take} would be quick. If not, it will be after some later event. */
+  boolean isReady(int leastBytes, int usualBytes) {
+    int bytes = Math.max(leastBytes, usualBytes);
+    if (ready != null && ready.length < leastBytes) {
+      ready = null;
+    }
+    order(bytes);
+    return ready != null || bytes < LARGE_BYTES;
+  }
+
+  private void order(int bytes) {
+    if (ready == null && !ordered && bytes >= LARGE_BYTES) {
       ordered = true;
       host.read(
-          () -> new byte[usualBytes],
+          () -> new byte[bytes],
           made -> {
             ordered = false;
             ready = made;
           });
     }
-    return chunk;
   }
 }

@@ -95,6 +95,13 @@ final class Generation {
     bytes += size;
   }
 
+  /** Whether a value this long can be added without making a large array on this thread. */
+  boolean isReadyFor(int length) {
+    int size = VALUE + length;
+    return size <= chunks[chunks.length - 1].length - used
+        || supply.isReady(size, nextChunkBytes());
+  }
+
   /** Just under a power of two, so that the array and its header fill whole regions of the heap. */
   private int nextChunkBytes() {
     return Integer.highestOneBit(Math.clamp(bytes / 2, FIRST_CHUNK_BYTES, LARGEST_CHUNK_BYTES))

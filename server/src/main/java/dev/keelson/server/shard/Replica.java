@@ -3,6 +3,7 @@ package dev.keelson.server.shard;
 import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Pieces;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.Decision;
@@ -47,6 +48,7 @@ final class Replica {
 
   private static final int REPAIR_IDS = 2048;
   private static final long WHOLE = -1;
+  private static final long ALL = Long.MAX_VALUE;
 
   enum State {
     COPYING,
@@ -64,9 +66,22 @@ final class Replica {
 
     int repairsNeeded;
 
+    /** Its writes once they are found, and how many of them are in the history. */
+    @Nullable Staged staged;
+
+    int added;
+
     Pending(Decision decision, long arrivedMicros) {
       this.decision = decision;
       this.arrivedMicros = arrivedMicros;
+    }
+
+    long weight() {
+      return (long) decision.commit().kibibytes() << 10;
+    }
+
+    boolean isBulk() {
+      return Staged.isBulk(weight());
     }
   }
 
@@ -176,6 +191,7 @@ final class Replica {
   }
 
   void onGap(long lastNumber) {
+    finishDecision();
     resumeAfter(appliedOr(lastNumber));
   }
 
@@ -188,37 +204,59 @@ final class Replica {
     long remembered = context.tuning().rememberedChanges();
     if ((queue.size() > remembered / 8 || nodeIds > remembered * 4)
         && applied() < feed.ledger().shard(shard).floor()) {
+      finishDecision();
       resumeAfter(applied());
     }
   }
 
   /** Voids the calls in flight, and gives up its history. */
   void drop() {
+    finishDecision();
     history.dropShard(shard);
     restarts++;
   }
 
-  /** Applies decisions until about this many versions are added, and returns how many were. */
-  int apply(int most) {
-    int added = 0;
-    while (added < most && !copyingRange && !queue.isEmpty()) {
+  /**
+   * Applies decisions until about this many bytes are added, and returns how many were. A bulk
+   * decision may be left half done. It does not count as applied, so no read sees its versions.
+   */
+  long apply(long mostBytes) {
+    long bytes = 0;
+    while (bytes < mostBytes && !copyingRange && !queue.isEmpty()) {
       Pending next = queue.getFirst();
-      if (staging.take(shard, next.decision.commit().stageKey()) instanceof Staged staged) {
-        for (Write write : staged.writes()) {
-          history.add(
-              write.id(), next.decision.number(), write.kind() == Write.Kind.DELETE, write.value());
+      if (next.staged == null) {
+        next.staged = staging.get(shard, next.decision.commit().stageKey());
+      }
+      if (next.staged != null) {
+        bytes += addWrites(next, next.staged, next.isBulk() ? mostBytes - bytes : ALL);
+        if (next.added < next.staged.writes().size()) {
+          break;
         }
-        added += staged.writes().size();
+        staging.take(shard, next.staged.key());
       } else if (next.repaired != null && next.repaired.size() == next.repairsNeeded) {
         next.repaired.forEach(this::addBorrowed);
-        added += next.repairsNeeded;
+        context.count(Counter.VERSIONS_APPLIED, next.repairsNeeded);
+        bytes += next.weight();
       } else {
         repair(next);
         break;
       }
       queuedIds -= queue.removeFirst().decision.size();
     }
-    return added;
+    return bytes;
+  }
+
+  boolean isHalfway() {
+    return !queue.isEmpty() && queue.getFirst().added > 0;
+  }
+
+  /** Completes a decision that is half applied. A checkpoint must hold all of one or none. */
+  void finishDecision() {
+    if (queue.peek() instanceof Pending first && first.staged != null && first.added > 0) {
+      addWrites(first, first.staged, ALL);
+      staging.take(shard, first.staged.key());
+      queuedIds -= queue.removeFirst().decision.size();
+    }
   }
 
   /** Moves towards READY. The node must have seen the present since it started. */
@@ -255,6 +293,23 @@ final class Replica {
         state = State.READY;
       }
     };
+  }
+
+  /** Given a bound, it also stops where it would have to wait for memory. Returns the bytes. */
+  private long addWrites(Pending pending, Staged staged, long mostBytes) {
+    long bytes = 0;
+    int first = pending.added;
+    for (; pending.added < staged.writes().size() && bytes < mostBytes; pending.added++) {
+      Write write = staged.writes().get(pending.added);
+      if (mostBytes != ALL && !history.generation().isReadyFor(write.value().length)) {
+        break;
+      }
+      history.add(
+          write.id(), pending.decision.number(), write.kind() == Write.Kind.DELETE, write.value());
+      bytes += Pieces.WRITE_BYTES + write.value().length;
+    }
+    context.count(Counter.VERSIONS_APPLIED, pending.added - first);
+    return bytes;
   }
 
   private long appliedOr(long fed) {
@@ -298,10 +353,9 @@ final class Replica {
   }
 
   private void repair(Pending first) {
-    long weight = (long) first.decision.commit().kibibytes() << 10;
     long patience =
-        Staged.isBulk(weight)
-            ? BULK_PATIENCE_MICROS + Staged.transferMicros(weight)
+        first.isBulk()
+            ? BULK_PATIENCE_MICROS + Staged.transferMicros(first.weight())
             : PATIENCE_MICROS;
     if (repairing || context.now() < Math.max(retryMicros, first.arrivedMicros + patience)) {
       return;

@@ -41,7 +41,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The shard replicas on one node, with the staging area and the history that they share. */
 public final class Shards implements LedgerView.Listener {
-  private static final int VERSIONS_PER_STEP = 10_000;
+  /** What one replica applies in a step: about a millisecond's work. */
+  private static final long BYTES_PER_STEP = 1 << 20;
+
+  private static final long MAX_RELOGGED_BYTES = 8 << 20;
   private static final long PIN_MICROS = Limits.SESSION_LEASE_MILLIS * 1000;
 
   /** A pin that has not been heard of for this long is probably of a snapshot that was closed. */
@@ -219,11 +222,7 @@ public final class Shards implements LedgerView.Listener {
   public void step() {
     boolean mayCopy = hasSeenPresent && hasRoom(2);
     for (Replica replica : replicas.values()) {
-      int applied = hasRoom(3) ? replica.apply(VERSIONS_PER_STEP) : 0;
-      if (applied > 0) {
-        context.count(Counter.VERSIONS_APPLIED, applied);
-      }
-      if (applied >= VERSIONS_PER_STEP) {
+      if ((hasRoom(3) || replica.isHalfway()) && replica.apply(BYTES_PER_STEP) >= BYTES_PER_STEP) {
         context.wakeBy(context.now());
       }
       if (hasSeenPresent) {
@@ -305,6 +304,15 @@ public final class Shards implements LedgerView.Listener {
     return false;
   }
 
+  /**
+   * Whether a checkpoint had better wait. It would log a bulk commit's staged writes again, ahead
+   * of the small commits' fsyncs. No more bulk is let in once a checkpoint is overdue, so they soon
+   * end.
+   */
+  public boolean isAmidBulk() {
+    return staging.bytes() > MAX_RELOGGED_BYTES && hasRoom(2);
+  }
+
   /** The size of what the next checkpoint would store. */
   public long unsavedBytes() {
     return history.unsavedBytes();
@@ -312,6 +320,7 @@ public final class Shards implements LedgerView.Listener {
 
   /** Ends the current generation for a checkpoint. */
   public Cut cut() {
+    replicas.values().forEach(Replica::finishDecision);
     cutMicros = context.now();
     repairs.onCut();
     List<ReplicaImage> images = replicas.values().stream().map(Replica::image).toList();

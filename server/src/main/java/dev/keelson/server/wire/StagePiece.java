@@ -1,5 +1,6 @@
 package dev.keelson.server.wire;
 
+import dev.keelson.protocol.Pieces;
 import dev.keelson.protocol.Write;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,17 +13,12 @@ import java.util.List;
  * @param total how many writes the shard has in all
  */
 public record StagePiece(Staged staged, int offset, int total) {
-  /** A piece ends with the write that takes it past this. */
-  private static final int BYTES = 256 << 10;
-
   public static List<StagePiece> cut(Staged whole) {
-    List<Write> writes = whole.writes();
     List<StagePiece> pieces = new ArrayList<>();
-    for (int from = 0, to = 0; from < writes.size(); from = to) {
-      for (long bytes = 0; to < writes.size() && bytes < BYTES; to++) {
-        bytes += Staged.weightOf(writes.subList(to, to + 1));
-      }
-      pieces.add(new StagePiece(withWrites(whole, writes.subList(from, to)), from, writes.size()));
+    int offset = 0;
+    for (List<Write> writes : Pieces.of(whole.writes())) {
+      pieces.add(new StagePiece(withWrites(whole, writes), offset, whole.writes().size()));
+      offset += writes.size();
     }
     return pieces;
   }

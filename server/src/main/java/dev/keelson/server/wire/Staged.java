@@ -2,6 +2,7 @@ package dev.keelson.server.wire;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Pieces;
 import dev.keelson.protocol.Write;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +46,7 @@ public record Staged(long key, int shard, long expiryMillis, List<Write> writes)
   public static long weightOf(List<Write> writes) {
     long weight = 128;
     for (Write write : writes) {
-      weight += 48 + write.value().length;
+      weight += Pieces.WRITE_BYTES + write.value().length;
     }
     return weight;
   }

@@ -6,6 +6,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
+import dev.keelson.server.flow.Credits;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.support.ManualHost;
 import java.util.ArrayList;
@@ -79,6 +80,23 @@ class ReadCreditsTest {
     host.now += 200_000;
     credits.step();
     assertThat(started).containsExactly(filler, worker);
+  }
+
+  @Test
+  void readsThatOutliveTheirCreditDoNotPileUpBehindASlowSocket() {
+    List<Credits.Claim> unsent = new ArrayList<>();
+    Session slow = TestSessions.behindASlowSocket(3, unsent::add);
+    offer(slow, 3, 16 * MB);
+    for (int i = 0; i < 3; i++) {
+      host.now += 300_000;
+      credits.step();
+    }
+    assertThat(running.get(0).covers(16 * MB)).isTrue();
+    running.get(0).answer(Reply.DONE);
+    assertThat(running.get(1).covers(16 * MB)).isFalse();
+
+    unsent.forEach(Credits.Claim::release);
+    assertThat(running.get(2).covers(16 * MB)).isTrue();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Answer;
+import dev.keelson.server.flow.Credits;
 import dev.keelson.server.host.ClientLink;
 import dev.keelson.server.wire.Principal;
 import java.util.function.Consumer;
@@ -13,8 +14,17 @@ final class TestSessions {
     return new Session(number, linkTo(_ -> {}), 0);
   }
 
+  /** A session whose answers stay unsent until the test releases their credit. */
+  static Session behindASlowSocket(int number, Consumer<Credits.Claim> unsent) {
+    return new Session(number, link(_ -> {}, unsent), 0);
+  }
+
   /** A reader's link, whose answers go here. */
   static ClientLink linkTo(Consumer<Answer> answers) {
+    return link(answers, Credits.Claim::release);
+  }
+
+  private static ClientLink link(Consumer<Answer> answers, Consumer<Credits.Claim> unsent) {
     return new ClientLink() {
       @Override
       public Principal principal() {
@@ -24,6 +34,11 @@ final class TestSessions {
       @Override
       public void send(Answer answer) {
         answers.accept(answer);
+      }
+
+      @Override
+      public void releaseWhenSent(Credits.Claim credit) {
+        unsent.accept(credit);
       }
 
       @Override

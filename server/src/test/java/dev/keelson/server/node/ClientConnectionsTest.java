@@ -1,15 +1,20 @@
 package dev.keelson.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Pieces;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Wire;
+import dev.keelson.protocol.Write;
 import dev.keelson.server.host.ClientLink;
 import dev.keelson.server.host.Host;
 import dev.keelson.server.wire.Principal;
@@ -248,6 +253,66 @@ class ClientConnectionsTest {
       }
       assertThat(node.measure("client_call_bytes") + node.measure("client_calls_waiting")).isZero();
     }
+  }
+
+  @Test
+  void aCommitInPiecesReachesTheLogicWholeAndOnce() throws Exception {
+    node.answerer = request -> new Reply.Committed(((Request.Commit) request).writes().size());
+    try (Caller caller = Caller.client(node)) {
+      for (Call frame : inPieces(5)) {
+        caller.send(frame.id(), frame.request());
+      }
+      assertThat(caller.read(Wire.ANSWER).reply()).isEqualTo(new Reply.Committed(5));
+      node.answerer = _ -> Reply.DONE;
+      caller.expectService();
+      assertThat(node.measure("client_call_bytes")).isZero();
+    }
+  }
+
+  @Test
+  void aCommitThatLacksAPieceNeverReachesTheLogic() throws Exception {
+    List<Call> frames = inPieces(2);
+    Call stranger = new Call(2, new Request.Register());
+    for (List<Call> calls :
+        List.of(List.of(frames.get(0), frames.get(1), stranger), List.of(frames.get(1)))) {
+      try (Caller caller = Caller.client(node)) {
+        for (Call frame : calls) {
+          caller.send(frame.id(), frame.request());
+        }
+        assertThatIOException().isThrownBy(() -> caller.read(Wire.ANSWER));
+      }
+    }
+    Puppet.await(() -> node.measure("client_call_bytes") == 0);
+  }
+
+  @Test
+  void aPieceWithoutRoomRefusesItsWholeCommit() throws Exception {
+    stallLargeFrames();
+    List<Call> frames = inPieces(2);
+    try (Caller caller = Caller.client(node)) {
+      caller.send(1, frames.get(0).request());
+      caller.write(Caller.length(Limits.FRAME_BYTES)).write(new byte[] {1});
+      caller.write(new byte[Limits.FRAME_BYTES - 1]);
+      assertThat(caller.read(Wire.ANSWER).reply()).isInstanceOf(Reply.Refused.class);
+      caller.send(1, frames.get(1).request()).send(1, frames.get(2).request());
+      caller.send(2, new Request.Register());
+      // A later piece may find no room either, and be refused again.
+      Answer answer = caller.read(Wire.ANSWER);
+      while (answer.id() == 1 && answer.reply() instanceof Reply.Refused) {
+        answer = caller.read(Wire.ANSWER);
+      }
+      assertThat(answer.id()).isEqualTo(2);
+    }
+  }
+
+  /** The frames of a commit with one write in each piece. */
+  private static List<Call> inPieces(int count) {
+    List<Write> writes =
+        Collections.nCopies(count, new Write(64, Write.Kind.BLIND, new byte[1 << 18]));
+    return Pieces.of(
+        new Call(
+            1,
+            new Request.Commit(new TxId(1, 0, 1), 0, ObjectSet.EMPTY, writes, 0, 0, new long[0])));
   }
 
   /** Leaves no room for another frame of the largest size. */

@@ -6,6 +6,7 @@ import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Output;
+import dev.keelson.protocol.Pieces;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Wire;
 import java.io.BufferedInputStream;
@@ -19,9 +20,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.security.cert.CertificateException;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Iterator;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
@@ -68,7 +68,7 @@ final class SocketLink implements Platform.Link {
   /** Belongs to whoever is writing. */
   private final Output encoded = new Output();
 
-  private List<Call> waiting = new ArrayList<>();
+  private final ArrayDeque<Call> waiting = new ArrayDeque<>();
   private @Nullable OutputStream out;
   private boolean writing;
   private volatile boolean closed;
@@ -107,13 +107,12 @@ final class SocketLink implements Platform.Link {
   @Override
   public synchronized void send(Call call) {
     if (!closed) {
-      waiting.add(call);
+      waiting.addAll(Pieces.of(call));
     }
   }
 
   @Override
   public void flush() {
-    List<Call> calls;
     OutputStream stream;
     synchronized (this) {
       stream = out;
@@ -121,11 +120,11 @@ final class SocketLink implements Platform.Link {
         return;
       }
       writing = true;
-      calls = waiting;
-      waiting = new ArrayList<>();
     }
     try {
-      calls.forEach(call -> Wire.CALL.writeFrame(call, encoded));
+      while (encoded.size() <= CHUNK_BYTES && takeWaiting() instanceof Call call) {
+        Wire.CALL.writeFrame(call, encoded);
+      }
     } catch (RuntimeException | OutOfMemoryError e) {
       close(); // The reader reports it, and the calls count as lost.
       throw e;
@@ -186,6 +185,10 @@ final class SocketLink implements Platform.Link {
       String reason = e instanceof EOFException ? "it closed the connection" : e.getMessage();
       listener.onClosed(reason == null ? e.toString() : reason, isDenial(e));
     }
+  }
+
+  private synchronized @Nullable Call takeWaiting() {
+    return waiting.poll();
   }
 
   private Socket connect() throws IOException {

@@ -17,7 +17,8 @@ import picocli.CommandLine.Parameters;
 /** Runs each feature at a small and a large size, each on a new cluster of three processes. */
 @Command(
     name = "features",
-    description = "Time typed objects, indexes, watches, distant walks, caches, import and export.")
+    description =
+        "Time typed objects, indexes, watches, distant walks, caches, bulk loads, import and export.")
 public final class FeaturesCommand implements Callable<Integer> {
   enum Feature {
     TYPED(1_000, 1_000_000),
@@ -26,6 +27,7 @@ public final class FeaturesCommand implements Callable<Integer> {
     WALK(1_000, 50_000),
     CACHE(1_000, 50_000),
     HISTORY(1_000, 2_000_000),
+    BULK(400, 1 << 20),
     TRANSFER(1_000, 2_000_000);
 
     private final int small;
@@ -73,6 +75,7 @@ public final class FeaturesCommand implements Callable<Integer> {
         case WALK -> WalkTimings.run(trial);
         case CACHE -> CacheTimings.run(trial);
         case HISTORY -> HistoryTimings.run(trial, cluster);
+        case BULK -> BulkTimings.run(trial);
         case TRANSFER -> TransferTimings.run(trial);
       }
     } finally {

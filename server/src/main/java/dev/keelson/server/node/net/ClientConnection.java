@@ -3,6 +3,7 @@ package dev.keelson.server.node.net;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Input;
+import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Output;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
@@ -42,6 +43,11 @@ final class ClientConnection extends Connection implements ClientLink {
 
   /** The length of the frame that is being skipped for lack of room, or 0. */
   private int skippedLength;
+
+  private @Nullable ArrivingCommit commit;
+
+  /** The call that was last refused unread. Any more pieces of it are dropped. */
+  private long refusedCall;
 
   private boolean arriving;
   private long progressNanos;
@@ -131,21 +137,28 @@ final class ClientConnection extends Connection implements ClientLink {
     if (hasEnded()) {
       return;
     }
-    arriving = false;
     intake.endFrame();
     long id = new Input(bytes, 0, length).readVarLong(); // A call starts with its number.
     intake.checkUnused(id);
+    if (commit != null && commit.call != id) {
+      throw new MalformedException("a call came between the pieces of a commit");
+    }
     long allowance = intake.allowance() - Intake.OVERHEAD_BYTES;
     if (skippedLength > 0 || allowance < 0) {
       refuse(id, skippedLength);
       skippedLength = 0;
-      return;
+    } else {
+      Input in = new Input(bytes, 0, length, allowance);
+      try {
+        deliver(Wire.CALL.decode(in), in.heapBytes());
+      } catch (TooLargeException e) {
+        refuse(id, e.neededBytes());
+      }
     }
-    Input in = new Input(bytes, 0, length, allowance);
-    try {
-      deliver(Wire.CALL.decode(in), in.heapBytes() + Intake.OVERHEAD_BYTES);
-    } catch (TooLargeException e) {
-      refuse(id, e.neededBytes());
+    if (commit == null) {
+      arriving = false;
+    } else {
+      onPartialInput();
     }
   }
 
@@ -189,8 +202,28 @@ final class ClientConnection extends Connection implements ClientLink {
         });
   }
 
-  private void deliver(Call call, long heapBytes) {
+  private void deliver(Call call, long decodedBytes) {
+    long heapBytes = decodedBytes + Intake.OVERHEAD_BYTES;
+    if (commit != null && !(call.request() instanceof Request.CommitPiece)) {
+      throw new MalformedException("a commit lacks some of its pieces");
+    }
     switch (call.request()) {
+      case Request.CommitHead head -> {
+        intake.chargePiece(heapBytes);
+        commit = new ArrivingCommit(call.id(), head);
+      }
+      case Request.CommitPiece piece when commit != null -> {
+        intake.chargePiece(decodedBytes);
+        if (commit.add(piece) instanceof Call whole) {
+          commit = null;
+          passOn(whole);
+        }
+      }
+      case Request.CommitPiece _ -> {
+        if (call.id() != refusedCall) {
+          throw new MalformedException("a piece belongs to no commit");
+        }
+      }
       case Request.Credit(long ticket, long bytes) -> {
         intake.advance(ticket, bytes, () -> send(new Answer(call.id(), null, Reply.DONE)));
         clients.grantSoon();
@@ -205,14 +238,22 @@ final class ClientConnection extends Connection implements ClientLink {
         traffic.runner.post(credit::release);
       }
       default -> {
-        intake.holdUntilAnswered(call.id(), intake.charge(heapBytes));
-        tell(listener -> listener.onCall(call));
+        intake.chargePiece(heapBytes);
+        passOn(call);
       }
     }
   }
 
+  private void passOn(Call call) {
+    intake.holdUntilAnswered(call.id());
+    tell(listener -> listener.onCall(call));
+  }
+
   private void refuse(long call, long neededBytes) {
-    boolean hopeless = neededBytes + Intake.OVERHEAD_BYTES > Intake.MAX_CALL_BYTES;
+    commit = null;
+    refusedCall = call;
+    boolean hopeless =
+        intake.dropPieces() + neededBytes + Intake.OVERHEAD_BYTES > Intake.MAX_CALL_BYTES;
     if (!hopeless) {
       clients.onNoRoom();
     }

@@ -5,7 +5,9 @@ import dev.keelson.protocol.MalformedException;
 import dev.keelson.server.flow.Credits;
 import dev.keelson.server.flow.Credits.Claim;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +34,7 @@ final class Intake {
   private record Advance(Claim claim, Runnable answer) {}
 
   private final Credits.Account account;
-  private final Long2ObjectOpenHashMap<Claim> unanswered = new Long2ObjectOpenHashMap<>(4);
+  private final Long2ObjectOpenHashMap<List<Claim>> unanswered = new Long2ObjectOpenHashMap<>(4);
   private final Map<Long, Advance> advances = new HashMap<>();
 
   /** The advances that have been granted, and how much of them no call has used. */
@@ -40,6 +42,11 @@ final class Intake {
 
   private long unspentBytes;
   private @Nullable Claim frame;
+
+  /** The credit for the pieces so far of a call that is still arriving. */
+  private final List<Claim> pieces = new ArrayList<>(0);
+
+  private long pieceBytes;
 
   Intake(Credits credits) {
     account = credits.newAccount();
@@ -57,7 +64,7 @@ final class Intake {
 
   /** The most that the next call may take. */
   long allowance() {
-    return Math.min(room() + unspentBytes, MAX_CALL_BYTES);
+    return Math.min(room() + unspentBytes, MAX_CALL_BYTES - pieceBytes);
   }
 
   /** Whether there is room to keep a frame that comes in parts. */
@@ -78,7 +85,7 @@ final class Intake {
 
   /** The credit that is held for bytes which the client has yet to send. */
   long awaitedBytes() {
-    return advancedBytes + (frame == null ? 0 : frame.bytes());
+    return Math.max(advancedBytes, pieceBytes) + (frame == null ? 0 : frame.bytes());
   }
 
   /** Charges for a decoded call. */
@@ -95,13 +102,27 @@ final class Intake {
     }
   }
 
-  void holdUntilAnswered(long call, Claim claim) {
-    unanswered.put(call, claim);
+  /** Charges for part of a call. */
+  void chargePiece(long bytes) {
+    pieces.add(charge(bytes));
+    pieceBytes += bytes;
+  }
+
+  /** Gives up the call that is arriving in pieces, if any, and returns what it had been charged. */
+  long dropPieces() {
+    long bytes = pieceBytes;
+    takePieces().forEach(Claim::release);
+    return bytes;
+  }
+
+  /** Keeps the credit for the pieces so far, which make a whole call. */
+  void holdUntilAnswered(long call) {
+    unanswered.put(call, takePieces());
   }
 
   void onAnswered(long call) {
-    if (unanswered.remove(call) instanceof Claim claim) {
-      claim.release();
+    if (unanswered.remove(call) instanceof List<Claim> claims) {
+      claims.forEach(Claim::release);
     }
   }
 
@@ -137,10 +158,18 @@ final class Intake {
 
   void close() {
     endFrame();
-    unanswered.values().forEach(Claim::release);
+    dropPieces();
+    unanswered.values().forEach(claims -> claims.forEach(Claim::release));
     unanswered.clear();
     advances.values().forEach(advance -> advance.claim.release());
     advances.clear();
+  }
+
+  private List<Claim> takePieces() {
+    List<Claim> taken = List.copyOf(pieces);
+    pieces.clear();
+    pieceBytes = 0;
+    return taken;
   }
 
   private long room() {
