@@ -101,6 +101,11 @@ public final class ObjectSet {
     return false;
   }
 
+  public ObjectSet without(ObjectSet other) {
+    LongUnaryOperator rest = page -> maskOf(page) & ~other.maskOf(page);
+    return ofPages(Arrays.stream(pages).filter(page -> rest.applyAsLong(page) != 0).toArray(), rest);
+  }
+
   /** Each page is its distance from the last, then one byte for a single slot or else the mask. */
   void write(Output out) {
     out.writeVarLong(pages.length);

@@ -161,6 +161,9 @@ public sealed interface Request {
    * @param bases in the order of the writes, those whose values are a {@link Delta} from the
    *     version named. If the gateway lacks one, it refuses the commit as too old.
    * @param makesRoom whether it deletes objects and shrinks the data, so that a full disk takes it
+   * @param defers whether its number may be deferred, which takes a reservation that defers. If it
+   *     has none and would wait for readers, it is answered with a conflict at once.
+   * @param deferredReads those of the reads that were of deferred values, and not at the snapshot
    */
   @Tag(8)
   record Commit(
@@ -173,7 +176,9 @@ public sealed interface Request {
       long[] locks,
       List<Held> bases,
       String message,
-      boolean makesRoom)
+      boolean makesRoom,
+      boolean defers,
+      List<DeferredRead> deferredReads)
       implements Request {
     public static final int MAX_DELTAS = 1024;
 
@@ -186,7 +191,7 @@ public sealed interface Request {
         long reservation,
         long lockingClient,
         long[] locks) {
-      this(id, snapshot, reads, writes, reservation, lockingClient, locks, List.of(), "", false);
+      this(id, snapshot, reads, writes, reservation, lockingClient, locks, List.of(), "", false, false, List.of());
     }
 
     public Commit with(List<Write> writes, List<Held> bases) {
@@ -200,7 +205,19 @@ public sealed interface Request {
           locks,
           bases,
           message,
-          makesRoom);
+          makesRoom,
+          defers,
+          deferredReads);
+    }
+  }
+
+  /** A read of a {@link Reply.DeferredWrite}. */
+  record DeferredRead(long id, long key) {
+    /** The other reads, which were at the snapshot. */
+    public static ObjectSet removeAll(List<DeferredRead> deferred, ObjectSet reads) {
+      return deferred.isEmpty()
+          ? reads
+          : reads.without(ObjectSet.of(deferred.stream().mapToLong(DeferredRead::id).toArray()));
     }
   }
 
@@ -276,6 +293,8 @@ public sealed interface Request {
    * @param holdMillis how long it expects to hold them, if it gives way to their writers; else 0
    * @param limitMillis how long after the grant others may stop waiting for it
    * @param wanted as in a {@link Refresh}
+   * @param defers whether it is a writer that has reserved all that it reads, and takes deferred
+   *     values. If there are any, it is answered {@link Reply.Granted}.
    */
   @Tag(13)
   record Reserve(
@@ -284,7 +303,8 @@ public sealed interface Request {
       ObjectSet exclusive,
       long holdMillis,
       long limitMillis,
-      List<Held> wanted)
+      List<Held> wanted,
+      boolean defers)
       implements Sequenced {
     public int pageCount() {
       return shared.pageCount() + exclusive.pageCount();

@@ -163,6 +163,7 @@ public class Sequencing {
         id.client(),
         new long[0],
         "",
-        List.of());
+        List.of(),
+ null);
   }
 }

@@ -75,6 +75,38 @@ final class Body {
     }
   }
 
+  /**
+   * Reads some objects and changes others, in a way that suits deferral: another run mostly does
+   * the same, and asks for no numbers. Now and then it does not.
+   */
+  void revise(Transaction tx, long[] reads, long[] writes) {
+    for (long id : reads) {
+      run.read(id, tx.get(id));
+    }
+    if (world.chance(0.02)) {
+      read(tx, catalogue.some(2));
+    }
+    hurried = true;
+    for (long id : world.chance(0.03) ? new long[0] : writes) {
+      if (world.chance(0.03)) {
+        write(tx, id);
+      } else if (tx.get(id) instanceof byte[] old) {
+        run.read(id, old);
+        byte[] value = run.value(catalogue.lengthOf(id));
+        tx.put(id, value);
+        run.put(id, value);
+      } else {
+        run.read(id, null);
+      }
+    }
+    if (world.chance(0.01)) {
+      finish(tx);
+    } else if (world.chance(0.02)) {
+      throw new GaveUp();
+    }
+    run.end();
+  }
+
   /** Changes many objects and creates as many, without a pause. */
   void load(Transaction tx, long... ids) {
     hurried = true;

@@ -58,6 +58,12 @@ final class Catalogue {
     return LongStream.generate(this::any).limit(world.random().nextInt(1, most + 1)).toArray();
   }
 
+  /** One or two of the very hottest. */
+  long[] plans() {
+    int count = world.random().nextInt(1, 3);
+    return world.random().ints(count, 0, Math.min(hot, 3)).mapToLong(ids::getLong).toArray();
+  }
+
   /** Many objects, a few times in the few runs that can afford them, and otherwise none. */
   long[] takeBulk() {
     int count = bulkLoadsLeft-- > 0 ? (int) world.spread(30, bulky ? 200 : 3000) : 0;

@@ -35,6 +35,7 @@ final class Seat {
   enum Task {
     READ(8),
     UPDATE(12),
+    PLANS(3),
     BULK(1),
     EXPLICIT(4),
     SNAPSHOT(1),
@@ -213,6 +214,7 @@ final class Seat {
     switch (task) {
       case READ -> read(catalogue.some(6));
       case UPDATE -> update(catalogue.some(4), catalogue.some(3));
+      case PLANS -> workOnPlans();
       case BULK -> {
         long[] ids = catalogue.takeBulk();
         write((body, tx) -> body.load(tx, ids));
@@ -231,6 +233,23 @@ final class Seat {
       case PAST -> new Historian(workload, this).browse();
       case WATCH -> tolerate(this::watch);
       case RESOLVE -> tolerate(this::resolve);
+    }
+  }
+
+  /** A burst of updates that change the hottest objects, or else only read them. */
+  private void workOnPlans() {
+    boolean changes = world.chance(0.6);
+    long computeMicros = changes ? 0 : world.spread(MILLIS, 100 * MILLIS);
+    for (int left = world.random().nextInt(2, 16); left > 0 && !workload.isResting(); left--) {
+      long[] reads = world.chance(0.3) ? catalogue.some(2) : new long[0];
+      long[] plans = catalogue.plans();
+      long[] writes = changes ? plans : catalogue.some(1);
+      write(
+          (body, tx) -> {
+            body.revise(tx, plans, new long[0]);
+            workstation.sleep(computeMicros);
+            body.revise(tx, reads, writes);
+          });
     }
   }
 

@@ -135,7 +135,8 @@ class SenselessCallsTest {
         case 10 -> new Request.Register();
         case 11 -> new Request.Allocate(id(), (int) small());
         case 12 -> new Request.Resolve(transaction());
-        case 13 -> new Request.Reserve(small(), set(), set(), small(), number(), List.of());
+        case 13 ->
+            new Request.Reserve(small(), set(), set(), small(), number(), List.of(), small() > 1);
         case 14 -> new Request.Lock(client(), rising(), set());
         case 15 -> new Request.Unlock(client(), rising());
         case 16 -> new Request.Inspect(id());

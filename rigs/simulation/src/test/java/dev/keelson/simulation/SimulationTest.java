@@ -30,6 +30,8 @@ class SimulationTest {
             "node conflicts",
             "node commits_resolved",
             "node commits_parked",
+            "node commits_deferred",
+            "node deferred_values_shown",
             "node updates_deferred",
             "node reservations_lapsed",
             "node sessions_lapsed",

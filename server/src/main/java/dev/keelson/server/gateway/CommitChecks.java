@@ -48,6 +48,12 @@ final class CommitChecks {
       return new Refused(
           Reason.INVALID, "A commit needs a write, an id and a snapshot that exists");
     }
+    if (!commit.deferredReads().isEmpty()
+        && (!commit.defers()
+            || commit.deferredReads().size() > commit.reads().size()
+            || !commit.deferredReads().stream().allMatch(read -> commit.reads().contains(read.id())))) {
+      return new Refused(Reason.INVALID, "A deferred value is read, but not in the read set");
+    }
     long previous = 0;
     for (Write write : commit.writes()) {
       if (write.value().length > Limits.OBJECT_BYTES) {

@@ -177,7 +177,8 @@ final class Commits {
   }
 
   private @Nullable Reply checkAgainstFeed(Request.Commit request, ObjectSet blind) {
-    List<Version> newer = feed.changes().conflicts(request.reads(), blind, request.snapshot());
+    ObjectSet reads = Request.DeferredRead.removeAll(request.deferredReads(), request.reads());
+    List<Version> newer = feed.changes().conflicts(reads, blind, request.snapshot());
     if (!newer.isEmpty()) {
       return new Reply.Conflict(newer);
     }
@@ -435,8 +436,17 @@ final class Commits {
               request.lockingClient(),
               request.locks(),
               request.message(),
-              parts.isEmpty() ? request.writes() : List.of()));
+              parts.isEmpty() ? request.writes() : List.of(),
+ deferral()));
       readerPools.onAsked(session, request.reservation());
+    }
+
+    private PeerMessage.@Nullable Deferral deferral() {
+      boolean copiesWrites = request.reservation() != 0 && !parts.isEmpty() && !Limits.isBulk(weight);
+      return request.defers()
+          ? new PeerMessage.Deferral(
+              request.deferredReads(), copiesWrites ? request.writes() : List.of())
+          : null;
     }
 
     private void resolve() {

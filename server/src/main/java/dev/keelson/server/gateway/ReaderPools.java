@@ -204,7 +204,13 @@ final class ReaderPools {
       forwarder.forward(
           principal,
           new Request.Reserve(
-              id, first.shared(), ObjectSet.EMPTY, first.holdMillis(), limitMillis, List.of()),
+              id,
+              first.shared(),
+              ObjectSet.EMPTY,
+              first.holdMillis(),
+              limitMillis,
+              List.of(),
+              false),
           members::isEmpty,
           this::onAnswer);
     }

@@ -42,7 +42,8 @@ public final class FeedCodec {
               locks,
               revoked,
               Claims.Image.NONE,
-              0),
+              0,
+              List.of()),
           unsettled);
     }
   }

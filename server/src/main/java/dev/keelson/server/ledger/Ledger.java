@@ -1,5 +1,7 @@
 package dev.keelson.server.ledger;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.server.limits.SequencerLimits;
@@ -52,7 +54,8 @@ public final class Ledger {
       List<Locks.Image> locks,
       List<String> revoked,
       Claims.Image claims,
-      long restoredAt) {
+      long restoredAt,
+      List<Command.Defer> deferred) {
 
     /** A database in which nothing has happened yet. */
     public static Image founded(long identity, Topology topology) {
@@ -67,7 +70,8 @@ public final class Ledger {
           List.of(),
           List.of(),
           Claims.Image.NONE,
-          0);
+          0,
+          List.of());
     }
   }
 
@@ -75,6 +79,10 @@ public final class Ledger {
   private final List<Epoch> epochs;
   private final List<ShardNotes> shards;
   private final Set<String> revoked;
+
+  /** By stage key, the commits that wait for their numbers, in the order of the log. */
+  private final Map<Long, Command.Defer> deferred = new LinkedHashMap<>();
+
   private Clients clients;
   private Locks locks;
   private Claims claims;
@@ -99,6 +107,7 @@ public final class Ledger {
     restoring = revoked.remove(EVERYONE);
     restoredAt = image.restoredAt;
     restored = revoked.remove(RESTORED);
+    image.deferred.forEach(defer -> deferred.put(defer.commit().stageKey(), defer));
   }
 
   public Image image() {
@@ -113,7 +122,8 @@ public final class Ledger {
         locks.image(),
         revokedAndMarks(),
         claims.image(),
-        restoredAt);
+        restoredAt,
+        deferred());
   }
 
   private List<String> revokedAndMarks() {
@@ -163,6 +173,10 @@ public final class Ledger {
   /** By shard, the first page that was never handed out. */
   public List<Long> nextPages() {
     return shards.stream().map(ShardNotes::nextPage).toList();
+  }
+
+  public List<Command.Defer> deferred() {
+    return List.copyOf(deferred.values());
   }
 
   public Clients clients() {
@@ -228,7 +242,15 @@ public final class Ledger {
 
   public void apply(Command command) {
     switch (command) {
-      case Command.Commit commit -> clients.settle(commit.id(), ++commitNumber);
+      case Command.Commit commit -> {
+        commitNumber++;
+        // A deferred commit stands even if its client has been forgotten meanwhile.
+        boolean wasDeferred = !deferred.isEmpty() && deferred.remove(commit.stageKey()) != null;
+        if (!wasDeferred || clients.nameOf(commit.id().client()) != null) {
+          clients.settle(commit.id(), commitNumber);
+        }
+      }
+      case Command.Defer defer -> deferred.put(defer.commit().stageKey(), defer);
       case Command.Writes _, Command.Timestamp _, Command.Message _ -> {}
       case Command.Fence fence -> clients.settle(fence.id(), 0);
       case Command.Register register -> clients.register(register.client(), register.name());

@@ -34,6 +34,21 @@ public final class SequencerLimits {
   /** The pages that those reservations cover. */
   public static final int MAX_RESERVED_PAGES = 1 << 20;
 
+  /**
+   * A commit is deferred only behind readers that expect to end within this time. After {@link
+   * GatewayLimits#COMMIT_RESULT_MICROS} its gateway resolves it, and a longer reader would lose.
+   */
+  public static final long MAX_DEFERRAL_MICROS = 1_000_000;
+
+  /** The commits that wait for their numbers. The ledger holds them. Further ones wait unlogged. */
+  public static final int MAX_DEFERRED_COMMITS = 256;
+
+  /** The same for the size of their writes. */
+  public static final long MAX_DEFERRED_BYTES = 8 << 20;
+
+  /** The deferred values that one grant carries. If there are more, they are numbered instead. */
+  public static final long MAX_SHOWN_BYTES = 256 << 10;
+
   /** The pages that all locks cover. The ledger has an entry for each. */
   public static final int MAX_LOCKED_PAGES = 1_500_000;
 

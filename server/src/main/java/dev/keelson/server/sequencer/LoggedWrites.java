@@ -1,5 +1,6 @@
 package dev.keelson.server.sequencer;
 
+import dev.keelson.protocol.Write;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
@@ -80,15 +81,7 @@ final class LoggedWrites {
 
   /** Logs a commit, with its writes unless they are staged, and acknowledges it when it may be. */
   void commit(int from, Decide request) {
-    boolean kept = false;
-    if (!request.unstaged().isEmpty()) {
-      kept = !areOnVoters(Decision.shardsOf(request.commit()));
-      speculative.log(new Command.Writes(request.unstaged(), kept));
-    }
-    speculative.log(request.commit());
-    if (!request.message().isEmpty()) {
-      speculative.log(new Command.Message(request.commit().stageKey(), request.message()));
-    }
+    boolean kept = log(request.commit(), request.unstaged(), request.message());
     Reply.Committed committed = new Reply.Committed(speculative.ledger().commitNumber());
     if (kept) {
       long bytesPerSecond = context.tuning().retainedLogBytes() / SECONDS_OF_KEPT_WRITES + 1;
@@ -99,6 +92,20 @@ final class LoggedWrites {
     } else {
       speculative.answer(from, request.call(), committed);
     }
+  }
+
+  /** Gives a commit its number, and tells whether the log keeps its writes. */
+  boolean log(Command.Commit commit, List<Write> unstaged, String message) {
+    boolean kept = false;
+    if (!unstaged.isEmpty()) {
+      kept = !areOnVoters(Decision.shardsOf(commit));
+      speculative.log(new Command.Writes(unstaged, kept));
+    }
+    speculative.log(commit);
+    if (!message.isEmpty()) {
+      speculative.log(new Command.Message(commit.stageKey(), message));
+    }
+    return kept;
   }
 
   /** Answers with any reply, which may be that some commit, of any term, has been made. */

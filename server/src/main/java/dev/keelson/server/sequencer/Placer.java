@@ -36,13 +36,15 @@ final class Placer {
   private final CoreContext context;
   private final Raft raft;
   private final SpeculativeState speculative;
+  private final DeferredCommits deferred;
   private final Ledger ledger;
   private final Map<Integer, Heard> heard = new HashMap<>();
   private final Period period = new Period(250_000);
   private final PageNumbers pageNumbers;
   private int nextShard;
 
-  Placer(CoreContext context, Raft raft, SpeculativeState speculative) {
+  Placer(CoreContext context, Raft raft, SpeculativeState speculative, DeferredCommits deferred) {
+    this.deferred = deferred;
     this.context = context;
     this.raft = raft;
     this.speculative = speculative;
@@ -337,6 +339,8 @@ final class Placer {
 
   private void rearrange(Topology topology) {
     if (!topology.equals(ledger.topology())) {
+      // Their writes are staged on the replicas as they are now.
+      deferred.numberAll();
       speculative.log(new Command.Rearrange(topology));
     }
   }

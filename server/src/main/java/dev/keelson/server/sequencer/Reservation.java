@@ -1,5 +1,6 @@
 package dev.keelson.server.sequencer;
 
+import dev.keelson.server.sequencer.ReservationIndex.Entry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,18 +19,23 @@ final class Reservation {
   /** How often a reader that cannot go yet may be passed by later ones. */
   private static final int MAX_PASSES = 32;
 
+  /** A reader holds up writers that defer once it is this many times its own length late. */
+  private static final int OVERDUE_LENGTHS = 8;
+
   /**
    * A reader begins as UNPLACED, and any other request as QUEUED. A parked commit goes from QUEUED
    * straight to ENDED.
    */
   enum State {
-    /** Waits for the readers that it clashes with, and holds up no writer. */
+    /** Waits for the readers that it clashes with, or for the writer at work. Holds up no writer. */
     UNPLACED,
     /** Waits at its place in the order. */
     QUEUED,
     HELD,
     /** Its commit has come, and waits at the head of the order for other holders to end. */
     COMMITTING,
+    /** The same, but the commit is logged, and only its number waits. */
+    DEFERRED,
     ENDED
   }
 
@@ -37,8 +43,7 @@ final class Reservation {
   final long id;
 
   final String owner;
-  final long arrival;
-  final List<ReservationIndex.Entry> entries = new ArrayList<>(1);
+  final List<Entry> entries = new ArrayList<>(1);
 
   /** The waiting requests that need not be looked at again until this one ends. */
   final List<Reservation> blocked = new ArrayList<>(0);
@@ -46,8 +51,19 @@ final class Reservation {
   State state = State.UNPLACED;
   Reservations.Waiter waiter;
 
+  /** When it came, and when it was granted, as counts of such events. */
+  long arrival;
+
+  long grant;
+
   /** Whether it reserves nothing for writing. */
   boolean sharedOnly;
+
+  /** Whether it is a writer that takes deferred values, and whose own commit may be deferred. */
+  boolean defers;
+
+  /** Whether it is a waiting reader with a place of its own. */
+  boolean leads;
 
   /** How long a reader expects to hold it. 0 for a writer. */
   long holdMicros;
@@ -75,6 +91,14 @@ final class Reservation {
     return holdMicros != 0;
   }
 
+  boolean isCommitting() {
+    return state == State.COMMITTING || state == State.DEFERRED;
+  }
+
+  boolean holds() {
+    return state == State.HELD || isCommitting();
+  }
+
   long expiryMicros() {
     return grantedMicros + limitMicros;
   }
@@ -83,21 +107,39 @@ final class Reservation {
     return state == State.HELD && now >= expiryMicros();
   }
 
-  /** Whether other commits must wait before they write its objects. */
-  boolean protects(long now) {
-    return state == State.COMMITTING || (state == State.HELD && !hasExpired(now));
+  /** Of an unplaced reader, whether it must let another reader that it clashes with end first. */
+  boolean waitsForReader(Reservation other) {
+    return other.state == State.UNPLACED
+        ? other.arrival < arrival && other.timesPassed >= MAX_PASSES
+        : other.isReader();
   }
 
-  /** Of two requests that clash, whether this one must let the other end first. */
-  boolean waitsFor(Reservation other) {
-    if (state == State.UNPLACED) {
-      return other.state == State.UNPLACED
-          ? other.arrival < arrival && other.timesPassed >= MAX_PASSES
-          : other.isReader();
+  /** Of two entries that clash, whether the first, which has a place, waits for the other to end. */
+  static boolean waitsFor(Entry ownEntry, Entry otherEntry) {
+    Reservation own = ownEntry.reservation;
+    Reservation other = otherEntry.reservation;
+    if (goesBeside(ownEntry, otherEntry)) {
+      return false;
+    } else if (own.isCommitting() || own.id == 0) {
+      return other.state == State.HELD || ORDER.compare(other, own) < 0;
     } else if (other.state == State.HELD) {
       // A writer may run its body beside those that only read. It is its commit that waits.
-      return !other.sharedOnly || state == State.COMMITTING || id == 0;
+      return own.defers ? otherEntry.changes(ownEntry) : !other.sharedOnly;
+    } else if (own.defers && other.state == State.QUEUED && other.isReader()) {
+      // It would still go first. Only overlapping changes of several objects keep it out for long.
+      return own.placeMicros - other.placeMicros > OVERDUE_LENGTHS * other.holdMicros;
     }
-    return ORDER.compare(other, this) < 0;
+    return ORDER.compare(other, own) < 0 && !(own.defers && other.state == State.DEFERRED);
+  }
+
+  /** A reader need not wait for a writer that will be deferred, since it will still go first. */
+  static boolean goesBeside(Entry ownEntry, Entry otherEntry) {
+    Reservation own = ownEntry.reservation;
+    Reservation other = otherEntry.reservation;
+    return own.isReader()
+        && !own.isCommitting()
+        && other.defers
+        && !other.isCommitting()
+        && !ownEntry.changes(otherEntry);
   }
 }

@@ -1,44 +1,106 @@
 package dev.keelson.server.sequencer;
 
+import java.util.function.Function;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.ObjectSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayDeque;
-import java.util.Iterator;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Which reservations want which objects, by page. */
+/**
+ * Which reservations want which objects, by page. Adding, moving or removing an entry takes
+ * constant time, and a commit looks only at holders, so a long queue slows nothing else.
+ */
 final class ReservationIndex {
-  /**
-   * How many of a page's readers another reader is compared with. The earliest come first, and they
-   * are the holders. Comparing with all would make a backlog's cost grow with its square.
-   */
-  private static final int MAX_FELLOWS_SEEN = 64;
-
   /** The slots of one page that a reservation reads, and those that it writes. */
-  record Entry(Reservation reservation, Page page, long shared, long exclusive) {
-    boolean clashesWith(Entry other) {
-      return (exclusive & (other.shared | other.exclusive)) != 0 || (shared & other.exclusive) != 0;
+  static final class Entry {
+    final Reservation reservation;
+    private final Page page;
+    private final long shared;
+    private final long exclusive;
+    private Line line;
+    private @Nullable Entry earlier;
+    private @Nullable Entry later;
+
+    private Entry(Reservation reservation, Page page, long shared, long exclusive) {
+      this.reservation = reservation;
+      this.page = page;
+      this.shared = shared;
+      this.exclusive = exclusive;
+      this.line = page.lineFor(this);
+    }
+
+    /** Whether this one writes something that the other reads or writes. */
+    boolean changes(Entry other) {
+      return (exclusive & (other.shared | other.exclusive)) != 0;
     }
   }
 
-  /** A page's entries in order of arrival, kept apart so that many readers never meet. */
-  static final class Page {
-    private final long id;
-    private final ArrayDeque<Entry> writing = new ArrayDeque<>(1);
-    private final ArrayDeque<Entry> reading = new ArrayDeque<>(1);
+  /** A test of one of a reservation's entries against another's, which clashes with it. */
+  interface ClashTest {
+    boolean test(Entry own, Entry other);
+  }
 
-    /** The entries of the waiting readers that have places of their own, which others may join. */
-    private final ArrayDeque<Entry> leading = new ArrayDeque<>(0);
+  /** A doubly linked list, which is searched from its newest entry. */
+  private static final class Line {
+    @Nullable Entry newest;
 
-    private Page(long id) {
+    void add(Entry entry) {
+      entry.line = this;
+      entry.earlier = newest;
+      entry.later = null;
+      if (newest != null) {
+        newest.later = entry;
+      }
+      newest = entry;
+    }
+
+    void remove(Entry entry) {
+      if (entry.earlier != null) {
+        entry.earlier.later = entry.later;
+      }
+      if (entry.later != null) {
+        entry.later.earlier = entry.earlier;
+      } else {
+        newest = entry.earlier;
+      }
+    }
+
+    @Nullable Reservation find(Predicate<Entry> test) {
+      for (Entry entry = newest; entry != null; entry = entry.earlier) {
+        if (test.test(entry)) {
+          return entry.reservation;
+        }
+      }
+      return null;
+    }
+  }
+
+  /** Entries that only read are kept apart, so that many readers never meet. */
+  private static final class Page {
+    final long id;
+    final Line heldWriting = new Line();
+    final Line heldReading = new Line();
+    final Line waitingWriting = new Line();
+    final Line waitingReading = new Line();
+
+    /** The waiting readers that have places of their own, which others may join. */
+    final Line leading = new Line();
+
+    int entries;
+
+    Page(long id) {
       this.id = id;
     }
 
-    private ArrayDeque<Entry> listFor(Entry entry) {
-      return entry.exclusive != 0 ? writing : reading;
+    Line lineFor(Entry entry) {
+      if (entry.reservation.holds()) {
+        return entry.exclusive != 0 ? heldWriting : heldReading;
+      }
+      return entry.exclusive != 0
+          ? waitingWriting
+          : entry.reservation.leads ? leading : waitingReading;
     }
   }
 
@@ -61,39 +123,51 @@ final class ReservationIndex {
     }
   }
 
-  void remove(Reservation reservation) {
-    removeLeader(reservation);
+  /** Files a reservation anew, once it has begun to hold or to lead. */
+  void refile(Reservation reservation) {
     for (Entry entry : reservation.entries) {
-      Page page = entry.page;
-      page.listFor(entry).remove(entry);
-      if (page.writing.isEmpty() && page.reading.isEmpty()) {
-        pages.remove(page.id);
+      entry.line.remove(entry);
+      entry.page.lineFor(entry).add(entry);
+    }
+  }
+
+  void remove(Reservation reservation) {
+    for (Entry entry : reservation.entries) {
+      entry.line.remove(entry);
+      if (--entry.page.entries == 0) {
+        pages.remove(entry.page.id);
       }
     }
     size -= reservation.entries.size();
   }
 
-  void addLeader(Reservation reader) {
-    reader.entries.forEach(entry -> entry.page.leading.add(entry));
+  /** Whether a holder of one of these objects, which ascend, passes the test. */
+  boolean anyHolder(long[] ids, Predicate<Reservation> test) {
+    for (int next = 0; next < ids.length; ) {
+      long pageId = Ids.page(ids[next]);
+      long mask = 0;
+      while (next < ids.length && Ids.page(ids[next]) == pageId) {
+        mask |= Ids.bit(ids[next++]);
+      }
+      if (pages.get(pageId) instanceof Page page) {
+        long slots = mask;
+        Predicate<Entry> matches =
+            entry -> ((entry.shared | entry.exclusive) & slots) != 0 && test.test(entry.reservation);
+        if (page.heldWriting.find(matches) != null || page.heldReading.find(matches) != null) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
-  void removeLeader(Reservation reader) {
-    reader.entries.forEach(entry -> entry.page.leading.remove(entry));
-  }
-
-  /** Whether one of the reservations that want this object passes the test. */
-  boolean anyOn(long id, Predicate<Reservation> test) {
-    return pages.get(Ids.page(id)) instanceof Page page
-        && (anyOn(page.writing, Ids.bit(id), test) || anyOn(page.reading, Ids.bit(id), test));
-  }
-
-  /** Whether each object that this one reads is also read by another that passes the test. */
+  /** Whether each object that this one reads is also read by a holder that passes the test. */
   boolean isCovered(Reservation reader, Predicate<Reservation> test) {
     for (Entry entry : reader.entries) {
       long left = entry.shared;
-      Iterator<Entry> others = entry.page.reading.iterator();
-      for (int seen = 0; seen < MAX_FELLOWS_SEEN && left != 0 && others.hasNext(); seen++) {
-        Entry other = others.next();
+      for (Entry other = entry.page.heldReading.newest;
+          other != null && left != 0;
+          other = other.earlier) {
         if ((left & other.shared) != 0 && test.test(other.reservation)) {
           left &= ~other.shared;
         }
@@ -105,56 +179,59 @@ final class ReservationIndex {
     return true;
   }
 
-  /** Visits the others that clash with this one, once for each page. */
-  void forEachClash(Reservation reservation, Consumer<Reservation> visitor) {
-    for (Entry entry : reservation.entries) {
-      Consumer<Entry> ifClashing =
-          other -> {
-            if (entry.clashesWith(other) && !other.reservation.equals(reservation)) {
-              visitor.accept(other.reservation);
-            }
-          };
-      entry.page.writing.forEach(ifClashing);
-      if (entry.exclusive != 0) {
-        entry.page.reading.forEach(ifClashing);
+  /**
+   * Another that clashes with this one and passes the test, or null. The newest that waits is tried
+   * first, since it is likely to end last.
+   */
+  @Nullable Reservation findClash(Reservation reservation, ClashTest test) {
+    for (Entry own : reservation.entries) {
+      Predicate<Entry> matches =
+          other ->
+              (own.changes(other) || other.changes(own))
+                  && !other.reservation.equals(reservation)
+                  && test.test(own, other);
+      Page page = own.page;
+      Reservation found = page.waitingWriting.find(matches);
+      found = found != null ? found : page.heldWriting.find(matches);
+      if (own.exclusive != 0) {
+        found = found != null ? found : page.leading.find(matches);
+        found = found != null ? found : page.waitingReading.find(matches);
+        found = found != null ? found : page.heldReading.find(matches);
+      }
+      if (found != null) {
+        return found;
       }
     }
+    return null;
   }
 
-  /** Visits those that read an object which this one reads, and write nothing on its page. */
-  void forEachFellow(Reservation reader, Consumer<Reservation> visitor) {
-    reader.entries.forEach(entry -> forEachSharing(entry, entry.page.reading, visitor));
+  /** A leader that reads an object which this one reads, and passes the test; or null. */
+  @Nullable Reservation findLeader(Reservation reader, Predicate<Reservation> test) {
+    return findFellow(reader, page -> page.leading, test);
   }
 
-  /** Visits the leaders that read an object which this one reads. */
-  void forEachLeader(Reservation reader, Consumer<Reservation> visitor) {
-    reader.entries.forEach(entry -> forEachSharing(entry, entry.page.leading, visitor));
+  /** Whether a reader holds an object which this one reads. */
+  boolean hasHoldingFellow(Reservation reader) {
+    return findFellow(reader, page -> page.heldReading, Reservation::isReader) != null;
   }
 
-  private static void forEachSharing(
-      Entry entry, ArrayDeque<Entry> others, Consumer<Reservation> visitor) {
-    Iterator<Entry> each = others.iterator();
-    for (int seen = 0; seen < MAX_FELLOWS_SEEN && each.hasNext(); seen++) {
-      Entry other = each.next();
-      if ((entry.shared & other.shared) != 0) {
-        visitor.accept(other.reservation);
+  private static @Nullable Reservation findFellow(
+      Reservation reader, Function<Page, Line> line, Predicate<Reservation> test) {
+    for (Entry own : reader.entries) {
+      if (line.apply(own.page)
+              .find(other -> (own.shared & other.shared) != 0 && test.test(other.reservation))
+          instanceof Reservation fellow) {
+        return fellow;
       }
     }
-  }
-
-  private static boolean anyOn(ArrayDeque<Entry> entries, long slot, Predicate<Reservation> test) {
-    for (Entry entry : entries) {
-      if (((entry.shared | entry.exclusive) & slot) != 0 && test.test(entry.reservation)) {
-        return true;
-      }
-    }
-    return false;
+    return null;
   }
 
   private void add(Reservation reservation, long pageId, long shared, long exclusive) {
     Page page = Objects.requireNonNull(pages.computeIfAbsent(pageId, _ -> new Page(pageId)));
     Entry entry = new Entry(reservation, page, shared, exclusive);
-    page.listFor(entry).add(entry);
+    entry.line.add(entry);
+    page.entries++;
     reservation.entries.add(entry);
     size++;
   }

@@ -10,9 +10,9 @@ import dev.keelson.server.support.Counter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +26,14 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A <em>writer</em> takes its place in the order as it arrives. It is granted while those
  *       that only read still hold, so that its body overlaps theirs, and its commit then waits for
- *       them.
- *   <li>A <em>reader</em> reads something contested that it does not write. It takes a place a
- *       little in the future, or joins a reader that already waits for the same object. Before that
- *       it waits for the readers that it clashes with, so a group never waits for its own members.
+ *       them. If that commit is {@link DeferredCommits deferred}, the next writer need not wait.
+ *   <li>A <em>reader</em> reads something contested that it does not write. It first waits for the
+ *       readers that it clashes with, so a group never waits for its own members. It then joins a
+ *       reader that already waits for the same object. If there is none, it lets the group that
+ *       holds finish, and takes a place its own length into the future.
  * </ul>
  *
- * <p>So a hot object alternates between a group of readers and all the writers that have queued
+ * <p>So a hot object alternates between a group of readers and all the changes that have come
  * meanwhile. A holder that passes its time limit is dropped as soon as another waits for it.
  */
 final class Reservations {
@@ -40,8 +41,6 @@ final class Reservations {
 
   /** Readers up to this long count as alike, and as short. */
   private static final long SHORT_HOLD_MICROS = 20_000;
-
-  private static final long MAX_PATIENCE_MICROS = 3_000_000;
 
   /** Hears what becomes of a request, once. */
   interface Waiter {
@@ -60,7 +59,7 @@ final class Reservations {
   private final PriorityQueue<Reservation> awaited =
       new PriorityQueue<>(Comparator.comparingLong(Reservation::expiryMicros));
 
-  private long arrivals;
+  private long events;
   private int requestCount;
 
   Reservations(CoreContext context) {
@@ -71,17 +70,18 @@ final class Reservations {
   void reserve(String owner, int gateway, Request.Reserve request, Waiter waiter) {
     Reservation reservation = byId.get(request.reservation());
     if (reservation == null) {
-      reservation = new Reservation(request.reservation(), owner, ++arrivals, waiter);
+      reservation = new Reservation(request.reservation(), owner, ++events, waiter);
       reservation.leaseMicros = context.now() + LEASE_MICROS;
       reservation.gateway = gateway;
       reservation.sharedOnly = request.exclusive().pageCount() == 0;
       reservation.holdMicros = micros(request.holdMillis());
       reservation.limitMicros = micros(request.limitMillis());
+      reservation.defers = request.defers() && !reservation.sharedOnly && !reservation.isReader();
       if (enqueue(reservation, request.shared(), request.exclusive())) {
         byId.put(reservation.id, reservation);
         context.count(Counter.RESERVATIONS);
       }
-    } else if (!reservation.owner.equals(owner) || reservation.state == State.COMMITTING) {
+    } else if (!reservation.owner.equals(owner) || reservation.isCommitting()) {
       waiter.onOutcome(false);
     } else if (reservation.state == State.HELD) {
       reservation.gateway = gateway;
@@ -97,37 +97,51 @@ final class Reservations {
    * hears when it may. A writer keeps its objects and its priority until then.
    *
    * @param id the commit's reservation, or 0
+   * @param defer is called if the wait will be short. It tells whether it has deferred the commit.
    */
-  boolean admitCommit(String owner, long id, long[] written, long[] deleted, Waiter waiter) {
+  boolean admitCommit(
+      String owner, long id, long[] written, long[] deleted, BooleanSupplier defer, Waiter waiter) {
     Reservation own = find(owner, id);
     long now = context.now();
-    Predicate<Reservation> inTheWay = other -> !other.equals(own) && other.protects(now);
-    if (index.size() == 0 || !(anyOn(written, inTheWay) || anyOn(deleted, inTheWay))) {
+    Predicate<Reservation> inTheWay = other -> !other.equals(own) && !other.hasExpired(now);
+    if (index.size() == 0 || !anyHolder(written, deleted, inTheWay)) {
       release(owner, id);
       return true;
     }
-    context.count(Counter.COMMITS_PARKED);
     long[] ids = new long[written.length + deleted.length];
     System.arraycopy(written, 0, ids, 0, written.length);
     System.arraycopy(deleted, 0, ids, written.length, deleted.length);
     ObjectSet writes = ObjectSet.of(ids);
+    boolean deferred = false;
     if (own != null
         && own.state == State.HELD
         && !own.sharedOnly
         && hasRoomFor(writes.pageCount())) {
-      own.state = State.COMMITTING;
-      own.placeMicros = Long.MIN_VALUE;
+      deferred =
+          own.defers
+              && !anyHolder(written, deleted, inTheWay.and(other -> other.holdMicros > SequencerLimits.MAX_DEFERRAL_MICROS))
+              && defer.getAsBoolean();
+      own.state = deferred ? State.DEFERRED : State.COMMITTING;
+      // Deferred commits come first, in the order of the log.
+      own.placeMicros = Long.MIN_VALUE + (deferred ? 0 : 1);
+      own.arrival = deferred ? ++events : own.arrival;
       own.leaseMicros = Long.MAX_VALUE;
       own.waiter = waiter;
       index.add(own, ObjectSet.EMPTY, writes);
-      // It no longer counts as a holder, so one that is committing ahead of it may now be free.
+      // Its body has ended, so the next writer or an earlier commit may now be free.
       wakeBlocked(own);
       unexamined.add(own);
     } else {
       release(owner, id);
-      enqueue(new Reservation(0, "", ++arrivals, waiter), ObjectSet.EMPTY, writes);
+      enqueue(new Reservation(0, "", ++events, waiter), ObjectSet.EMPTY, writes);
     }
+    context.count(deferred ? Counter.COMMITS_DEFERRED : Counter.COMMITS_PARKED);
     return false;
+  }
+
+  /** Whether readers, or a commit that waits for them, hold one of these objects, which ascend. */
+  boolean areBeingRead(long[] ids) {
+    return index.anyHolder(ids, holder -> (holder.isReader() || holder.state == State.DEFERRED) && !holder.hasExpired(context.now()));
   }
 
   void renew(String owner, long id) {
@@ -147,7 +161,10 @@ final class Reservations {
     long now = context.now();
     while (awaited.peek() instanceof Reservation holder
         && (holder.state != State.HELD || holder.hasExpired(now))) {
-      expireIfDue(awaited.remove(), now);
+      if (awaited.remove().hasExpired(now)) {
+        end(holder);
+        context.count(Counter.RESERVATIONS_EXPIRED);
+      }
     }
     while (unexamined.poll() instanceof Reservation request) {
       if (request.state != State.ENDED) {
@@ -162,13 +179,13 @@ final class Reservations {
   /** Ends the reservations of silent clients, and those past their limits. */
   void sweep() {
     long now = context.now();
-    List.copyOf(byId.values()).forEach(reservation -> expireIfDue(reservation, now));
-    expire(reservation -> now > reservation.leaseMicros);
+    cancelAll(reservation -> reservation.hasExpired(now), Counter.RESERVATIONS_EXPIRED);
+    cancelAll(reservation -> now > reservation.leaseMicros, Counter.RESERVATIONS_LAPSED);
   }
 
   /** A commit that was lost with its gateway would otherwise keep its objects for a whole lease. */
   void onGatewayLost(int gateway) {
-    expire(reservation -> reservation.gateway == gateway);
+    cancelAll(reservation -> reservation.gateway == gateway, Counter.RESERVATIONS_LAPSED);
   }
 
   private static long micros(long millis) {
@@ -179,13 +196,8 @@ final class Reservations {
     return byId.get(id) instanceof Reservation found && found.owner.equals(owner) ? found : null;
   }
 
-  private boolean anyOn(long[] ids, Predicate<Reservation> test) {
-    for (long id : ids) {
-      if (index.anyOn(id, test)) {
-        return true;
-      }
-    }
-    return false;
+  private boolean anyHolder(long[] written, long[] deleted, Predicate<Reservation> test) {
+    return index.anyHolder(written, test) || index.anyHolder(deleted, test);
   }
 
   private boolean hasRoomFor(int pages) {
@@ -209,9 +221,16 @@ final class Reservations {
   }
 
   private void examine(Reservation request, long now) {
-    Reservation blocker = lastBlockerOf(request, now);
+    Reservation blocker =
+        request.state == State.UNPLACED
+            ? place(request, now)
+            : index.findClash(
+                request,
+                (own, other) ->
+                    Reservation.waitsFor(own, other) && !other.reservation.hasExpired(now));
     if (blocker == null && request.state == State.UNPLACED) {
-      place(request, now);
+      request.state = State.QUEUED;
+      unexamined.add(request);
     } else if (blocker == null || fitsBesideLongReaders(request, now)) {
       grant(request, now);
     } else {
@@ -220,21 +239,6 @@ final class Reservations {
       }
       blocker.blocked.add(request);
     }
-  }
-
-  /** Of the requests that this one must wait for, the one likely to end last; or null. */
-  private @Nullable Reservation lastBlockerOf(Reservation request, long now) {
-    @Nullable Reservation[] last = {null};
-    index.forEachClash(
-        request,
-        other -> {
-          if (request.waitsFor(other)
-              && !other.hasExpired(now)
-              && (last[0] == null || Reservation.ORDER.compare(other, last[0]) > 0)) {
-            last[0] = other;
-          }
-        });
-    return last[0];
   }
 
   /** A short reader delays no writer if it ends well before the readers that already hold. */
@@ -248,69 +252,68 @@ final class Reservations {
                 other.state == State.HELD && other.grantedMicros + other.holdMicros > endMicros);
   }
 
-  /** Gives a reader its place, ahead of any earlier ones that still cannot have theirs. */
-  private void place(Reservation reader, long now) {
+  /** Gives a reader its place, or else returns what it must wait for first. */
+  private @Nullable Reservation place(Reservation reader, long now) {
+    if (index.findClash(
+            reader,
+            (_, other) ->
+                reader.waitsForReader(other.reservation) && !other.reservation.hasExpired(now))
+        instanceof Reservation clashing) {
+      return clashing;
+    }
+    Reservation leader =
+        index.findLeader(
+            reader,
+            other -> reader.holdMicros <= 2 * Math.max(other.holdMicros, SHORT_HOLD_MICROS));
+    // The writer at work ends with the readers that hold. Those that queue behind it meanwhile have
+    // then waited for one group, and must not wait for another.
+    if (leader == null
+        && index.hasHoldingFellow(reader)
+        && index.findClash(
+                reader,
+                (own, other) ->
+                    other.reservation.holds()
+                        && other.reservation.grant < reader.arrival
+                        && !other.reservation.hasExpired(now)
+                        && !Reservation.goesBeside(own, other))
+            instanceof Reservation writer) {
+      return writer;
+    }
+    countPasses(reader);
+    long ownPlace = now + reader.holdMicros;
+    reader.placeMicros = leader == null ? ownPlace : Math.min(ownPlace, leader.placeMicros);
+    // One that has joined passes the place on to nobody, so that the place ends in time.
+    reader.leads = reader.placeMicros == ownPlace;
+    index.refile(reader);
+    return null;
+  }
+
+  /** Tells the earlier readers that still cannot have their places that this one has its own. */
+  private void countPasses(Reservation reader) {
     Set<Reservation> passed = new HashSet<>();
-    index.forEachClash(
+    index.findClash(
         reader,
-        other -> {
+        (_, entry) -> {
+          Reservation other = entry.reservation;
           if (other.state == State.UNPLACED
               && other.arrival < reader.arrival
               && passed.add(other)) {
             other.timesPassed++;
           }
+          return false;
         });
-    long ownPlace = endOfLongReaders(reader, now) + patienceMicros(reader.holdMicros);
-    reader.state = State.QUEUED;
-    reader.placeMicros = ownPlace;
-    index.forEachLeader(
-        reader,
-        leader -> {
-          if (reader.holdMicros <= 2 * Math.max(leader.holdMicros, SHORT_HOLD_MICROS)) {
-            reader.placeMicros = Math.min(reader.placeMicros, leader.placeMicros);
-          }
-        });
-    // One that has joined passes the place on to nobody, so that the place ends in time.
-    if (reader.placeMicros == ownPlace) {
-      index.addLeader(reader);
-    }
-    unexamined.add(reader);
-  }
-
-  /**
-   * When the long readers that hold this one's objects should be done, or now. Writers that queue
-   * until then have waited for one group already.
-   */
-  private long endOfLongReaders(Reservation reader, long now) {
-    long[] end = {now};
-    index.forEachFellow(
-        reader,
-        other -> {
-          if (other.state == State.HELD && other.holdMicros > 2 * SHORT_HOLD_MICROS) {
-            long span = Math.min(other.holdMicros * 3 / 2, other.limitMicros);
-            end[0] = Math.max(end[0], other.grantedMicros + span);
-          }
-        });
-    return end[0];
-  }
-
-  /**
-   * For how long a reader lets later writers go first. A long one leaves them time to clear the
-   * queue that built up behind the last group, so that no writer waits for two groups.
-   */
-  private static long patienceMicros(long holdMicros) {
-    return Math.min(
-        holdMicros + 3 * Math.max(0, holdMicros - SHORT_HOLD_MICROS), MAX_PATIENCE_MICROS);
   }
 
   private void grant(Reservation request, long now) {
-    if (request.id == 0 || request.state == State.COMMITTING) {
+    if (request.id == 0 || request.isCommitting()) {
       end(request);
     } else {
       request.state = State.HELD;
+      request.grant = ++events;
       request.grantedMicros = now;
-      index.removeLeader(request);
-      if (request.sharedOnly) {
+      index.refile(request);
+      // Writers that waited for its place in the order may be able to run beside it.
+      if (request.sharedOnly || request.isReader()) {
         wakeBlocked(request);
       } else if (!request.blocked.isEmpty()) {
         awaited.add(request);
@@ -319,18 +322,11 @@ final class Reservations {
     request.waiter.onOutcome(true);
   }
 
-  private void expireIfDue(Reservation reservation, long now) {
-    if (reservation.hasExpired(now)) {
-      end(reservation);
-      context.count(Counter.RESERVATIONS_EXPIRED);
-    }
-  }
-
-  private void expire(Predicate<Reservation> which) {
-    for (Reservation reservation : List.copyOf(byId.values())) {
-      if (which.test(reservation)) {
+  private void cancelAll(Predicate<Reservation> which, Counter why) {
+    for (Reservation reservation : byId.values().stream().filter(which).toList()) {
+      if (reservation.state != State.ENDED) {
         cancel(reservation);
-        context.count(Counter.RESERVATIONS_LAPSED);
+        context.count(why);
       }
     }
   }

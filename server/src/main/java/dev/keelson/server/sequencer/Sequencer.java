@@ -1,5 +1,10 @@
 package dev.keelson.server.sequencer;
 
+import dev.keelson.server.support.Counter;
+import java.util.Arrays;
+import dev.keelson.protocol.Version;
+import dev.keelson.server.sequencer.DeferredCommits.Showing;
+import dev.keelson.protocol.ClaimCall;
 import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.protocol.Reply;
@@ -38,6 +43,7 @@ public final class Sequencer {
   private final Reservations reservations;
   private final Placer placer;
   private final LoggedWrites loggedWrites;
+  private final DeferredCommits deferred;
   private final Balancer balancer;
   private final LongOpenHashSet heardLockHolders = new LongOpenHashSet();
   private final Period expiring = new Period(50_000);
@@ -50,8 +56,13 @@ public final class Sequencer {
     this.speculative = new SpeculativeState(context, raft, feed.ledger());
     this.reservations = new Reservations(context);
     this.loggedWrites = new LoggedWrites(context, raft, feed, speculative);
+    this.deferred =
+        new DeferredCommits(
+            speculative,
+            loggedWrites,
+            numbered -> reservations.release(numbered.name(), numbered.reservation()));
     this.balancer = new Balancer(context);
-    this.placer = new Placer(context, raft, speculative);
+    this.placer = new Placer(context, raft, speculative, deferred);
   }
 
   /**
@@ -101,6 +112,7 @@ public final class Sequencer {
     check(
         speculative.ledger().commitNumber() >= feed.ledger().commitNumber(),
         "the speculative state has every applied commit (I2)");
+    deferred.step();
     reservations.step();
     speculative.step();
     loggedWrites.step();
@@ -127,15 +139,41 @@ public final class Sequencer {
             ? busy()
             : Validator.objection(request, speculative, feed);
     if (objection == null) {
-      if (hasWaited || admit(from, request)) {
+      objection = deferred.objection(request);
+    }
+    if (objection == null && !hasWaited) {
+      objection = checkNeedOfReservation(request);
+    }
+    if (objection != null) {
+      turnAway(from, request, objection);
+    } else if (hasWaited || admit(from, request)) {
+      if (deferred.numberPredecessors(request)) {
+        decide(from, request, true);
+      } else {
         loggedWrites.commit(from, request);
       }
-      return;
     }
+  }
+
+  /**
+   * A commit that waits for readers with no reservation stops the writers behind it, and
+   * usually loses in the end. A conflict now makes its update run again with one.
+   */
+  private @Nullable Reply checkNeedOfReservation(Decide request) {
+    long[] written = request.commit().written();
+    if (request.deferral() == null || request.reservation() != 0 || !reservations.areBeingRead(written)) {
+      return null;
+    }
+    long number = speculative.ledger().commitNumber();
+    return new Reply.Conflict(
+        Arrays.stream(written).mapToObj(id -> Version.withheld(id, number)).toList());
+  }
+
+  private void turnAway(int from, Decide request, Reply objection) {
     reservations.release(request.name(), request.reservation());
     if (objection instanceof Reply.Conflict) {
       speculative.answerAbout(
-          List.of(request.reads(), request.blind()), from, request.call(), objection);
+          List.of(request.reads(), request.blind()), 0, from, request.call(), _ -> objection);
     } else {
       loggedWrites.answer(from, request.call(), objection);
     }
@@ -147,8 +185,11 @@ public final class Sequencer {
         request.reservation(),
         request.commit().written(),
         request.commit().deleted(),
+        () -> deferred.tryToDefer(from, request),
         granted -> {
-          if (granted) {
+          if (deferred.number(request)) {
+            return;
+          } else if (granted) {
             decide(from, request, true);
           } else {
             speculative.answer(from, request.call(), busy());
@@ -156,10 +197,41 @@ public final class Sequencer {
         });
   }
 
+  private void answerReserve(int from, long call, Request.Reserve reserve, boolean granted) {
+    Showing showing = granted ? deferred.show(reserve) : Showing.NOTHING;
+    context.count(Counter.DEFERRED_VALUES_SHOWN, showing.writes().size());
+    speculative.answerAbout(
+        List.of(reserve.shared(), reserve.exclusive()),
+        showing.batch(),
+        from,
+        call,
+        number ->
+            showing.writes().isEmpty()
+                ? (granted ? Reply.DONE : busy())
+                : new Reply.Granted(List.of(), number, showing.writes()));
+  }
+
+  /** Numbers the deferred commits that the request would have affected, had it come first. */
+  private void numberDeferredBefore(Request.Sequenced request) {
+    switch (request) {
+      case Request.Resolve resolve -> deferred.numberInLaneOf(resolve.id());
+      case Request.Lock lock -> deferred.numberTouching(lock.objects());
+      case Request.Claims(ClaimCall.Change change) -> {
+        deferred.numberInLaneOf(change.id());
+        if (change instanceof ClaimCall.Take take) {
+          deferred.numberTouching(take.objects());
+        }
+      }
+      case Request.Claims(ClaimCall.Break _), Admin.Change _ -> deferred.numberAll();
+      default -> {}
+    }
+  }
+
   /** Returns the reply, or null if it comes later. */
   private @Nullable Reply carryOut(int from, Forward forward) {
     String name = forward.principal().name();
     if (!(forward.request() instanceof Request.Reserve)) {
+      numberDeferredBefore(forward.request());
       speculative.open();
     }
     return switch (forward.request()) {
@@ -168,12 +240,7 @@ public final class Sequencer {
             name,
             from,
             reserve,
-            granted ->
-                speculative.answerAbout(
-                    List.of(reserve.shared(), reserve.exclusive()),
-                    from,
-                    forward.call(),
-                    granted ? Reply.DONE : busy()));
+            granted -> answerReserve(from, forward.call(), reserve, granted));
         yield null;
       }
       case Request.Register _ -> {

@@ -1,5 +1,6 @@
 package dev.keelson.server.sequencer;
 
+import java.util.function.LongFunction;
 import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.protocol.ObjectSet;
@@ -32,7 +33,7 @@ final class SpeculativeState {
   private static final int RECENT_CHANGES = 1 << 18;
 
   /** An entry, the commit number that it ends at, and the commit results that wait for it. */
-  private record Proposed(long index, long number, List<LongConsumer> waiters) {}
+  private record Proposed(long batch, long index, long number, List<LongConsumer> waiters) {}
 
   private final CoreContext context;
   private final Raft raft;
@@ -45,6 +46,8 @@ final class SpeculativeState {
   private final Output scratch = new Output();
   private List<LongConsumer> waiters = new ArrayList<>();
   private long committedNumber;
+  private long committedBatch;
+  private long batch = 1;
   private boolean open;
   private int batchIds;
   private long batchBytes;
@@ -98,11 +101,18 @@ final class SpeculativeState {
       batchIds += commit.written().length + commit.deleted().length;
     } else if (command instanceof Command.Writes writes) {
       batchBytes += Staged.weightOf(writes.writes());
+    } else if (command instanceof Command.Defer defer) {
+      batchBytes += Staged.weightOf(defer.writes());
     } else if (command instanceof Command.Lock lock) {
       batchIds += lock.objects().pageCount();
     } else if (command instanceof Command.TakeClaim take) {
       batchIds += take.claim().objects().pageCount();
     }
+  }
+
+  /** Which of this term's batches is being filled, from 1. */
+  long batch() {
+    return batch;
   }
 
   /** The weight of the writes in the batch that is being filled. */
@@ -125,18 +135,23 @@ final class SpeculativeState {
   /**
    * Gives a commit result that rests only on how these objects last changed. Most often that is
    * committed already, and the commit result is spared a durable round.
+   *
+   * @param restsOn a batch that must be committed too, or 0
+   * @param replyAt makes the reply from a number since which none of the objects has changed
    */
-  void answerAbout(List<ObjectSet> objects, int to, long call, Reply reply) {
+  void answerAbout(
+      List<ObjectSet> objects, long restsOn, int to, long call, LongFunction<Reply> replyAt) {
     long number = 0;
     for (ObjectSet set : objects) {
       number = Math.max(number, changes.lastChange(set, committedNumber));
     }
-    if (number <= committedNumber) {
+    Reply reply = replyAt.apply(number);
+    if (number <= committedNumber && restsOn <= committedBatch) {
       context.send(to, new CommitResult(call, raft.appliedIndex(), reply));
       return;
     }
     for (Proposed entry : proposed) {
-      if (entry.number >= number) {
+      if (entry.number >= number && entry.batch >= restsOn) {
         entry.waiters.add(sending(to, call, reply));
         return;
       }
@@ -155,6 +170,7 @@ final class SpeculativeState {
       Proposed committed = proposed.removeFirst();
       check(committed.number >= committedNumber, "entries commit in order of number");
       committedNumber = committed.number;
+      committedBatch = committed.batch;
       committed.waiters.forEach(then -> then.accept(committed.index));
     }
   }
@@ -171,7 +187,7 @@ final class SpeculativeState {
     if (open) {
       raft.propose(term, Batch.CODEC.encode(new Batch(ledger.timeMillis(), commands), scratch));
     }
-    proposed.add(new Proposed(raft.lastIndex(), ledger.commitNumber(), waiters));
+    proposed.add(new Proposed(batch++, raft.lastIndex(), ledger.commitNumber(), waiters));
     waiters = new ArrayList<>();
     commands.clear();
     batchIds = 0;

@@ -1,5 +1,7 @@
 package dev.keelson.server.sequencer;
 
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
@@ -98,14 +100,15 @@ public final class Validator {
   private static @Nullable Reply checkReads(
       Decide request, SpeculativeState speculative, Feed feed) {
     long after = request.checkedThrough();
-    List<Version> newer = speculative.changes().conflicts(request.reads(), request.blind(), after);
+    ObjectSet reads = Request.DeferredRead.removeAll(request.deferredReads(), request.reads());
+    List<Version> newer = speculative.changes().conflicts(reads, request.blind(), after);
     if (newer.isEmpty() && after < speculative.changes().floor()) {
       // The small table does not reach back far enough. The feed's must close the gap.
       if (after < feed.changes().floor()
           || feed.ledger().commitNumber() < speculative.changes().floor()) {
         return new Refused(Reason.TOO_OLD, "The sequencer cannot check that far back");
       }
-      newer = feed.changes().conflicts(request.reads(), request.blind(), after);
+      newer = feed.changes().conflicts(reads, request.blind(), after);
     }
     return newer.isEmpty() ? null : new Reply.Conflict(newer);
   }

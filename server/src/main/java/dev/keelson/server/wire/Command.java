@@ -26,6 +26,15 @@ public sealed interface Command {
   @Tag(20)
   record Writes(List<Write> writes, boolean kept) implements Command {}
 
+  /**
+   * Makes a transaction certain to commit. Its {@link Commit} follows in a later batch, or at the
+   * start of the next term.
+   *
+   * @param writes empty if they are staged
+   */
+  @Tag(21)
+  record Defer(Commit commit, List<Write> writes, String message) implements Command {}
+
   /** This transaction, and those before it in its lane, will never commit. */
   @Tag(2)
   record Fence(TxId id) implements Command {}

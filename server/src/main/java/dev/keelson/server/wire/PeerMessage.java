@@ -1,5 +1,6 @@
 package dev.keelson.server.wire;
 
+import org.jspecify.annotations.Nullable;
 import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.ObjectSet;
@@ -167,6 +168,7 @@ public sealed interface PeerMessage {
    * @param blind written objects that conflict only with a deletion
    * @param placements the sum of the placement versions of the shards written, as staged
    * @param unstaged the writes, if they are to go in the log instead of having been staged
+   * @param deferral null unless the commit defers
    */
   @Tag(10)
   record Decide(
@@ -182,13 +184,30 @@ public sealed interface PeerMessage {
       long lockingClient,
       long[] locks,
       String message,
-      List<Write> unstaged)
+      List<Write> unstaged,
+      @Nullable Deferral deferral)
       implements ToSequencer {
     @Override
     public boolean bulk() {
       return reads.pageCount() > BULK_PAGES;
     }
+
+    public List<Request.DeferredRead> deferredReads() {
+      return deferral == null ? List.of() : deferral.reads();
+    }
+
+    /** Its writes if it may be deferred, and otherwise none. */
+    public List<Write> deferrableWrites() {
+      return deferral == null ? List.of() : unstaged.isEmpty() ? deferral.staged() : unstaged;
+    }
   }
+
+  /**
+   * What deferral adds to a {@link Decide}.
+   *
+   * @param staged a copy of the staged writes for the next writer, unless they are bulk
+   */
+  record Deferral(List<Request.DeferredRead> reads, List<Write> staged) {}
 
   @Tag(11)
   record Forward(long call, Principal principal, Request.Sequenced request) implements ToSequencer {

@@ -112,7 +112,7 @@ class SequencerGuardsTest {
   @Test
   void commitThatWaitedForAReservationIsValidatedAgain() {
     Decide late = stage(put(a, "2"));
-    bob.ask(new Request.Reserve(5, ObjectSet.EMPTY, ObjectSet.of(a), 0, 1000, List.of()));
+    bob.ask(new Request.Reserve(5, ObjectSet.EMPTY, ObjectSet.of(a), 0, 1000, List.of(), false));
     cluster.deliver(STRANGER, 1, late);
     assertThat(cluster.commitResults()).isEmpty();
     bob.ask(with(bob.transaction(put(a, "1")), "reservation", 5L));

@@ -93,6 +93,7 @@ class Attempt extends OnlineView {
   @Override
   public final long commitNumber() {
     try (var guard = viewLock.acquire()) {
+      beforeShowingNumber();
       if (!isConfirmed() && !isKnownStale()) {
         checkOpen();
         catchUp();
@@ -137,7 +138,7 @@ class Attempt extends OnlineView {
   }
 
   /** Fetches the stale values among these objects, as far as their pages are cached and few. */
-  final void refresh(PageMasks objects) {
+  void refresh(PageMasks objects) {
     PageMasks cached = new PageMasks();
     for (int i = 0; i < Math.min(objects.pageCount(), Limits.FETCH_PAGES); i++) {
       if (cache.page(objects.page(i)) instanceof Page page) {
@@ -199,7 +200,8 @@ class Attempt extends OnlineView {
     if (cache.isVoid()) {
       throw new DatabaseReplacedException();
     }
-    return isConfirmed() || (!(isKnownStale() && present != NO_READ_INDEX) && catchUp());
+    return !restsOnDeferredValues()
+        && (isConfirmed() || (!(isKnownStale() && present != NO_READ_INDEX) && catchUp()));
   }
 
   /** Syncs, and advances to the present unless something that was read has changed. */
@@ -254,6 +256,19 @@ class Attempt extends OnlineView {
    */
   boolean wasEmpty(long pageId) {
     return false;
+  }
+
+  /** Whether it has read a value that has no number yet. Only the sequencer can then confirm it. */
+  boolean restsOnDeferredValues() {
+    return false;
+  }
+
+  /** Is told that the body asks for the snapshot's number. */
+  void beforeShowingNumber() {}
+
+  final void noteHotRead(long id) {
+    hotReads.add(id);
+    firstHotRead = firstHotRead == 0 ? id : firstHotRead;
   }
 
   /** Is told of each object as it joins the read set, with the cursor at it. */
@@ -311,8 +326,7 @@ class Attempt extends OnlineView {
             && at.number != Page.UNKNOWN_NUMBER;
     boolean hot = first && ((cached != null && at.hot) || (hotSlots & Ids.bit(id)) != 0);
     if (hot) {
-      hotReads.add(id);
-      firstHotRead = firstHotRead == 0 ? id : firstHotRead;
+      noteHotRead(id);
     }
     if (gainsByAdvancing() && !isKnownStale()) {
       if (hot && movesForHotObject(id)) {

@@ -45,7 +45,7 @@ public final class Committer {
   /** Returns the commit number, or {@link Tx#CONFLICT} with the conflicts noted in the attempt. */
   long commit(Tx tx, @Nullable Reservation reservation) {
     Caller caller = new Caller(session, tx.deadline());
-    ObjectSet reads = tx.reads.toSet();
+    ObjectSet reads = tx.allReads().toSet();
     List<Write> writes = tx.writes.inOrder();
     try (UploadCredit credit = new UploadCredit(session, reads, writes)) {
       return commit(tx, reads, writes, credit, reservation, caller);
@@ -68,7 +68,7 @@ public final class Committer {
         };
     while (true) {
       Incarnation incarnation = registrar.incarnation(tx.cache, caller);
-      Locks.Credentials credentials = locks.credentials(incarnation, tx.reads, tx.writes.ids());
+      Locks.Credentials credentials = locks.credentials(incarnation, tx.allReads(), tx.writes.ids());
       credit.await(caller);
       caller.checkTime();
       TxId id = incarnation.takeId();
@@ -89,7 +89,9 @@ public final class Committer {
               credentials.locks(),
               upload.bases(),
               tx.message,
-              tx.writes.makesRoom());
+              tx.writes.makesRoom(),
+ tx.defers(),
+ tx.deferredReads());
       Reply outcome = send(incarnation, commit, credit, onReply, caller);
       if (reservation != null && !(outcome instanceof Reply.Fenced)) {
         reservation.onCommitAnswered();
@@ -100,6 +102,9 @@ public final class Committer {
         }
         case Reply.Conflict(List<Version> newer) when !newer.isEmpty() -> {
           tx.conflicts.addAll(newer);
+          return Tx.CONFLICT;
+        }
+        case Reply.Conflict unexplained when tx.restsOnDeferredValues() -> {
           return Tx.CONFLICT;
         }
         case Refused refused when Caller.passes(refused) -> {

@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.txn;
 
+import java.util.Map;
+import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Version;
 import java.util.LinkedHashMap;
@@ -22,6 +24,12 @@ final class HotObjectUsage {
 
   private static final long HOT_NANOS = 5_000_000_000L;
 
+  /** It only costs an object's writers a round trip, so one loss is remembered for long. */
+  private static final long RACED_NANOS = 60_000_000_000L;
+
+  /** After a body has strayed from deferred values, so many updates do without them. */
+  private static final int UPDATES_AFTER_STRAYING = 32;
+
   /** The hot objects that a body is expected to read, and the time from there to its commit. */
   record Prediction(ObjectSet reads, long holdNanos) {}
 
@@ -38,10 +46,13 @@ final class HotObjectUsage {
   private final LinkedHashMap<Long, Usage> usages = new LinkedHashMap<>();
   private final LinkedHashMap<Long, Loss> losses = new LinkedHashMap<>();
   private final LinkedHashMap<Long, Long> hotSinceNanos = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, Long> racedNanos = new LinkedHashMap<>();
   private final Durations commits = new Durations();
   private final Durations hotCommits = new Durations();
   private volatile ObjectSet oftenLost = ObjectSet.EMPTY;
+  private volatile ObjectSet raced = ObjectSet.EMPTY;
   private long lastBodyNanos;
+  private int updatesUntilDeferring;
 
   /**
    * The objects that have proved hot by costing attempts. The cache calls an object hot only if it
@@ -51,11 +62,20 @@ final class HotObjectUsage {
     return oftenLost;
   }
 
+  /**
+   * The objects that an attempt has lately written and lost on. To write one counts as writing a hot
+   * object, which a client that seldom runs a transaction could not tell from its cache.
+   */
+  ObjectSet raced() {
+    return raced;
+  }
+
   /** What a body that is about to read this object will do, or null if it will write a hot one. */
   synchronized @Nullable Prediction predict(long id) {
     Usage usage = usages.get(id);
     if (usage == null) {
-      boolean writes = !usages.isEmpty() && usages.lastEntry().getValue().writes;
+      boolean writes =
+ raced.contains(id) || (!usages.isEmpty() && usages.lastEntry().getValue().writes);
       return writes ? null : new Prediction(ObjectSet.of(id), lastBodyNanos + commitNanos(false));
     }
     return usage.writes
@@ -72,7 +92,12 @@ final class HotObjectUsage {
   synchronized void onBody(Tx tx, long sinceHotReadNanos) {
     lastBodyNanos = tx.computeNanos();
     if (hotSinceNanos.values().removeIf(since -> tx.endedNanos() - since > HOT_NANOS)) {
-      publish();
+      oftenLost = idsOf(hotSinceNanos);
+    }
+    if (racedNanos.firstEntry() instanceof Map.Entry<Long, Long> oldest
+        && tx.endedNanos() - oldest.getValue() > RACED_NANOS) {
+      racedNanos.pollFirstEntry();
+      raced = idsOf(racedNanos);
     }
     long first = tx.firstHotRead();
     if (first == 0) {
@@ -87,9 +112,19 @@ final class HotObjectUsage {
 
   synchronized void onCommitted(boolean writesHotObject, long nanos) {
     (writesHotObject ? hotCommits : commits).add(nanos);
+    updatesUntilDeferring -= writesHotObject && updatesUntilDeferring > 0 ? 1 : 0;
   }
 
-  synchronized void onLost(List<Version> conflicts, long nowNanos) {
+  /** Whether writers' attempts have lately kept to what they reserved. */
+  synchronized boolean suitsDeferral() {
+    return updatesUntilDeferring == 0;
+  }
+
+  synchronized void onStrayed() {
+    updatesUntilDeferring = UPDATES_AFTER_STRAYING;
+  }
+
+  synchronized void onLost(List<Version> conflicts, PageMasks written, long nowNanos) {
     for (Version newer : conflicts.subList(0, Math.min(conflicts.size(), MAX_OBJECTS))) {
       Loss before = losses.get(newer.id());
       keep(losses, newer.id(), new Loss(newer.number(), nowNanos));
@@ -97,13 +132,17 @@ final class HotObjectUsage {
           && before.number != newer.number()
           && nowNanos - before.nanos < QUICK_LOSS_NANOS) {
         keep(hotSinceNanos, newer.id(), nowNanos);
-        publish();
+        oftenLost = idsOf(hotSinceNanos);
+      }
+      if (written.contains(newer.id())) {
+        keep(racedNanos, newer.id(), nowNanos);
+        raced = idsOf(racedNanos);
       }
     }
   }
 
-  private void publish() {
-    oftenLost = ObjectSet.of(hotSinceNanos.keySet().stream().mapToLong(id -> id).toArray());
+  private static ObjectSet idsOf(Map<Long, Long> objects) {
+    return ObjectSet.of(objects.keySet().stream().mapToLong(id -> id).toArray());
   }
 
   private static <V> void keep(SequencedMap<Long, V> recent, long id, V value) {

@@ -120,7 +120,7 @@ final class Placement {
       target.takenSlots |= 1L << slot;
       if (target.wasEmpty) {
         tx.readAsUnused(id);
-      } else if (tx.version(id) != 0) {
+      } else if (!tx.readIfUnused(id)) {
         continue;
       }
       target.bytes += bytes;

@@ -15,15 +15,26 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reservation {
   /** What is asked for. See {@link Request.Reserve}. */
-  record Terms(ObjectSet shared, ObjectSet exclusive, long holdMillis, long limitMillis) {
+  record Terms(
+      ObjectSet shared,
+      ObjectSet exclusive,
+      long holdMillis,
+      long limitMillis,
+      boolean defers) {
+    boolean covers(long object) {
+      return shared.contains(object) || exclusive.contains(object);
+    }
+
     Request request(long id, List<Request.Held> wanted) {
-      return new Request.Reserve(id, shared, exclusive, holdMillis, limitMillis, wanted);
+      return new Request.Reserve(
+          id, shared, exclusive, holdMillis, limitMillis, wanted, defers);
     }
   }
 
   private final Session session;
   private final long id;
   private final Terms terms;
+  private @Nullable DeferredValues deferredValues;
   private boolean ended;
 
   private Reservation(Session session, Terms terms) {
@@ -47,7 +58,10 @@ final class Reservation {
     try {
       Reply reply =
           shared.fetcher.move(cache, wanted, held -> terms.request(reservation.id, held), deadline);
-      granted = reply instanceof Reply.Refreshed;
+      granted = reply instanceof Reply.Moved;
+      if (reply instanceof Reply.Granted grant) {
+        reservation.deferredValues = new DeferredValues(terms, grant);
+      }
       return granted ? reservation : null;
     } finally {
       session.counters.onReservationWait(session.platform.nanoTime() - start);
@@ -58,7 +72,16 @@ final class Reservation {
   }
 
   boolean covers(long object) {
-    return terms.shared.contains(object) || terms.exclusive.contains(object);
+    return terms.covers(object);
+  }
+
+  boolean defers() {
+    return terms.defers;
+  }
+
+  /** Those that came with the grant, if any did. */
+  @Nullable DeferredValues deferredValues() {
+    return deferredValues;
   }
 
   /** What a commit names, which is 0 once the reservation has ended. */

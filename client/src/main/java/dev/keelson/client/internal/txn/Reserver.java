@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.protocol.Request;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.session.Deadline;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A body reserves hot objects for reading when it meets the first, by {@link HotObjectUsage
  *       prediction}.
  *   <li>One that has written a hot object reserves before it commits, and keeps that if it must run
- *       again. Otherwise it would queue twice.
+ *       again. Otherwise it would queue twice. If it is small, it reserves all that it read, and
+ *       runs again on the {@link DeferredValues} of the writers before it.
  *   <li>If losses show that this is not enough, the next attempt reserves what the earlier ones
  *       needed before it begins.
  * </ul>
@@ -45,6 +47,10 @@ final class Reserver {
   private final PageMasks read = new PageMasks();
   private final PageMasks written = new PageMasks();
   private @Nullable Reservation reservation;
+
+  /** All that the last attempt read, if the next may take deferred values. */
+  private @Nullable ObjectSet deferrableReads;
+
   private boolean asked;
   private long hotReadNanos;
   private long waitedNanos;
@@ -69,9 +75,18 @@ final class Reserver {
     return hotUsage.oftenLost();
   }
 
+  ObjectSet raced() {
+    return hotUsage.raced();
+  }
+
   /** The reservation of the current attempt, if it has one. */
   @Nullable Reservation reservation() {
     return reservation;
+  }
+
+  /** What the commit of this attempt says of itself. See {@link Request.Commit}. */
+  boolean defers(Tx tx) {
+    return reservation != null ? reservation.defers() : tx.computeNanos() <= Bodies.LONG_NANOS && suitsDeferral(tx);
   }
 
   /** Whether the body outlasts any reservation, so that one would hold writers up in vain. */
@@ -102,7 +117,7 @@ final class Reserver {
       long hold = millis(nanos);
       long limit = (long) Math.ceil(READER_SLACK * hold);
       await(
-          new Reservation.Terms(reads, ObjectSet.EMPTY, hold, limit),
+          new Reservation.Terms(reads, ObjectSet.EMPTY, hold, limit, false),
           reads,
           shared.fetcher.newDeadline());
     }
@@ -119,6 +134,9 @@ final class Reserver {
     if (keepsForRerun) {
       learnFrom(tx);
       reserveNeeds(deadline);
+      if (reservation != null && reservation.deferredValues() instanceof DeferredValues values) {
+        tx.onReplacedBy(values);
+      }
     }
     commitNanos = now();
     return reservation;
@@ -130,13 +148,16 @@ final class Reserver {
 
   /** Learns from an attempt that did not commit, and gives up a reservation that it has used. */
   void onLost(Tx tx) {
-    hotUsage.onLost(tx.conflicts, now());
+    hotUsage.onLost(tx.conflicts, tx.writes.ids(), now());
+    if (tx.strayed()) {
+      hotUsage.onStrayed();
+    }
     learnFrom(tx);
     losses++;
     if (tx.ranReserved() && millis(tx.computeNanos()) > limitMillis) {
       overruns++;
     }
-    reservesAhead = losses > 1 || isLong() || writesHotObject || tx.lostARaceToWrite();
+    reservesAhead = losses > 1 || isLong() || writesHotObject;
     if (!keepsForRerun || isTooLong() || (reservation != null && reservation.id() == 0)) {
       release();
     }
@@ -168,11 +189,23 @@ final class Reserver {
     written.addAll(tx.writes.ids().without(tx.created));
     writesHotObject |= tx.writesHotObject();
     bodyNanos = tx.wasInterrupted() ? Math.max(bodyNanos, tx.computeNanos()) : tx.computeNanos();
+    deferrableReads =
+        tx.writesHotObject() && suitsDeferral(tx) ? tx.reads.without(tx.created) : null;
     // Under a reservation, waits for the cluster count too: they may be why it ran out.
     holdNanos = tx.ranReserved() ? now() - tx.beganNanos : bodyNanos + hotUsage.commitNanos(false);
     if (tx.ranReserved() || (isLong() && tx.reads.pageCount() <= MODEST_PAGES)) {
       read.addAll(tx.reads.without(tx.created));
     }
+  }
+
+  /** An attempt on deferred values may end with no conflict to report, so it is never the last. */
+  private boolean suitsDeferral(Tx tx) {
+    return losses <= 1
+        && !tx.ranReserved()
+        && tx.writes.isSmall()
+        && tx.reads.pageCount() <= MODEST_PAGES
+        && !tx.wantedNumbers()
+        && hotUsage.suitsDeferral();
   }
 
   private boolean isLong() {
@@ -186,9 +219,14 @@ final class Reserver {
     long longest = millis(holdNanos + (writesHotObject ? hotUsage.commitNanos(true) : 0));
     limitMillis = Math.max(SLACK * longest, SHORTEST_LIMIT_MILLIS);
     boolean givesWay = contested.without(written).pageCount() > 0;
+    boolean defers = false;
+    if (!givesWay && deferrableReads != null) {
+      defers = true;
+      read.addAll(deferrableReads);
+    }
     await(
         new Reservation.Terms(
-            read.without(written), written.toSet(), givesWay ? hold : 0, limitMillis),
+            read.without(written), written.toSet(), givesWay ? hold : 0, limitMillis, defers),
         contested.toSet(),
         deadline);
     if (reservation == null) {

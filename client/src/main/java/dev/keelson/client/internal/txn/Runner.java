@@ -141,7 +141,10 @@ public final class Runner {
             if (number != Tx.CONFLICT) {
               reserver.onCommitted(tx);
               // Only by now is the commit that it lost to sure to have been answered.
-              updateLimiter.onCommitted(ownCommits.includeAnyOf(lostTo));
+              // Writers that defer take turns at the sequencer, and must overlap to keep up.
+              updateLimiter.onCommitted(
+                  !(reserver.reservation() instanceof Reservation held && held.defers())
+                      && ownCommits.includeAnyOf(lostTo));
               if (!tx.writes.isEmpty()) {
                 ownCommits.add(number);
               }

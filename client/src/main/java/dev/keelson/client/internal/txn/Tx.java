@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.txn;
 
+import java.util.List;
+import dev.keelson.protocol.Request;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.KeelsonException;
@@ -54,6 +56,9 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   private long refreshedNanos;
   private @Nullable Placement placement;
   private @Nullable Reserver reserver;
+  private @Nullable DeferredValues deferred;
+  private boolean wantedNumbers;
+  private boolean strayed;
   private int readCount;
   String message = "";
   private boolean over;
@@ -80,7 +85,11 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   public void locate(long id, Need need) {
     Write write = writes.get(id);
     if (write == null || (need == Need.VERSION && !created.contains(id))) {
-      super.locate(id, need);
+      if (deferred == null) {
+        super.locate(id, need);
+      } else {
+        locateBeside(deferred, id, need);
+      }
       if (at.length > Limits.SMALL_OBJECT_BYTES) {
         largeLengths.put(id, at.length);
       }
@@ -90,6 +99,18 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     boolean exists = write.kind() != Write.Kind.DELETE;
     long number = need == Need.VERSION ? 0 : UNCOMMITTED;
     at.pointAt(Copy.of(number, exists, exists ? write.value() : null));
+  }
+
+  @Override
+  public long version(long id) {
+    try (var guard = viewLock.acquire()) {
+      if (deferred != null && deferred.ids().contains(id)) {
+        leaveDeferredValues();
+      }
+      long version = super.version(id);
+      wantedNumbers |= hotReads.contains(id);
+      return version;
+    }
   }
 
   @Override
@@ -133,8 +154,9 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   public void overwrite(long id, byte[] value) {
     try (var guard = viewLock.acquire()) {
       Write earlier = writes.get(id);
-      if (!isObject(id) || !inspect(id).exists()) {
-        readExisting(id); // Finding it absent is a read.
+      // Finding it absent is a read. So is finding it present, beside deferred values.
+      if (!isObject(id) || deferred != null || !inspect(id).exists()) {
+        readExisting(id);
       }
       if (earlier == null) {
         remember(id);
@@ -268,14 +290,79 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   /** Lets the attempt reserve hot objects as it meets them. Only the body of an update may. */
   void reserveThrough(Reserver reserver) {
     this.reserver = reserver;
+    deferred = reserver.reservation() instanceof Reservation held ? held.deferredValues() : null;
+  }
+
+  /** Notes that the attempt has lost, if it has read something that these values replace. */
+  void onReplacedBy(DeferredValues values) {
+    values.ids().toSet().forEach(id -> {
+      if (reads.contains(id)) {
+        loseTo(id);
+      }
+    });
+  }
+
+  /** Whether the body asked for a number that it could not have had beside deferred values. */
+  boolean wantedNumbers() {
+    return wantedNumbers;
+  }
+
+  /** Whether it was given deferred values, and then asked for something that does not go with them. */
+  boolean strayed() {
+    return strayed;
+  }
+
+  /** What was read at the snapshot, and what was read of the deferred values. */
+  PageMasks allReads() {
+    if (deferred == null) {
+      return reads;
+    }
+    PageMasks all = new PageMasks();
+    all.addAll(reads);
+    all.addAll(deferred.read());
+    return all;
+  }
+
+  boolean defers() {
+    return reserver != null && reserver.defers(this);
+  }
+
+  List<Request.DeferredRead> deferredReads() {
+    return deferred == null ? List.of() : deferred.reads();
+  }
+
+  @Override
+  boolean restsOnDeferredValues() {
+    return deferred != null && deferred.read().size() > 0;
+  }
+
+  @Override
+  void beforeShowingNumber() {
+    wantedNumbers = true;
+    if (deferred != null) {
+      leaveDeferredValues();
+    }
+  }
+
+  @Override
+  void refresh(PageMasks objects) {
+    PageMasks needed = objects;
+    if (deferred != null) {
+      needed = new PageMasks();
+      needed.addAll(objects.without(deferred.ids()));
+    }
+    super.refresh(needed);
   }
 
   /** Ends a transaction whose reading has ended. Returns its commit number or {@link #CONFLICT}. */
   long tryCommit(@Nullable Reservation reservation) {
     long number = CONFLICT;
     try {
+      if (deferred != null) {
+        onReplacedBy(deferred); // A nested read sees only what has a number.
+      }
       if (writes.isEmpty()) {
-        number = !isKnownStale() && catchUp() ? snapshot() : CONFLICT;
+        number = !isKnownStale() && !restsOnDeferredValues() && catchUp() ? snapshot() : CONFLICT;
       } else {
         advance(false);
         number = isKnownStale() ? CONFLICT : shared.committer.commit(this, reservation);
@@ -286,13 +373,9 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     }
   }
 
-  /** Whether it met another writer of something that it writes. */
-  boolean lostARaceToWrite() {
-    return conflicts.stream().anyMatch(newer -> writes.get(newer.id()) != null);
-  }
-
   boolean writesHotObject() {
-    return hotReads.pageCount() > 0 && writes.ids().intersects(hotReads.toSet());
+    return (hotReads.pageCount() > 0 && writes.ids().intersects(hotReads.toSet()))
+        || (reserver != null && writes.ids().intersects(reserver.raced()));
   }
 
   boolean ranReserved() {
@@ -321,6 +404,17 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   Cursor inspect(long id) {
     locate(id, Need.EXISTENCE);
     return at;
+  }
+
+  /** Reads a slot of this client's own page. The body never sees it, so it need not be reserved. */
+  boolean readIfUnused(long id) {
+    DeferredValues values = deferred;
+    deferred = null;
+    try {
+      return version(id) == 0;
+    } finally {
+      deferred = values;
+    }
   }
 
   /** Reads a slot of a page that is known to be empty. */
@@ -395,6 +489,41 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   @Override
   KeelsonException stuck() {
     return conflict();
+  }
+
+  private void locateBeside(DeferredValues values, long id, Need need) {
+    if (need != Need.EXISTENCE && values.find(id) instanceof Copy copy) {
+      checkOpen();
+      if (!values.read().contains(id)) {
+        countReads(1);
+        values.read().add(id);
+        noteHotRead(id);
+      }
+      at.pointAt(copy);
+      return;
+    }
+    super.locate(id, need);
+    if (need != Need.EXISTENCE && !values.goesWith(id, at.number)) {
+      leaveDeferredValues();
+    }
+  }
+
+  /**
+   * Goes on at the snapshot alone. If the body has seen a deferred value, it cannot: what it asks
+   * for might never have existed beside that one.
+   */
+  private void leaveDeferredValues() {
+    strayed = true;
+    if (deferred != null && restsOnDeferredValues()) {
+      deferred.read().toSet().forEach(this::loseTo);
+      throw conflict();
+    }
+    deferred = null;
+  }
+
+  /** The change's number is not known yet, only that it will be a later one. */
+  private void loseTo(long id) {
+    conflicts.add(Version.withheld(id, cache.through() + 1));
   }
 
   private void remember(long id) {

@@ -34,6 +34,11 @@ final class WriteSet {
     return byId.isEmpty();
   }
 
+  /** Whether the commit is certain not to count as bulk, with what each write adds to its value. */
+  boolean isSmall() {
+    return !Limits.isBulk(bytes + 256L * byId.size());
+  }
+
   PageMasks ids() {
     return ids;
   }

@@ -98,7 +98,7 @@ public abstract class BaseView implements View {
   }
 
   @Override
-  public final long version(long id) {
+  public long version(long id) {
     try (var guard = viewLock.acquire()) {
       if (!isObject(id)) {
         return 0;

@@ -48,14 +48,20 @@ final class DeferralModel {
    * @param view by object, the transaction whose value it gets, or -1
    * @param needed how much of the log must be durable before it runs
    * @param guarded while it is deferred, what no commit may write before it. This is soft state.
+   * @param follows while it is deferred, those that are numbered first. This is soft state too.
    */
-  private record Run(Stage stage, List<Integer> view, int needed, int guarded) {
+  private record Run(
+      Stage stage, List<Integer> view, int needed, int guarded, List<Integer> follows) {
+    Run(Stage stage, List<Integer> view, int needed) {
+      this(stage, view, needed, 0, List.of());
+    }
+
     Run at(Stage next) {
-      return new Run(next, view, 0, guarded);
+      return new Run(next, view, 0);
     }
 
     Run guarding(int objects) {
-      return new Run(stage, view, needed, objects);
+      return new Run(stage, view, needed, objects, follows);
     }
   }
 
@@ -89,7 +95,7 @@ final class DeferralModel {
     }
   }
 
-  private static final Run UNBEGUN = new Run(Stage.NEW, List.of(), 0, 0);
+  private static final Run UNBEGUN = new Run(Stage.NEW, List.of(), 0);
 
   private final int objects;
   private final List<Shape> shapes;
@@ -124,7 +130,7 @@ final class DeferralModel {
       Run run = state.runs.get(t);
       if (run.stage == Stage.NEW) {
         visit(
-            state.with(t, new Run(Stage.RUNNING, viewOf(t, state.numbered(state.durable)), 0, 0)));
+            state.with(t, new Run(Stage.RUNNING, viewOf(t, state.numbered(state.durable)), 0)));
         visit(grant(state, t));
       } else if (run.stage == Stage.GRANTED && state.durable >= run.needed) {
         visit(state.with(t, run.at(Stage.RUNNING)));
@@ -162,7 +168,7 @@ final class DeferralModel {
         }
       }
     }
-    return state.with(t, new Run(Stage.GRANTED, viewOf(t, order), needed, 0));
+    return state.with(t, new Run(Stage.GRANTED, viewOf(t, order), needed));
   }
 
   private void decide(State state, int t) {
@@ -173,9 +179,10 @@ final class DeferralModel {
     boolean newest = run.view.equals(viewOf(t, order));
     if (newest || (current && omission == Omission.DEFERRED_ONLY_IF_NEWEST)) {
       int guarded = omission == Omission.FOLLOWS_DEFERRED_READERS ? 0 : shapes.get(t).reads;
-      visit(state.with(t, run.guarding(guarded)).append(new Entry(t, true)));
+      Run deferred = new Run(Stage.ENDED, run.view, 0, guarded, predecessors(state, t));
+      visit(state.with(t, deferred).append(new Entry(t, true)));
     }
-    State cleared = numberPredecessors(state, t);
+    State cleared = numberAll(state, predecessors(state, t));
     boolean valid = run.view.equals(viewOf(t, cleared.numbered(cleared.log.size())));
     visit(
         valid || (newest && omission == Omission.FOLLOWS_WHAT_IT_READ)
@@ -184,31 +191,36 @@ final class DeferralModel {
   }
 
   private State number(State state, int t) {
-    state = numberPredecessors(state, t);
-    return state.with(t, state.runs.get(t).guarding(0)).append(new Entry(t, false));
+    Run run = state.runs.get(t);
+    return numberAll(state, run.follows).with(t, run.at(Stage.ENDED)).append(new Entry(t, false));
   }
 
-  /** Numbers the deferred commits that were logged before this one and must come before it. */
-  private State numberPredecessors(State state, int t) {
+  private State numberAll(State state, List<Integer> transactions) {
+    for (int t : transactions) {
+      state = state.deferred().contains(t) ? number(state, t) : state;
+    }
+    return state;
+  }
+
+  /** The deferred commits that must come before one that arrives now. */
+  private List<Integer> predecessors(State state, int t) {
+    List<Integer> predecessors = new ArrayList<>();
     for (int earlier : state.deferred()) {
-      if (earlier == t) {
-        break;
-      }
       int fixed = state.runs.get(earlier).guarded | shapes.get(earlier).writes;
       boolean wasRead =
           state.runs.get(t).view.contains(earlier) && omission != Omission.FOLLOWS_WHAT_IT_READ;
-      if (state.deferred().contains(earlier) && (wasRead || (shapes.get(t).writes & fixed) != 0)) {
-        state = number(state, earlier);
+      if (wasRead || (shapes.get(t).writes & fixed) != 0) {
+        predecessors.add(earlier);
       }
     }
-    return state;
+    return predecessors;
   }
 
   /** What was not durable is lost, with the soft state and the grants that had not left. */
   private State failOver(State state) {
     List<Run> runs =
         state.runs.stream()
-            .map(run -> run.stage == Stage.GRANTED ? UNBEGUN : run.guarding(0))
+            .map(run -> run.stage == Stage.GRANTED ? UNBEGUN : run.at(run.stage))
             .toList();
     State next =
         new State(state.log.subList(0, state.durable), state.durable, runs, state.failOvers - 1);
