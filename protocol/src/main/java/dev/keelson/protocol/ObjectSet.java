@@ -103,7 +103,8 @@ public final class ObjectSet {
 
   public ObjectSet without(ObjectSet other) {
     LongUnaryOperator rest = page -> maskOf(page) & ~other.maskOf(page);
-    return ofPages(Arrays.stream(pages).filter(page -> rest.applyAsLong(page) != 0).toArray(), rest);
+    return ofPages(
+        Arrays.stream(pages).filter(page -> rest.applyAsLong(page) != 0).toArray(), rest);
   }
 
   /** Each page is its distance from the last, then one byte for a single slot or else the mask. */

@@ -191,7 +191,19 @@ public sealed interface Request {
         long reservation,
         long lockingClient,
         long[] locks) {
-      this(id, snapshot, reads, writes, reservation, lockingClient, locks, List.of(), "", false, false, List.of());
+      this(
+          id,
+          snapshot,
+          reads,
+          writes,
+          reservation,
+          lockingClient,
+          locks,
+          List.of(),
+          "",
+          false,
+          false,
+          List.of());
     }
 
     public Commit with(List<Write> writes, List<Held> bases) {

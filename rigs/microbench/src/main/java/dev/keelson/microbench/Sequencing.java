@@ -164,6 +164,6 @@ public class Sequencing {
         new long[0],
         "",
         List.of(),
- null);
+        null);
   }
 }

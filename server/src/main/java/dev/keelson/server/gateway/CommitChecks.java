@@ -51,7 +51,8 @@ final class CommitChecks {
     if (!commit.deferredReads().isEmpty()
         && (!commit.defers()
             || commit.deferredReads().size() > commit.reads().size()
-            || !commit.deferredReads().stream().allMatch(read -> commit.reads().contains(read.id())))) {
+            || !commit.deferredReads().stream()
+                .allMatch(read -> commit.reads().contains(read.id())))) {
       return new Refused(Reason.INVALID, "A deferred value is read, but not in the read set");
     }
     long previous = 0;

@@ -437,12 +437,13 @@ final class Commits {
               request.locks(),
               request.message(),
               parts.isEmpty() ? request.writes() : List.of(),
- deferral()));
+              deferral()));
       readerPools.onAsked(session, request.reservation());
     }
 
     private PeerMessage.@Nullable Deferral deferral() {
-      boolean copiesWrites = request.reservation() != 0 && !parts.isEmpty() && !Limits.isBulk(weight);
+      boolean copiesWrites =
+          request.reservation() != 0 && !parts.isEmpty() && !Limits.isBulk(weight);
       return request.defers()
           ? new PeerMessage.Deferral(
               request.deferredReads(), copiesWrites ? request.writes() : List.of())

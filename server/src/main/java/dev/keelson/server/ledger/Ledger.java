@@ -1,7 +1,5 @@
 package dev.keelson.server.ledger;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.server.limits.SequencerLimits;
@@ -10,7 +8,9 @@ import dev.keelson.server.wire.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 

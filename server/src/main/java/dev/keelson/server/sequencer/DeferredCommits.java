@@ -152,7 +152,8 @@ final class DeferredCommits {
             .mapToLong(Deferred::key)
             .toArray();
     Deferred one =
-        new Deferred(gateway, request, values, writes, new ArrayList<>(), predecessors, speculative.batch());
+        new Deferred(
+            gateway, request, values, writes, new ArrayList<>(), predecessors, speculative.batch());
     deferred.put(one.key(), one);
     bytes += Staged.weightOf(values);
     guard(one, writes);
@@ -211,7 +212,11 @@ final class DeferredCommits {
     }
     Collection<Reply.DeferredWrite> writes = newest.values();
     List<Deferred> shown =
-        writes.stream().map(Reply.DeferredWrite::key).distinct().map(key -> deferred.get((long) key)).toList();
+        writes.stream()
+            .map(Reply.DeferredWrite::key)
+            .distinct()
+            .map(key -> deferred.get((long) key))
+            .toList();
     if (Staged.weightOf(writes.stream().map(Reply.DeferredWrite::write).toList())
             > SequencerLimits.MAX_SHOWN_BYTES
         || shown.stream().anyMatch(one -> one.guarded.size() > 2 * MAX_VIEWERS)) {

@@ -1,7 +1,7 @@
 package dev.keelson.server.sequencer;
 
-import dev.keelson.protocol.Write;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.replication.Raft;

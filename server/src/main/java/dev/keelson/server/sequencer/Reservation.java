@@ -27,7 +27,9 @@ final class Reservation {
    * straight to ENDED.
    */
   enum State {
-    /** Waits for the readers that it clashes with, or for the writer at work. Holds up no writer. */
+    /**
+     * Waits for the readers that it clashes with, or for the writer at work. Holds up no writer.
+     */
     UNPLACED,
     /** Waits at its place in the order. */
     QUEUED,
@@ -114,7 +116,9 @@ final class Reservation {
         : other.isReader();
   }
 
-  /** Of two entries that clash, whether the first, which has a place, waits for the other to end. */
+  /**
+   * Of two entries that clash, whether the first, which has a place, waits for the other to end.
+   */
   static boolean waitsFor(Entry ownEntry, Entry otherEntry) {
     Reservation own = ownEntry.reservation;
     Reservation other = otherEntry.reservation;

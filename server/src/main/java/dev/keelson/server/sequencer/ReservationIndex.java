@@ -1,10 +1,10 @@
 package dev.keelson.server.sequencer;
 
-import java.util.function.Function;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.ObjectSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -152,7 +152,8 @@ final class ReservationIndex {
       if (pages.get(pageId) instanceof Page page) {
         long slots = mask;
         Predicate<Entry> matches =
-            entry -> ((entry.shared | entry.exclusive) & slots) != 0 && test.test(entry.reservation);
+            entry ->
+                ((entry.shared | entry.exclusive) & slots) != 0 && test.test(entry.reservation);
         if (page.heldWriting.find(matches) != null || page.heldReading.find(matches) != null) {
           return true;
         }

@@ -119,7 +119,10 @@ final class Reservations {
         && hasRoomFor(writes.pageCount())) {
       deferred =
           own.defers
-              && !anyHolder(written, deleted, inTheWay.and(other -> other.holdMicros > SequencerLimits.MAX_DEFERRAL_MICROS))
+              && !anyHolder(
+                  written,
+                  deleted,
+                  inTheWay.and(other -> other.holdMicros > SequencerLimits.MAX_DEFERRAL_MICROS))
               && defer.getAsBoolean();
       own.state = deferred ? State.DEFERRED : State.COMMITTING;
       // Deferred commits come first, in the order of the log.
@@ -141,7 +144,11 @@ final class Reservations {
 
   /** Whether readers, or a commit that waits for them, hold one of these objects, which ascend. */
   boolean areBeingRead(long[] ids) {
-    return index.anyHolder(ids, holder -> (holder.isReader() || holder.state == State.DEFERRED) && !holder.hasExpired(context.now()));
+    return index.anyHolder(
+        ids,
+        holder ->
+            (holder.isReader() || holder.state == State.DEFERRED)
+                && !holder.hasExpired(context.now()));
   }
 
   void renew(String owner, long id) {

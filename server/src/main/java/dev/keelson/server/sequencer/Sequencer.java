@@ -1,23 +1,22 @@
 package dev.keelson.server.sequencer;
 
-import dev.keelson.server.support.Counter;
-import java.util.Arrays;
-import dev.keelson.protocol.Version;
-import dev.keelson.server.sequencer.DeferredCommits.Showing;
-import dev.keelson.protocol.ClaimCall;
 import static dev.keelson.server.support.AgentContext.check;
 
+import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Request.Admin;
 import dev.keelson.protocol.TxId;
+import dev.keelson.protocol.Version;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.replication.Raft;
+import dev.keelson.server.sequencer.DeferredCommits.Showing;
 import dev.keelson.server.support.CoreContext;
+import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
@@ -27,6 +26,7 @@ import dev.keelson.server.wire.PeerMessage.Forward;
 import dev.keelson.server.wire.PeerMessage.ToSequencer;
 import dev.keelson.server.wire.Principal;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -156,12 +156,14 @@ public final class Sequencer {
   }
 
   /**
-   * A commit that waits for readers with no reservation stops the writers behind it, and
-   * usually loses in the end. A conflict now makes its update run again with one.
+   * A commit that waits for readers with no reservation stops the writers behind it, and usually
+   * loses in the end. A conflict now makes its update run again with one.
    */
   private @Nullable Reply checkNeedOfReservation(Decide request) {
     long[] written = request.commit().written();
-    if (request.deferral() == null || request.reservation() != 0 || !reservations.areBeingRead(written)) {
+    if (request.deferral() == null
+        || request.reservation() != 0
+        || !reservations.areBeingRead(written)) {
       return null;
     }
     long number = speculative.ledger().commitNumber();
@@ -237,10 +239,7 @@ public final class Sequencer {
     return switch (forward.request()) {
       case Request.Reserve reserve -> {
         reservations.reserve(
-            name,
-            from,
-            reserve,
-            granted -> answerReserve(from, forward.call(), reserve, granted));
+            name, from, reserve, granted -> answerReserve(from, forward.call(), reserve, granted));
         yield null;
       }
       case Request.Register _ -> {

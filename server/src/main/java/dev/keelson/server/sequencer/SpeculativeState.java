@@ -1,6 +1,5 @@
 package dev.keelson.server.sequencer;
 
-import java.util.function.LongFunction;
 import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.protocol.ObjectSet;
@@ -18,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 
 /**
  * The end of the log in one leader's term: a ledger that also holds what is proposed and not yet

@@ -1,10 +1,10 @@
 package dev.keelson.server.sequencer;
 
-import dev.keelson.protocol.Request;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
+import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;

@@ -1,6 +1,5 @@
 package dev.keelson.server.wire;
 
-import org.jspecify.annotations.Nullable;
 import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.ObjectSet;
@@ -11,6 +10,7 @@ import dev.keelson.protocol.Tag;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A message from one node to another. */
 public sealed interface PeerMessage {

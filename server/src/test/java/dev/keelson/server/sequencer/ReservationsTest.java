@@ -202,7 +202,8 @@ class ReservationsTest {
     read(1, PLAN);
     reserve(2, ObjectSet.of(KEEL), ObjectSet.EMPTY, 20, Long.MAX_VALUE);
     for (long id : new long[] {PLAN, KEEL}) {
-      reservations.admitCommit("bob", 0, new long[] {id}, NONE, () -> false, _ -> committed.add(host.now));
+      reservations.admitCommit(
+          "bob", 0, new long[] {id}, NONE, () -> false, _ -> committed.add(host.now));
     }
     for (; host.now < 11_000_000; host.now += 250_000) {
       reservations.renew("ann", 2);
@@ -217,7 +218,8 @@ class ReservationsTest {
   void onlyItsOwnerEndsAReservation() {
     write(1, PLAN);
     reservations.release("bob", 1);
-    assertThat(reservations.admitCommit("bob", 1, NONE, new long[] {PLAN}, () -> false, _ -> {})).isFalse();
+    assertThat(reservations.admitCommit("bob", 1, NONE, new long[] {PLAN}, () -> false, _ -> {}))
+        .isFalse();
   }
 
   @Test
@@ -326,7 +328,12 @@ class ReservationsTest {
 
   private void commit(long reservation, long... written) {
     if (reservations.admitCommit(
-        "ann", reservation, written, NONE, () -> false, ok -> committed.add(ok ? reservation : -1))) {
+        "ann",
+        reservation,
+        written,
+        NONE,
+        () -> false,
+        ok -> committed.add(ok ? reservation : -1))) {
       committed.add(reservation);
     }
     reservations.step();

@@ -68,7 +68,8 @@ public final class Committer {
         };
     while (true) {
       Incarnation incarnation = registrar.incarnation(tx.cache, caller);
-      Locks.Credentials credentials = locks.credentials(incarnation, tx.allReads(), tx.writes.ids());
+      Locks.Credentials credentials =
+          locks.credentials(incarnation, tx.allReads(), tx.writes.ids());
       credit.await(caller);
       caller.checkTime();
       TxId id = incarnation.takeId();
@@ -90,8 +91,8 @@ public final class Committer {
               upload.bases(),
               tx.message,
               tx.writes.makesRoom(),
- tx.defers(),
- tx.deferredReads());
+              tx.defers(),
+              tx.deferredReads());
       Reply outcome = send(incarnation, commit, credit, onReply, caller);
       if (reservation != null && !(outcome instanceof Reply.Fenced)) {
         reservation.onCommitAnswered();

@@ -43,7 +43,8 @@ final class DeferredValues {
 
   /** The object's deferred state, or null if it has none. */
   @Nullable Copy find(long id) {
-    if (!ids.contains(id) || !(byId.get(id) instanceof Reply.DeferredWrite(long key, Write write))) {
+    if (!ids.contains(id)
+        || !(byId.get(id) instanceof Reply.DeferredWrite(long key, Write write))) {
       return null;
     }
     boolean exists = write.kind() != Write.Kind.DELETE;

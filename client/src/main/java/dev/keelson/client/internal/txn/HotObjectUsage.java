@@ -1,11 +1,11 @@
 package dev.keelson.client.internal.txn;
 
-import java.util.Map;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Version;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -63,8 +63,8 @@ final class HotObjectUsage {
   }
 
   /**
-   * The objects that an attempt has lately written and lost on. To write one counts as writing a hot
-   * object, which a client that seldom runs a transaction could not tell from its cache.
+   * The objects that an attempt has lately written and lost on. To write one counts as writing a
+   * hot object, which a client that seldom runs a transaction could not tell from its cache.
    */
   ObjectSet raced() {
     return raced;
@@ -75,7 +75,7 @@ final class HotObjectUsage {
     Usage usage = usages.get(id);
     if (usage == null) {
       boolean writes =
- raced.contains(id) || (!usages.isEmpty() && usages.lastEntry().getValue().writes);
+          raced.contains(id) || (!usages.isEmpty() && usages.lastEntry().getValue().writes);
       return writes ? null : new Prediction(ObjectSet.of(id), lastBodyNanos + commitNanos(false));
     }
     return usage.writes

@@ -1,6 +1,5 @@
 package dev.keelson.client.internal.txn;
 
-import dev.keelson.protocol.Request;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.session.Deadline;
@@ -8,6 +7,7 @@ import dev.keelson.client.internal.txn.ConcurrencyLimiter.Permit;
 import dev.keelson.client.internal.txn.HotObjectUsage.Prediction;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Request;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +86,9 @@ final class Reserver {
 
   /** What the commit of this attempt says of itself. See {@link Request.Commit}. */
   boolean defers(Tx tx) {
-    return reservation != null ? reservation.defers() : tx.computeNanos() <= Bodies.LONG_NANOS && suitsDeferral(tx);
+    return reservation != null
+        ? reservation.defers()
+        : tx.computeNanos() <= Bodies.LONG_NANOS && suitsDeferral(tx);
   }
 
   /** Whether the body outlasts any reservation, so that one would hold writers up in vain. */

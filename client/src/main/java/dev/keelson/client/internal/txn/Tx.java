@@ -1,7 +1,5 @@
 package dev.keelson.client.internal.txn;
 
-import java.util.List;
-import dev.keelson.protocol.Request;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.KeelsonException;
@@ -15,6 +13,7 @@ import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.cache.SeenVersions;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import java.nio.charset.StandardCharsets;
@@ -295,11 +294,15 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
 
   /** Notes that the attempt has lost, if it has read something that these values replace. */
   void onReplacedBy(DeferredValues values) {
-    values.ids().toSet().forEach(id -> {
-      if (reads.contains(id)) {
-        loseTo(id);
-      }
-    });
+    values
+        .ids()
+        .toSet()
+        .forEach(
+            id -> {
+              if (reads.contains(id)) {
+                loseTo(id);
+              }
+            });
   }
 
   /** Whether the body asked for a number that it could not have had beside deferred values. */
@@ -307,7 +310,9 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     return wantedNumbers;
   }
 
-  /** Whether it was given deferred values, and then asked for something that does not go with them. */
+  /**
+   * Whether it was given deferred values, and then asked for something that does not go with them.
+   */
   boolean strayed() {
     return strayed;
   }

@@ -129,8 +129,7 @@ final class DeferralModel {
     for (int t = 0; t < shapes.size(); t++) {
       Run run = state.runs.get(t);
       if (run.stage == Stage.NEW) {
-        visit(
-            state.with(t, new Run(Stage.RUNNING, viewOf(t, state.numbered(state.durable)), 0)));
+        visit(state.with(t, new Run(Stage.RUNNING, viewOf(t, state.numbered(state.durable)), 0)));
         visit(grant(state, t));
       } else if (run.stage == Stage.GRANTED && state.durable >= run.needed) {
         visit(state.with(t, run.at(Stage.RUNNING)));
