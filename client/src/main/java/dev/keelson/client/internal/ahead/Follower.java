@@ -54,12 +54,12 @@ final class Follower {
     private long fruitlessBytes;
     private int passedOver;
 
-    Holder(Distance distance, boolean isBeingRead) {
+    Holder(Distance distance, boolean isBeingRead, int scatteredCheapness) {
       near = new Source(distance, 1, isBeingRead);
       nearAfterHome = new Source(distance, 1, isBeingRead);
       far = new Source(distance, 1, isBeingRead);
       farAfterHome = new Source(distance, OVERFLOW_CHEAPNESS, isBeingRead);
-      scattered = new Source(distance, isBeingRead ? SCATTERED_CHEAPNESS : 1, isBeingRead);
+      scattered = new Source(distance, scatteredCheapness, isBeingRead);
     }
 
     /** Whether to search this time. A sample is enough to tell when searching pays again. */
@@ -118,6 +118,9 @@ final class Follower {
   /** An object read earlier, which also names the one that is missed now. */
   private final Holder referrer;
 
+  /** An object that came as an imminent guess. */
+  private final Holder imminent;
+
   private final Holder guessed;
   private final Holder changed;
 
@@ -126,11 +129,12 @@ final class Follower {
   private final LongConsumer addNamed = named::add;
 
   Follower(Distance distance) {
-    wanted = new Holder(distance, true);
-    beside = new Holder(distance, false);
-    referrer = new Holder(distance, true);
-    guessed = new Holder(distance, false);
-    changed = new Holder(distance, false);
+    wanted = new Holder(distance, true, SCATTERED_CHEAPNESS);
+    beside = new Holder(distance, false, 1);
+    referrer = new Holder(distance, true, SCATTERED_CHEAPNESS);
+    imminent = new Holder(distance, true, 1);
+    guessed = new Holder(distance, false, 1);
+    changed = new Holder(distance, false, 1);
   }
 
   /** Follows slots that have come, of which a read wants one. */
@@ -143,9 +147,10 @@ final class Follower {
     }
   }
 
-  void onGuessed(Batch batch, Page page, long slots) {
-    if (guessed.isWorthSearching()) {
-      guessed.follow(batch, page, slots);
+  void onGuessed(Batch batch, Page page, Guess guess) {
+    Holder holder = guess.imminent ? imminent : guessed;
+    if (holder.isWorthSearching()) {
+      holder.follow(batch, page, guess.slots);
     }
   }
 

@@ -24,7 +24,7 @@ final class Guess {
   /** How many scattered pages were guessed along with it, or 1. */
   final int together;
 
-  /** All that have made this guess before it was queued. */
+  /** All that have made this guess and are judged on it. */
   final List<Source> sources = new ArrayList<>(1);
 
   /**

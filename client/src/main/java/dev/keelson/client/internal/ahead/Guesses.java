@@ -64,9 +64,8 @@ final class Guesses {
       }
       if (guess.state == State.QUEUED) {
         guess.slots |= slots;
-        if (source.isImminent() && source.canPay()) {
-          guess.imminent = true;
-          toFetch.add(guess);
+        if (source.isImminent() && !guess.imminent) {
+          hasten(source, guess);
         }
         return guess;
       }
@@ -83,6 +82,18 @@ final class Guesses {
         note(source, guess);
       }
       return guess;
+    }
+
+    /** The guess may be stuck in its queue for lack of room, so this source is judged on it too. */
+    private void hasten(Source source, Guess guess) {
+      if (source.canPay()) {
+        guess.imminent = true;
+        toFetch.add(guess);
+      }
+      if (!guess.sources.contains(source)) {
+        guess.sources.add(source);
+        source.charge();
+      }
     }
 
     private void pay(Source source, Guess guess) {
@@ -116,6 +127,16 @@ final class Guesses {
   /** Rewards the sources of a guess that has come true. */
   void confirm(Guess guess) {
     guess.sources.forEach(Source::reward);
+    drop(guess);
+  }
+
+  /**
+   * Gives up a guess that has come true too late. Only room would have helped the other sources.
+   */
+  void onTooLate(Guess guess) {
+    if (guess.state == State.QUEUED) {
+      guess.sources.stream().filter(Source::isImminent).forEach(Source::reward);
+    }
     drop(guess);
   }
 

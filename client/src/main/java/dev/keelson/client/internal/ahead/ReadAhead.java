@@ -202,7 +202,7 @@ public final class ReadAhead implements Session.Tenant {
         return new Arrival(call.waiting.getLast(), deadlineNanos);
       }
     }
-    guesses.drop(missed);
+    guesses.onTooLate(missed);
     return null;
   }
 
@@ -210,10 +210,11 @@ public final class ReadAhead implements Session.Tenant {
     Batch batch = guesses.new Batch(session.cache());
     for (Guess guess : cached) {
       if (batch.cache.page(guess.page) instanceof Page page) {
-        follower.onGuessed(batch, page, guess.slots);
+        follower.onGuessed(batch, page, guess);
       }
     }
-    sender.addLater(batch.toFetch);
+    sender.addUrgent(batch.toFetch.stream().filter(guess -> guess.imminent).toList());
+    sender.addLater(batch.toFetch.stream().filter(guess -> !guess.imminent).toList());
     sendIfWorthIt();
   }
 

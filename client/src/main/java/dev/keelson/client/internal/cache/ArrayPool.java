@@ -18,6 +18,9 @@ final class ArrayPool {
   /** Lengths are rounded up to one of this many steps between two powers of two. */
   private static final int STEP_BITS = 4;
 
+  /** A somewhat longer array wastes less than a new one costs. */
+  private static final int STEPS_TRIED = 5;
+
   private static final int MIN_BYTES = 256;
   private static final int MAX_BYTES = 128 << 10;
 
@@ -57,8 +60,8 @@ final class ArrayPool {
     }
     int unit = Integer.highestOneBit(length) >> STEP_BITS;
     int rounded = (length + unit - 1) & -unit;
-    // One of the next length wastes less than a new one costs.
-    for (int step = step(rounded); step < Math.min(step(rounded) + 2, freeByStep.size()); step++) {
+    int end = Math.min(step(rounded) + STEPS_TRIED, freeByStep.size());
+    for (int step = step(rounded); step < end; step++) {
       if (freeByStep.get(step).pollLast() instanceof byte[] array) {
         bytes -= array.length;
         return array;

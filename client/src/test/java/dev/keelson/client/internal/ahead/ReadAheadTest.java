@@ -116,6 +116,36 @@ class ReadAheadTest extends ScriptedTest {
   }
 
   @Test
+  void whatThePartsReferToComesWithThemInASmallCache() {
+    int pages = 10;
+    Map<Long, byte[]> values = new HashMap<>();
+    long[] heads = LongStream.range(0, 200).map(i -> spaced(i * 2 * pages)).toArray();
+    for (long head : heads) {
+      long[] parts = LongStream.rangeClosed(1, pages).map(i -> head + i * Ids.SLOTS).toArray();
+      values.put(head, listing(parts));
+      for (long part : parts) {
+        long detail = part + (long) pages * Ids.SLOTS;
+        values.put(part, listing(detail));
+        values.put(detail, new byte[4000]);
+      }
+      values.put(head + (2L * pages + 1) * Ids.SLOTS, new byte[8000]); // For runs to overshoot.
+    }
+    cluster.commit(values);
+    Database small = cluster.connect(ScriptedCluster.options().withCacheBytes(2 << 20));
+    long before = 0;
+    for (int i = 0; i < heads.length; i++) {
+      long head = heads[i];
+      before = i == 100 ? small.stats().fetchWaits() : before;
+      small.read(
+          view ->
+              LongStream.of(partsOf(view, head))
+                  .mapToObj(part -> view.get(partsOf(view, part)[0]))
+                  .toList());
+    }
+    assertThat(small.stats().fetchWaits() - before).as("not 21 each").isLessThan(100 * 5);
+  }
+
+  @Test
   void guessingStopsOnceItNoLongerPays() {
     long[] heads = assemblies(200);
     Arrays.stream(heads, 0, 20).forEach(this::readAssembly);
