@@ -26,9 +26,6 @@ final class Follower {
    */
   private static final int SCATTERED_CHEAPNESS = 3;
 
-  /** How many scattered references are guessed from the missed one on. */
-  private static final int WINDOW = Integer.getInteger("keelson.window", 8);
-
   private static final int MAX_GUESSES = 1024;
 
   /** How much of a value is searched, and how much of what was read before a miss. */
@@ -87,9 +84,7 @@ final class Follower {
       int unpaid = batch.unpaid();
       int together = named.pageCount() > SCATTERED_PAGES ? named.pageCount() : 1;
       boolean namedHome = false;
-      int from = together > 1 && windowStart != 0 ? named.indexOf(windowStart) : 0;
-      int to = together > 1 ? Math.min(named.pageCount(), from + WINDOW) : named.pageCount();
-      for (int i = from; i < to && batch.toFetch.size() < MAX_GUESSES; i++) {
+      for (int i = 0; i < named.pageCount() && batch.toFetch.size() < MAX_GUESSES; i++) {
         long page = named.page(i);
         namedHome |= page == home;
         boolean alone =
@@ -129,7 +124,6 @@ final class Follower {
   private final Holder guessed;
   private final Holder changed;
 
-  private long windowStart;
   private final Cursor at = new Cursor();
   private final PageMasks named = new PageMasks();
   private final LongConsumer addNamed = named::add;
@@ -181,9 +175,7 @@ final class Follower {
       for (long rest = latestFirst.mask(i) & page.known(); rest != 0; rest &= rest - 1) {
         bytes += search(page, Long.numberOfTrailingZeros(rest), check);
         if (found[0]) {
-          windowStart = Ids.page(missed);
           referrer.follow(batch, page, Long.lowestOneBit(rest));
-          windowStart = 0;
         }
         if (found[0] || bytes > SEARCHED_BYTES) {
           return;
