@@ -302,10 +302,6 @@ final class Fetches {
       int[] places = new int[queries.size()];
       List<PageQuery> local = new ArrayList<>(queries.size());
       for (int place = 0; place < queries.size(); place++) {
-        if (results.get(place) == null && queries.get(place).wantsWholePage()) {
-          results.set(place, remotePages.answer(queries.get(place), snapshot));
-          context.count(Counter.PAGES_FROM_MEMORY, results.get(place) == null ? 0 : 1);
-        }
         if (results.get(place) == null && localReplicas.holds(queries.get(place).page())) {
           places[local.size()] = place;
           local.add(queries.get(place));
@@ -318,7 +314,6 @@ final class Fetches {
           answered++;
           countIfHot(local.get(i), versions);
           results.set(places[i], versions);
-          remotePages.offer(local.get(i), snapshot, versions);
           if (queries.size() == 1 && queries.getFirst().wantsOneSlot()) {
             versions.forEach(this::keepAsBase);
           }

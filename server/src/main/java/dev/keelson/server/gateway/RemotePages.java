@@ -59,7 +59,8 @@ final class RemotePages {
 
   /** Keeps a replica's answer, if it is the whole page with all its values. */
   void offer(PageQuery query, long snapshot, List<Version> versions) {
-    if (!query.wantsWholePage()) {
+    if (!query.wantsWholePage()
+        || feed.ledger().topology().places(Ids.shardOfPage(query.page()), node)) {
       return;
     }
     long size = OVERHEAD_BYTES;
