@@ -125,6 +125,15 @@ public record NodeConfig(
     }
   }
 
+  /** Loads the parser. */
+  static JsonNode preload() {
+    try {
+      return new TomlMapper().readTree("node = 1");
+    } catch (JacksonException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
   /** The text of a file that {@link #read} turns into these settings. */
   public String toToml() {
     TomlMapper mapper = new TomlMapper();

@@ -20,6 +20,7 @@ final class Preloading {
   static void start() {
     inBackground(Tls::preload);
     inBackground(Transport::handlers);
+    inBackground(NodeConfig::preload);
     inBackground(() -> List.of(WalRecord.CODEC, NodeImage.CODEC, Batch.CODEC));
     inBackground(() -> List.of(Wire.CALL, PeerMessage.CODEC));
   }
