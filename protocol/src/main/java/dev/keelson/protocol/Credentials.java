@@ -1,5 +1,7 @@
 package dev.keelson.protocol;
 
+import javax.crypto.spec.IvParameterSpec;
+import javax.crypto.spec.PBEParameterSpec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
@@ -89,7 +91,12 @@ public final class Credentials {
       }
       char[] noPassword = {};
       KeyStore own = emptyStore();
-      own.setKeyEntry("own", key, noPassword, chain);
+      // The store never leaves memory, and its usual 10,000 rounds would only slow every start.
+      var oneRound = new PBEParameterSpec(new byte[16], 1, new IvParameterSpec(new byte[16]));
+      own.setEntry(
+          "own",
+          new KeyStore.PrivateKeyEntry(key, chain),
+          new KeyStore.PasswordProtection(noPassword, "PBEWithHmacSHA256AndAES_128", oneRound));
       KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
       keys.init(own, noPassword);
 

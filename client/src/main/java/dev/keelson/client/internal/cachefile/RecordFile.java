@@ -46,7 +46,8 @@ final class RecordFile implements AutoCloseable {
         file.read(found) == START
             && Arrays.equals(found, 0, MAGIC.length, MAGIC, 0, MAGIC.length)
             && (found[MAGIC.length] == FORMAT || found[MAGIC.length] == PREVIOUS_FORMAT);
-    if (!readable) {
+    // Some file systems flush a file that was cut to nothing as it closes, even if it was empty.
+    if (!readable && file.length() > 0) {
       file.setLength(0);
     }
     file.seek(0);

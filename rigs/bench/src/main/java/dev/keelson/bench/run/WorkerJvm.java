@@ -25,8 +25,9 @@ final class WorkerJvm {
                 .sum();
     int workstations = assignment.workstations().size();
     boolean small = workstations <= SMALL_CREW && cached < 1 << 30;
+    // A real restart frees the old caches at once. Here they stay until the new ones have loaded.
     long heapBytes =
-        cached * 4 / 3
+        cached * (assignment.traffic().upheaval().restart() ? 7 : 4) / 3
             + (workstations + assignment.hotWriters())
                 * ((256 << 10) + Caches.planBytes(assignment.ship()))
             + (small ? 96 << 20 : 768 << 20);
