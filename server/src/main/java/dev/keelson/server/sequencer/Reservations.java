@@ -318,9 +318,6 @@ final class Reservations {
       request.state = State.HELD;
       request.grant = ++events;
       request.grantedMicros = now;
-      if (context.avoids(request.gateway)) {
-        request.limitMicros = Math.min(request.limitMicros, 5_000);
-      }
       index.refile(request);
       // Writers that waited for its place in the order may be able to run beside it.
       if (request.sharedOnly || request.isReader()) {
