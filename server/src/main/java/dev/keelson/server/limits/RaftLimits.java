@@ -15,7 +15,7 @@ public final class RaftLimits {
    * A voter that has not heard the leader for this long, and up to half as long again, stands for
    * election. It outlasts a resent TCP segment.
    */
-  public static final long ELECTION_TIMEOUT_MICROS = 200_000;
+  public static final long ELECTION_TIMEOUT_MICROS = 300_000;
 
   /**
    * The base of the wait before a node stands again. It doubles with each failure, so slow disks
