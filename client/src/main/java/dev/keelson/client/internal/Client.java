@@ -117,6 +117,7 @@ public final class Client implements Database {
     try {
       inOneHistory(
           cache -> fetcher.readIndex(cache, new Deadline(session.platform, patienceNanos)));
+      revalidator.await(patienceNanos);
     } catch (UnavailableException | OverloadedException e) {
       LOG.log(Level.DEBUG, "Starting offline, from the cache file", e);
     }
