@@ -52,5 +52,30 @@ The partial file is its own record of progress: its last whole section tells whe
 An incremental backup does not use the history. Every stored version has its commit number, deletions too, so its base may be of any age. A backup notes the leader's epoch,
 because a cluster whose disks were all rolled back keeps its identity and uses commit numbers again.
 
-A restore now writes whatever differs, so that it can be repeated over a chain of files. Each of its transactions reads the root that marks it as unfinished.
-Otherwise a second run could overwrite what users wrote after the first had ended.
+## A faster restore
+
+The first parallel restore ran at 59 MB/s, beside a backup at 520. It fetched each batch's objects before writing them, so that a second run could skip what was there. It had two batches in flight for
+each node, took them in the file's order, checked the file on one core, and had every node write history files of commits that nobody may read.
+
+| option | |
+|---|---|
+| Send sorted tables to the replicas, past the log | Not built. It would save one of two writes, but needs its own handling of dead, slow and moving replicas, which transactions already have |
+| Check the file while loading it | Not built. Damage would leave a cluster neither empty nor restored |
+| **Blind writes, with the progress noted in the target** | Up to 64 batches in flight, over twice as many shards as there are nodes. No history files until the restore ends |
+
+Without the reads, nothing stops a slow run from writing a full backup's values over those that another run has taken from an incremental one. So each run points the root at a mark of its own, and each of its
+transactions reads that root.
+
+Restoring 6,000,009 objects (2.4 GB) into six new nodes with TLS, on 18 cores at a load of 42 to 49, single runs:
+
+| | before | after |
+|---|---|---|
+| CPU seconds of the nodes | 139 | 108 |
+| CPU seconds of the command | 43 | 31 |
+| Written to each node's store and history | 2.3 GB | 1.0 GB |
+
+The runs took 24 and 18 s, but the second had its data folders in memory, so those times do not compare. In its profile 45% of all CPU was the JIT compiler, since the nodes were new, and 27% their main threads.
+One shared machine cannot show the rate of twelve.
+
+A restored database used to number its commits from 1 again, so a follower's saved position came to name another commit. A position could have carried the database's identity, but a number typed for `undo` could not.
+The numbers now leap a billion past the backup's. An original that made more commits than that after its backup can still be confused with it.

@@ -38,6 +38,21 @@ commit ran side by side, twice, on a 32-core machine at a load of 50 to 70. All 
 That is a loss of 4.4% and 0.6%, and the noise is as large. The file costs about 6 µs a transaction on the three nodes together. At full rate a transaction is several times
 cheaper than here, so that will be a larger share. It was not measured there. The main thread's new work is to encode one record for each commit.
 
+Later, `perf` on the three nodes, counting every sample with history code on its stack, as a share of all but the JIT compiler's:
+
+| | history | all merges, which its snapshots may add to |
+|---|---|---|
+| `peak-b` at 9,000 a second, 500 workstations, two windows of 6 s | 2.3% and 4.2% | 0.3% and 3.9% |
+| `peak-a` at 16,000, one window of 6 s | 2.7% | 0.3% |
+| `drift` offered 5,000, 100 workstations, 20 s on an overloaded machine | 0.9% | 0.5% |
+
+About three quarters of it is sorting and writing the file, on the checkpoint's thread. This leaves out what reads may pay for the store's extra runs.
+
+## An object's versions
+
+Each version took a read just before it and a read of its commit's record: 4 s for 2,003. A history file has an object's versions side by side, so a replica now gives the newest that fit in a megabyte, and any node the records
+of many commits. Batches grow from 32 to 4,096, so the last change costs little more than it did, and 2,003 versions take ten calls and 0.24 to 0.43 s on a machine at a load of 60 to 70. A value over a megabyte still comes alone.
+
 ## The record of commits
 
 | option | |
