@@ -54,6 +54,12 @@ public final class AdminClient implements Admin {
     return new AdminClient(options, platform);
   }
 
+  /** Has the first call go to this node, if it can be reached. */
+  public AdminClient startingAt(String address) {
+    client.session.startAt(address);
+    return this;
+  }
+
   @Override
   public NodeStatus status(String address) {
     return Caller.expect(ask(address, new Request.Admin.Status()), Reply.Status.class).status();

@@ -24,6 +24,12 @@ final class Gateways {
     arrange(List.of(), null);
   }
 
+  void startAt(String address) {
+    drawn = true;
+    order.remove(address);
+    order.addFirst(address);
+  }
+
   String next() {
     next %= order.size();
     return order.get(next++);

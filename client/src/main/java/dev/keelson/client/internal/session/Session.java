@@ -132,6 +132,13 @@ public final class Session {
     }
   }
 
+  /** Chooses the first gateway to try. Call it before the first call. */
+  public void startAt(String address) {
+    try (var held = lock()) {
+      gateways.startAt(address);
+    }
+  }
+
   public void addTenant(Tenant tenant) {
     try (var held = lock()) {
       tenants.add(tenant);
