@@ -10,8 +10,11 @@ import dev.keelson.cli.backup.Meter;
 import dev.keelson.cli.backup.Restore;
 import dev.keelson.client.Database;
 import dev.keelson.client.History;
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.internal.AdminClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
@@ -24,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class RestoreResumingTest {
   private static final int OBJECTS = 8;
+  private static final long A_LOST_COMMIT = 1_000_000;
   private static final Meter SILENT = (_, _) -> {};
 
   @TempDir static Path backups;
@@ -83,6 +87,11 @@ class RestoreResumingTest {
       long restored = history.newest();
       long edit = db.write(tx -> tx.put(ids[0], new byte[] {2}));
       assertThat(history.oldest()).isEqualTo(restored);
+      assertThat(history.versions(ids[0])).hasSize(2);
+      assertThatThrownBy(() -> history.follow(A_LOST_COMMIT).next(Duration.ZERO))
+          .isInstanceOf(SnapshotTooOldException.class);
+      fresh.kill(1);
+      fresh.start(1);
       history.undo(edit);
       assertThat(valueOf(db, ids[0])).containsExactly(1);
     }
@@ -103,6 +112,9 @@ class RestoreResumingTest {
       assertThatThrownBy(() -> restore.into(fresh.clientOptions(), overtaking))
           .hasMessageContaining("taken over");
       assertThat(valueOf(db, ids[0])).containsExactly(2);
+      try (AdminClient admin = AdminClient.connect(fresh.clientOptions())) {
+        assertThatThrownBy(() -> admin.skipTo(1L << 35)).hasMessageContaining("Only a restore");
+      }
     }
   }
 

@@ -29,6 +29,9 @@ public final class Limits {
   public static final int NAME_CHARS = 256;
   public static final int MESSAGE_CHARS = 1000;
 
+  /** Half of the numbers that the log of commits can hold. */
+  public static final long HIGHEST_SKIPPED_COMMIT = 1L << 39;
+
   /** The most commits in one answer about the log. */
   public static final int LOG_COMMITS = 4096;
 

@@ -390,6 +390,10 @@ public sealed interface Request {
     @Tag(38)
     record BeginRestore(long commitNumber) implements Change {}
 
+    /** During a restore, has the next commit follow this number, unless the last already does. */
+    @Tag(84)
+    record SkipTo(long commitNumber) implements Change {}
+
     @Tag(39)
     record EndRestore() implements Change {}
   }

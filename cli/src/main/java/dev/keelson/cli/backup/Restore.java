@@ -5,6 +5,7 @@ import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,6 +30,12 @@ public final class Restore {
 
   /** Enough to spread the load evenly over the nodes. More would make their stores merge. */
   private static final int SHARDS_PER_NODE = 2;
+
+  /**
+   * The restored database's numbers start this far past the backup's. A number that somebody kept
+   * from the original is then older than the history, and never names another commit.
+   */
+  private static final long SKIPPED_COMMITS = 1_000_000_000;
 
   private final List<Contents> chain = new ArrayList<>();
   private final List<BackupIndex> indexes = new ArrayList<>();
@@ -76,6 +83,10 @@ public final class Restore {
         }
         Loading loading = takeOver(database, start, meter);
         loading.run(cluster, target);
+        admin.skipTo(
+            Math.min(
+                contents().header().commitNumber() + SKIPPED_COMMITS,
+                Limits.HIGHEST_SKIPPED_COMMIT));
         finish(database, loading);
       }
       admin.endRestore();

@@ -175,6 +175,11 @@ public final class AdminClient implements Admin {
     call(new Request.Admin.BeginRestore(commitNumber), Reply.Done.class);
   }
 
+  /** Has a restore's next commit come after this number. */
+  public void skipTo(long commitNumber) {
+    call(new Request.Admin.SkipTo(commitNumber), Reply.Done.class);
+  }
+
   public void endRestore() {
     call(new Request.Admin.EndRestore(), Reply.Done.class);
   }

@@ -288,6 +288,7 @@ public final class Ledger {
           claims = new Claims(new Claims.Image(claims.nextNumber(), List.of()));
         }
       }
+      case Command.SkipTo skip -> commitNumber = skip.commitNumber();
       case Command.Revoke revoke -> {
         revoked.add(revoke.name());
         claims.removeAllOf(revoke.name());

@@ -3,6 +3,7 @@ package dev.keelson.server.sequencer;
 import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.protocol.ClaimCall;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
@@ -264,6 +265,7 @@ public final class Sequencer {
       case Admin.DrainNode drain -> placer.drainNode(drain.node());
       case Admin.Provision provision -> placer.provision(provision);
       case Admin.BeginRestore begin -> beginRestore(begin.commitNumber());
+      case Admin.SkipTo skip -> skipTo(skip.commitNumber());
       case Admin.EndRestore _ -> {
         speculative.log(new Command.Restoring(false));
         yield Reply.DONE;
@@ -273,6 +275,15 @@ public final class Sequencer {
         yield Reply.DONE;
       }
     };
+  }
+
+  private Reply skipTo(long commitNumber) {
+    if (!speculative.ledger().isRestoring() || commitNumber > Limits.HIGHEST_SKIPPED_COMMIT) {
+      return new Refused(Reason.INVALID, "Only a restore skips commit numbers, and not that many");
+    } else if (commitNumber > speculative.ledger().commitNumber()) {
+      speculative.skipTo(commitNumber);
+    }
+    return Reply.DONE;
   }
 
   private Reply beginRestore(long commitNumber) {

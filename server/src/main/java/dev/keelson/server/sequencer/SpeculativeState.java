@@ -115,6 +115,13 @@ final class SpeculativeState {
     return batch;
   }
 
+  /** In a batch of its own, since a batch's commits are numbered by counting. */
+  void skipTo(long commitNumber) {
+    propose();
+    log(new Command.SkipTo(commitNumber));
+    propose();
+  }
+
   /** The weight of the writes in the batch that is being filled. */
   long unproposedBytes() {
     return batchBytes;

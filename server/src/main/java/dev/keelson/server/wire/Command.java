@@ -74,6 +74,10 @@ public sealed interface Command {
   @Tag(15)
   record Restoring(boolean restoring) implements Command {}
 
+  /** Leaves the commit numbers up to this one unused. No commit shares its batch. */
+  @Tag(42)
+  record SkipTo(long commitNumber) implements Command {}
+
   /** Takes a claim, in place of its holder's with the same name. */
   @Tag(60)
   record TakeClaim(Claim claim) implements Command {}
