@@ -1,6 +1,6 @@
 # Overload that fed on itself
 
-The read queue and its pace have since given way to [credits](flow-control.md).
+The read queue and its pace have since given way to [credits](flow-control.md), and the limit on updates to [a later one](admission.md).
 
 Runs are single, of `peak-b` on a 32-vCPU virtual machine with three nodes on 7 cores. Other work ran on 8 further cores, and the same
 build varied by 15% between runs.

@@ -208,6 +208,24 @@ class BulkTest {
   }
 
   @Test
+  void aReplicaBehindANarrowLinkIsPassedOverAndKeepsUpWithTheFeed() {
+    Machine leader = scene.leader();
+    Machine narrow = scene.followers().getFirst();
+    scene.cluster.network().narrow(leader.id(), narrow.id(), 8_000_000);
+    Scene.User user = scene.connect(leader);
+    long perSecond = 250;
+
+    for (int i = 0; i < 3 * perSecond; i++) {
+      var _ = user.start(db -> db.write(tx -> tx.create(value(0))));
+      scene.world.run(World.SECONDS / perSecond);
+    }
+
+    long committed = leader.status().commitNumber();
+    assertThat(committed).isGreaterThan(2 * perSecond);
+    assertThat(committed - narrow.status().commitNumber()).isLessThan(perSecond * 3 / 4);
+  }
+
+  @Test
   void aLargeObjectLeavesItsReplicaOnceAndOnlyUnderCredit() {
     Scene wide = new Scene(5, 1 << 12);
     int size = 3 << 20;

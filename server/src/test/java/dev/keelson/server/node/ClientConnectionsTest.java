@@ -319,7 +319,8 @@ class ClientConnectionsTest {
   private void stallLargeFrames() throws Exception {
     long total = Runtime.getRuntime().maxMemory() / 8;
     while ((stalled.size() + 1L) * Limits.FRAME_BYTES <= total) {
-      stalled.add(Caller.client(node).write(Caller.length(Limits.FRAME_BYTES)).write(new byte[1]));
+      // In one write, or the node may report progress between the two.
+      stalled.add(Caller.client(node).write(Arrays.copyOf(Caller.length(Limits.FRAME_BYTES), 5)));
       long claimed = (long) stalled.size() * Limits.FRAME_BYTES;
       Puppet.await(() -> node.measure("client_call_bytes") >= claimed);
     }

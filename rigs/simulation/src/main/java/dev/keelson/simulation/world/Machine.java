@@ -168,7 +168,7 @@ public final class Machine {
   void send(int node, PeerMessage message, byte[] encoded) {
     if (cluster.tap().passes(id, node, message)) {
       Machine other = cluster.machine(node);
-      lane(node, message.bulk()).send(() -> other.receive(id, encoded));
+      lane(node, message.bulk()).send(encoded.length, () -> other.receive(id, encoded));
     }
   }
 

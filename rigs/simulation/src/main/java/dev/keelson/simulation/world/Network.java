@@ -34,6 +34,10 @@ public final class Network {
     }
 
     void send(Runnable delivery) {
+      send(0, delivery);
+    }
+
+    void send(int bytes, Runnable delivery) {
       if (lossy && world.chance(conditions.loss())) {
         return;
       }
@@ -42,7 +46,9 @@ public final class Network {
       if (lossOf(route >> 16) > 0 && world.chance(lossOf(route >> 16))) {
         micros += world.spread(2 * conditions.latencyMicros(), RESEND_MICROS);
       }
-      lastArrivalMicros = Math.max(lastArrivalMicros, now + micros);
+      long bytesPerSecond = bandwidths.get(route);
+      long sendingMicros = bytesPerSecond == 0 ? 0 : bytes * World.SECONDS / bytesPerSecond;
+      lastArrivalMicros = Math.max(lastArrivalMicros, now + micros) + sendingMicros;
       world.after(lastArrivalMicros - now, () -> arrive(delivery));
     }
 
@@ -69,6 +75,7 @@ public final class Network {
   private final World world;
   private final Int2ObjectOpenHashMap<Cut> cuts = new Int2ObjectOpenHashMap<>();
   private final Int2LongOpenHashMap delays = new Int2LongOpenHashMap();
+  private final Int2LongOpenHashMap bandwidths = new Int2LongOpenHashMap();
   private final Int2DoubleOpenHashMap losses = new Int2DoubleOpenHashMap();
   private final Set<Pipe> stalled = new LinkedHashSet<>();
   private Conditions conditions;
@@ -94,6 +101,11 @@ public final class Network {
   /** Makes all that is sent in one direction take so much longer. */
   public void delay(int from, int to, long micros) {
     delays.put(route(from, to), micros);
+  }
+
+  /** Lets each lane from one node to another carry only so many bytes a second. */
+  public void narrow(int from, int to, long bytesPerSecond) {
+    bandwidths.put(route(from, to), bytesPerSecond);
   }
 
   /** This share of what a site sends is lost and sent again, which holds up what follows. */
