@@ -117,7 +117,6 @@ public final class Runner {
     if (askedFirst) {
       shared.fetcher.refresh(cache, cache.favourite(), true, deadline);
     }
-    boolean admitted = askedFirst;
     Tx.Start start = askedFirst ? Tx.Start.FRESH : Tx.Start.STALE;
     Reserver reserver = new Reserver(shared, hotUsage, cache, permit);
     PageMasks lastReads = new PageMasks();
@@ -165,10 +164,6 @@ public final class Runner {
         }
         present = retry(tx);
         lastReads = tx.reads;
-        if (!admitted && reserver.reservation() == null && crowding.isCrowded()) {
-          admitted = true;
-          shared.fetcher.refresh(cache, 0, true, deadline);
-        }
         start = reserver.prepareRetry(deadline);
       }
     } finally {
