@@ -2,6 +2,7 @@ package dev.keelson.simulation.world;
 
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Request;
@@ -158,8 +159,8 @@ public final class Cluster {
     }
 
     @Override
-    public void onArrival(Request request) {
-      taps.forEach(each -> each.onArrival(request));
+    public void onArrival(Connection connection, Call call) {
+      taps.forEach(each -> each.onArrival(connection, call));
     }
 
     @Override

@@ -256,7 +256,7 @@ public final class Connection {
             if (listener != null && !closed) {
               Call call = Wire.CALL.decode(encoded);
               unanswered.put(call.id(), call.request());
-              cluster.tap().onArrival(call.request());
+              cluster.tap().onArrival(Connection.this, call);
               listener.onCall(call);
             }
           });

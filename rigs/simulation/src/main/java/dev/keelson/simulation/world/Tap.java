@@ -1,6 +1,7 @@
 package dev.keelson.simulation.world;
 
 import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage;
 
@@ -15,7 +16,7 @@ public interface Tap {
   default void onRequest(Connection connection, Request request) {}
 
   /** A request reaches a gateway. */
-  default void onArrival(Request request) {}
+  default void onArrival(Connection connection, Call call) {}
 
   /**
    * A gateway sends its answer to a request that arrived. The tap may still reset the connection.
