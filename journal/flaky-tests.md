@@ -8,13 +8,14 @@ so we read every test that uses threads, sockets or a clock, and made the machin
 | The whole suite again and again, on eight cores shared with builds | A lone node that closed its sessions, a lost base for deltas, a commit that crossed a revocation |
 | Five or six test JVMs on one or two cores | Read-ahead tests that depended on the real round trip: 2 of 6 runs failed |
 | A preloaded library that delays one fsync in ten by up to 1 s | A bulk commit that was refused while its disk kept taking it |
-| Stopping a test's processes at random for up to 1.2 s | Only the status page's test. The clients count ticks and not time, so a common pause does little |
+| Stopping a test's processes at random for up to 1.2 s | The status page's test, and one 60 MB commit that was refused for 30 s |
 | Reading | Ports that were probed and bound later. We never saw a clash |
 
 ## Faults of the product
 
 - **Bulk staging had a fixed deadline,** 2 s and a second for each 10 MB. A slower disk got a refusal that blamed the replicas, and then the same 48 MB again. It now goes on while pieces become durable, up to the life of staged writes.
 - **A cluster's only node closed its sessions** when a read index took a second, so that they would try another node. They came back and sent their large calls again.
+- **A bulk commit whose session ended while it was being resolved** left its staged writes in the way of its own retry until they expired. In the simulation that retry took 20.7 s, and now 2.2 s. It is our best explanation of the refused 60 MB, which 24 more runs did not repeat. A gateway that crashes still leaves such writes for 20 s.
 - **A large object that turned hot was sent whole once,** since its new value came with the feed and the one before was not kept.
 
 ## Faults of the tests

@@ -454,9 +454,12 @@ final class Commits {
       end();
       context.count(Counter.COMMITS_RESOLVED);
       readerPools.release(session, request.reservation());
+      // Even if the client has left, staged writes that were fenced would be in its retry's way.
+      long expiredMicros = context.now() + GatewayLimits.STAGE_LIFE_MILLIS * 1000;
       forwarder.forward(
-          session,
+          session.link.principal(),
           new Request.Resolve(request.id()),
+          () -> session.closed && (upload == null || context.now() > expiredMicros),
           reply -> conclude(reply instanceof Refused ? new Reply.Unknown() : reply));
     }
 
