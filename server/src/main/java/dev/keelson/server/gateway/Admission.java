@@ -111,11 +111,6 @@ final class Admission {
     }
   }
 
-  /** An update that has lost keeps its place for its next attempt. */
-  void onConflict() {
-    expected++;
-  }
-
   /** Adapts the limit to the latest lag. While no news of that comes, the limit stands. */
   void onLag(long lagMicros) {
     if (!adapting.isDue(context.now())) {

@@ -190,7 +190,6 @@ final class Commits {
   private void answer(Session session, long call, Reply reply) {
     if (reply instanceof Reply.Conflict conflict) {
       context.count(Counter.CONFLICTS);
-      admission.onConflict();
       if (conflicts.size() < MAX_REPORTED_CONFLICTS) {
         conflict.newer().forEach(newer -> conflicts.add(newer.id()));
       }
