@@ -14,14 +14,12 @@ These were reasoned, not built side by side.
 | Who judges | Each node, against four peers | The leader, from everyone's reports | A slow leader would judge itself by its own late clock, and its work would grow with the cluster. A node that is too slow to judge is silent, which the leader does see |
 | Against what | The peers' upper median, now | Fixed limits, or the node's own past | Both convict every node when the whole cluster is slow. The past also misses a node that starts slow |
 | What is measured | Pulses, and samples of real log writes | The latency of syncs and commits | Those mix in the leader's and the replicas' speed, and vanish once the workstations have left |
-| Round trips | The lower quartile | A mean or a p99 | Delay raises the floor. Scheduling noise raises only the tail |
+| Round trips | The quickest of twelve | A mean, a p99 or, at first, the lower quartile | Delay raises the floor. Scheduling noise raises only the tail |
 | Where verdicts live | Soft state, repeated by the leader | The log | A node whose disk hangs must still be heard, and nothing stored changes |
 | Handing over | Step down, then invite | Raft's usual way, which resumes if the successor fails | A sequencer is built from the applied ledger, so it cannot resume in a term that has unapplied entries (I2). A failed invitation costs an ordinary election |
 
 An invited election has no pre-vote, so it can be won only by a majority of voters that count, never by re-forming ([I9](rejoining-model.md)). `HandoverTest` holds each rule.
 A node sends at most 40 pulses a second. At the peak it makes some 8,000 socket writes a second in all.
-
-The election timeout stayed at 300 to 450 ms. Workstations notice a dead gateway in parallel and no sooner, so a shorter one would only add false elections.
 
 ## What the runs showed
 
@@ -37,9 +35,50 @@ The election timeout stayed at 300 to 450 ms. Workstations notice a dead gateway
 
 On that overloaded machine, after the change, loading a ship drew no verdict of `loss` and one of `cpu`, for 3 s. Before it, 40 s of `peak-a` on five nodes and 40 s of saturated `peak-b` on three had no verdict and no election, with a second's read p99 of up to 294 ms.
 
+## Where the time went
+
+The runs on separate machines missed for delay, CPU, a freeze, and restarts of all nodes or all workstations. No such machines could be had afterwards, so two smaller rigs traced the misses.
+
+- **Simulated:** 12 nodes, round trips of 2.2 to 3 ms, 96 engineers at 13 transactions a second, and 24 planners at 50 in all. Arrivals do not wait for answers. It has no handshakes and no CPU cost.
+  It was a scratch model; `PeakUnderFaultsTest` keeps its three main cases.
+- **Real:** nodes with TLS in network namespaces, joined by a delay line with a round trip of about 3 ms. Other work kept the 18 cores at a load of 60 to 95.
+  At 50 changes a second the deck plan was in a backlog before any fault, so the runs below have 10.
+
+| miss | the time went on | designs, with the worst wait or the cost | chosen |
+|---|---|---|---|
+| Delay, CPU | 0.7 to 1.0 s until the verdict. The plan's queue grows all that time, and then has to drain | Stricter figures that need less evidence (`d53bafe5`): real verdicts in 0.6 to 0.75 s. With a simulated slow leader, 1.28 to 1.35 s became 0.92 to 1.03 | Yes |
+| | | Reservations of 5 ms for an outlier's workstations (`8239ec36`): the mean of nine simulated runs went from 775 to 672 ms | No. It would starve long bodies at a node that keeps its workstations |
+| A freeze | 375 to 500 ms of silence, and only then a handshake of 0.1 to 0.3 s | A standby connection (`8edd8650`): with a simulated frozen follower, 0.51 to 0.55 s became 0.39 to 0.44. A pause of all nodes for 0.6 s opened 7 to 9 sessions instead of 112 to 119 | Yes |
+| | | An election timeout of 200 ms (`505f301f`): the mean of six runs with a frozen leader went from 591 to 558 ms | No. One resent segment would start an election |
+| All nodes restart | 3.7 to 4.0 s until a node listened: 0.5 s each for the command line, the settings and the codecs, 1 s for TLS, and the rest for the log | Loading those side by side (`6db3846d`, `fa6df43b`): 1.7 to 3.5 s in alternating runs | Yes |
+| | | The JVM's ahead-of-time cache, which needs no code: 3% and 12% sooner in two pairs of runs | No. It needs a training run for each JVM and build |
+| All workstations restart | Their own CPU, and the benchmark's heap, which held the old caches too | Skimming the file (`fbcdb6ab`): loading 31 MB from a file of 57 took 37 ms instead of about 80. Then no key derivation and no flush, and a larger heap (`72b1daa7`): 40 workstations waited 5.0 s instead of 8.4 | Yes |
+| | | Starting before the pages are checked (`f5a64e7d`): 6.3 s, in one run | No |
+
+At first a standby that answered took the client at once. After a pause of all nodes half of the workstations then still moved, since both answers come together. The old gateway now has 40 ms more.
+
+After all nodes had restarted, one was convicted against peers that had measured nothing yet, and in another run the leadership moved twice in 2 s. Peers now count once they have figures, and their own stalls lengthen the evidence.
+A young, busy leader with 30 ms of delay was not named at all in 5 s, so youth no longer excuses the network.
+
+Single real runs with the chosen designs. Each cell gives the worst wait, then the whole seconds until each p99 was under twice that of the run's median second. The `drift` run is of `8edd8650`, and the other of `210380ba`. Every answer was right.
+
+| fault | `drift`, 800 a second, 5 nodes and 5 replicas | `peak-a`, 1,000 a second, 7 nodes |
+|---|---|---|
+| The leader is 30 ms late | 0.66 s, 2 | 0.46 s, 1 |
+| A tenth of the CPU | 0.69 s, 2, for a voter | 1.1 s, 2, for the leader |
+| The leader loses power, or freezes | 0.59 s, 1 | 0.56 s, 2 |
+| The leader and a voter freeze | 1.1 s, 2 | |
+| An orderly restart of the leader | | 0.11 s, 1 |
+| A rebuild | | 0.34 s, 1 |
+| A backup | 0.12 s, 0 | |
+| Half of the workstations are cut off for 11 s | 3 s from their return | |
+| All nodes are killed | | 12.6 s, and about 16: **missed**. The last JVM listened after 7.1 s |
+
 ## What is left
 
-- Most of the longest waits are not the slow node's own. Its workstations hold turns on the deck plan, whose queue then takes seconds to drain.
+- None of these changes has been measured at 40,000 a second.
+- Most of the longest waits are not the slow node's own, but those of the deck plan's queue. It drains at the rate by which its chain of changes exceeds 50 a second.
 - Only the paths between nodes are judged. A gateway whose path to its workstations alone is slow is not left until it falls silent.
 - A node that is the busiest of a busy cluster is never convicted for CPU, even if its processor is slow.
-- After all nodes restart, the last JVM listened at 4 s and a leader was elected at 5.5 s. The rest is cold code working off the arrivals.
+- After all nodes restart, up to 30 s of the log is applied only once there is a leader, by cold code. A node does not store how far the log was committed.
+- With three replicas, two silent nodes can leave a shard without a majority. Its writes then wait for one of them.
