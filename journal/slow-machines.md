@@ -47,12 +47,12 @@ The runs on separate machines missed for delay, CPU, a freeze, and restarts of a
 | miss | the time went on | designs, with the worst wait or the cost | chosen |
 |---|---|---|---|
 | Delay, CPU | 0.7 to 1.0 s until the verdict. The plan's queue grows all that time, and then has to drain | Stricter figures that need less evidence (`d53bafe5`): real verdicts in 0.6 to 0.75 s. With a simulated slow leader, 1.28 to 1.35 s became 0.92 to 1.03 | Yes |
-| | | Reservations of 5 ms for an outlier's workstations (`8239ec36`): the mean of nine simulated runs went from 775 to 672 ms | No. It would starve long bodies at a node that keeps its workstations |
+| | | Reservations of 5 ms for an outlier's workstations (`8239ec36`): the mean of nine simulated runs went from 775 to 650 ms | No. It would starve long bodies at a node that keeps its workstations |
 | A freeze | 375 to 500 ms of silence, and only then a handshake of 0.1 to 0.3 s | A standby connection (`8edd8650`): with a simulated frozen follower, 0.51 to 0.55 s became 0.39 to 0.44. A pause of all nodes for 0.6 s opened 7 to 9 sessions instead of 112 to 119 | Yes |
 | | | An election timeout of 200 ms (`505f301f`): the mean of six runs with a frozen leader went from 591 to 558 ms | No. One resent segment would start an election |
-| All nodes restart | 3.7 to 4.0 s until a node listened: 0.5 s each for the command line, the settings and the codecs, 1 s for TLS, and the rest for the log | Loading those side by side (`6db3846d`, `fa6df43b`): 1.7 to 3.5 s in alternating runs | Yes |
+| All nodes restart | 3.7 to 4.0 s until a node listened: 0.5 s each for the command line, the settings and the codecs, 1 s for TLS, and the rest for the log | Loading those side by side (`6db3846d`, `fa6df43b`): 1.7 to 3.5 s in alternating runs, with the new compiler options too | Yes |
 | | | The JVM's ahead-of-time cache, which needs no code: 3% and 12% sooner in two pairs of runs | No. It needs a training run for each JVM and build |
-| All workstations restart | Their own CPU, and the benchmark's heap, which held the old caches too | Skimming the file (`fbcdb6ab`): loading 31 MB from a file of 57 took 37 ms instead of about 80. Then no key derivation and no flush, and a larger heap (`72b1daa7`): 40 workstations waited 5.0 s instead of 8.4 | Yes |
+| All workstations restart | Their own CPU, and the benchmark's heap, which held the old caches too | Skimming the file (`fbcdb6ab`): loading 31 MB from a file of 57 took 37 ms instead of about 80. Then no key derivation and no flush, and a larger heap (`72b1daa7`): 40 workstations waited 5.0 s instead of 8.4, which was under a profiler | Yes |
 | | | Starting before the pages are checked (`f5a64e7d`): 6.3 s, in one run | No |
 
 At first a standby that answered took the client at once. After a pause of all nodes half of the workstations then still moved, since both answers come together. The old gateway now has 40 ms more.
@@ -80,5 +80,5 @@ Single real runs with the chosen designs. Each cell gives the worst wait, then t
 - Most of the longest waits are not the slow node's own, but those of the deck plan's queue. It drains at the rate by which its chain of changes exceeds 50 a second.
 - Only the paths between nodes are judged. A gateway whose path to its workstations alone is slow is not left until it falls silent.
 - A node that is the busiest of a busy cluster is never convicted for CPU, even if its processor is slow.
-- After all nodes restart, up to 30 s of the log is applied only once there is a leader, by cold code. A node does not store how far the log was committed.
+- By reading: after all nodes restart, up to 30 s of the log is applied only once there is a leader, by cold code. A node does not store how far the log was committed.
 - With three replicas, two silent nodes can leave a shard without a majority. Its writes then wait for one of them.
