@@ -2,7 +2,6 @@ package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.ClaimCall;
-import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ObjectSet;
@@ -17,7 +16,6 @@ import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
-import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
@@ -27,8 +25,6 @@ import dev.keelson.server.support.Ticker;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Principal.Role;
-import dev.keelson.server.wire.Topology;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -63,15 +59,13 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
   private final ReadIndex readIndex;
   private final Heartbeats heartbeats;
   private final Revocations revocations;
+  private final Openings openings;
   private final Period housekeeping = new Period(1_000_000);
   private final Ticker ticker = new Ticker();
   private final Period reporting = new Period(REPORT_MICROS);
 
   /** The writes of the decisions that are left in the batch that is being applied. */
   private Iterator<List<Write>> batchWrites = Collections.emptyIterator();
-
-  private List<String> announcedGateways = List.of();
-  private boolean draining;
 
   public Gateway(GatewayContext context, Ledger.Image ledger) {
     this.context = context;
@@ -105,7 +99,9 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     this.deltaWrites = new DeltaWrites(context, feed, values, commits::bytesInFlight);
     this.readIndex = new ReadIndex(context, core, feed, sessions);
     this.heartbeats = new Heartbeats(context, feed, sessions, forwarder);
+    this.openings = new Openings(context, feed, sessions, readIndex, revocations);
     feed.subscribe(this);
+    feed.subscribe(openings);
   }
 
   /** Takes a message from the core. */
@@ -179,40 +175,6 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
   }
 
   @Override
-  public void onGap(long lastNumber) {
-    sessions.closeAll(session -> session.open, Counter.SESSIONS_DROPPED);
-  }
-
-  /** A workstation needs the current nodes to fail over, and to tell a restore from a rehearsal. */
-  @Override
-  public void onRearranged() {
-    boolean wasDraining = draining;
-    draining =
-        feed.ledger().topology().node(context.node()).map(Topology.Node::draining).orElse(false);
-    if (draining && !wasDraining) {
-      sessions.closeAll(session -> session.open, Counter.SESSIONS_DROPPED);
-    }
-    if (!gateways().equals(announcedGateways)) {
-      announcedGateways = gateways();
-      for (Session session : sessions.all().stream().filter(one -> one.open).toList()) {
-        sessions.tell(session, new Reply.Members(announcedGateways));
-      }
-    }
-  }
-
-  private List<String> gateways() {
-    return feed.ledger().topology().nodes().stream()
-        .filter(node -> !node.draining())
-        .map(Topology.Node::address)
-        .toList();
-  }
-
-  @Override
-  public void onRestoring() {
-    sessions.closeAll(session -> session.open && !session.operator, Counter.SESSIONS_DROPPED);
-  }
-
-  @Override
   public long step() {
     if (ticker.isDue(context.now())) {
       tick();
@@ -281,8 +243,8 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
   }
 
   private void dispatch(Session session, long call, Request request) {
-    if (feed.ledger().hasRevocations() && feed.ledger().isRevoked(session.name)) {
-      turnAway(session, call);
+    if (revocations.shutsOut(session)) {
+      revocations.turnAway(session, call);
       return;
     }
     switch (request) {
@@ -327,8 +289,9 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
       case Admin.RevokedNodes _ -> sessions.answer(session, call, revocations.nodes());
       case Admin.Vouch _ ->
           core.ask(ToCore.Vouch::new, reply -> sessions.answer(session, call, reply));
-      case Request.Open open when !session.open -> open(session, call, open);
-      case Request.Describe _ when session.open -> sessions.answer(session, call, describe());
+      case Request.Open open when !session.open -> openings.open(session, call, open);
+      case Request.Describe _ when session.open ->
+          sessions.answer(session, call, openings.describe());
       case Request.Sync sync when session.open ->
           admission.admit(session, call, Admission.Kind.READ, () -> sync(session, call, sync));
       case Request.Refresh refresh when session.open && refresh.startsUpdate() ->
@@ -354,20 +317,6 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
           readerPools.release(session, request.reservation());
           sessions.answer(session, call, refusal);
         });
-  }
-
-  private Reply describe() {
-    Ledger ledger = feed.ledger();
-    return new Reply.Described(
-        ledger.identity(),
-        ledger.isRestoring(),
-        feed.members(),
-        gateways(),
-        ledger.nextPages(),
-        List.copyOf(ledger.revoked()),
-        ledger.epochs().stream()
-            .map(epoch -> new Reply.Described.Epoch(epoch.epoch(), epoch.startNumber()))
-            .toList());
   }
 
   private void forward(Session session, long call, Request.Sequenced request) {
@@ -396,7 +345,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
 
   /** Others wait while the client reads what it has reserved, so the values come along. */
   private void grant(Session session, long call, Request.Reserve reserve, Reply grant) {
-    List<Version> wanted = atHand(reserve.wanted());
+    List<Version> wanted = values.newerThan(reserve.wanted());
     sessions.answer(
         session,
         call,
@@ -408,52 +357,9 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
                 && wanted.stream().noneMatch(version -> version.id() == id));
   }
 
-  private void open(Session session, long call, Request.Open request) {
-    if (sessions.all().size() > GatewayLimits.MAX_SESSIONS
-        || session.name.length() > Limits.NAME_CHARS) {
-      boolean full = sessions.all().size() > GatewayLimits.MAX_SESSIONS;
-      sessions.refuse(
-          session,
-          call,
-          full ? Reason.OVERLOADED : Reason.LIMIT,
-          full
-              ? "This gateway has too many sessions"
-              : "A client's name may have " + Limits.NAME_CHARS + " characters at most");
-      sessions.close(session);
-      return;
-    }
-    readIndex.whenPresent(
-        session,
-        Request.Sync.NOW,
-        () -> {
-          Ledger ledger = feed.ledger();
-          if (ledger.isRevoked(session.name)) {
-            turnAway(session, call);
-            return;
-          }
-          session.operator = request.operator() && session.link.principal().may(Role.ADMIN);
-          if (ledger.isRestoring() && !session.operator) {
-            sessions.refuse(
-                session, call, Reason.UNAVAILABLE, "its database waits for a restore to finish");
-            sessions.close(session);
-            return;
-          }
-          revocations.inform(session);
-          session.open = true;
-          context.count(Counter.SESSIONS_OPENED);
-          boolean trusted =
-              request.identity() == ledger.identity()
-                  && ledger.descendsFrom(request.epoch(), request.number());
-          sessions.answer(
-              session,
-              call,
-              new Reply.Welcome(ledger.identity(), trusted, gateways(), ledger.isRestored()));
-        });
-  }
-
   private void refresh(Session session, long call, Request.Refresh request) {
     context.count(Counter.REFRESHES);
-    sessions.answer(session, call, new Reply.Refreshed(atHand(request.wanted())));
+    sessions.answer(session, call, new Reply.Refreshed(values.newerThan(request.wanted())));
   }
 
   private void sync(Session session, long call, Request.Sync request) {
@@ -466,36 +372,8 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
           long micros = context.now() - arrivedMicros;
           context.count(Counter.SYNC_MICROS, micros);
           context.time(Latency.SYNC, micros);
-          sessions.answer(session, call, new Reply.Synced(atHand(request.wanted())));
+          sessions.answer(session, call, new Reply.Synced(values.newerThan(request.wanted())));
         });
-  }
-
-  private List<Version> atHand(List<Request.Held> wanted) {
-    if (wanted.isEmpty()) {
-      return List.of();
-    }
-    List<Version> found = new ArrayList<>();
-    long bytes = 0;
-    for (Request.Held held : wanted.subList(0, Math.min(wanted.size(), Request.Held.MAX_WANTED))) {
-      List<Version> newest = new ArrayList<>(1);
-      if (bytes < Limits.FETCH_BYTES
-          && feed.changes()
-                  .newest(
-                      Ids.page(held.id()),
-                      Ids.bit(held.id()),
-                      held.number(),
-                      Long.MAX_VALUE,
-                      newest)
-              != 0) {
-        Version version =
-            values.shortened(values.filled(newest.getFirst(), Integer.MAX_VALUE), held.number());
-        if (version.kind() != Version.Kind.WITHHELD) {
-          found.add(version);
-          bytes += version.bytes().length;
-        }
-      }
-    }
-    return found;
   }
 
   private void watch(Session session, long call, ObjectSet objects) {
@@ -509,10 +387,5 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
       sessions.watch(session, objects);
       sessions.answer(session, call, Reply.DONE);
     }
-  }
-
-  private void turnAway(Session session, long call) {
-    sessions.answer(session, call, Revocations.refusalOf(session));
-    sessions.close(session);
   }
 }

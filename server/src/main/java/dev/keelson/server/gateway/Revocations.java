@@ -20,13 +20,23 @@ final class Revocations {
     this.sessions = sessions;
   }
 
-  static Reply.Refused refusalOf(Session session) {
+  private static Reply.Refused refusalOf(Session session) {
     return new Reply.Refused(
         Reply.Reason.DENIED, "The credentials of " + session.name + " have been revoked");
   }
 
   Reply.RevokedNodes nodes() {
     return nodes;
+  }
+
+  boolean shutsOut(Session session) {
+    return feed.ledger().hasRevocations() && feed.ledger().isRevoked(session.name);
+  }
+
+  /** Answers a call of a session that is shut out, and closes it. */
+  void turnAway(Session session, long call) {
+    sessions.answer(session, call, refusalOf(session));
+    sessions.close(session);
   }
 
   /** Acts on new revocations. It must run before a later commit reaches any session. */
@@ -48,7 +58,7 @@ final class Revocations {
   void endSessions() {
     if (seen > 0) {
       for (Session session : List.copyOf(sessions.all())) {
-        if (feed.ledger().isRevoked(session.name)) {
+        if (shutsOut(session)) {
           // Not as the answer to a call, since a commit that is under way may still succeed.
           session.link.send(new Answer(0, null, refusalOf(session)));
           sessions.close(session);

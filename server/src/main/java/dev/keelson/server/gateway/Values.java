@@ -3,6 +3,7 @@ package dev.keelson.server.gateway;
 import dev.keelson.protocol.Delta;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.shard.ShardReader;
@@ -102,6 +103,34 @@ final class Values {
     return delta.length == 0
         ? version
         : new Version(version.id(), version.number(), Version.Kind.DELTA, delta);
+  }
+
+  /** The newer versions of objects that a client holds, as far as their values are at hand. */
+  List<Version> newerThan(List<Request.Held> wanted) {
+    if (wanted.isEmpty()) {
+      return List.of();
+    }
+    List<Version> found = new ArrayList<>();
+    long bytes = 0;
+    for (Request.Held held : wanted.subList(0, Math.min(wanted.size(), Request.Held.MAX_WANTED))) {
+      List<Version> newest = new ArrayList<>(1);
+      if (bytes < Limits.FETCH_BYTES
+          && feed.changes()
+                  .newest(
+                      Ids.page(held.id()),
+                      Ids.bit(held.id()),
+                      held.number(),
+                      Long.MAX_VALUE,
+                      newest)
+              != 0) {
+        Version version = shortened(filled(newest.getFirst(), Integer.MAX_VALUE), held.number());
+        if (version.kind() != Version.Kind.WITHHELD) {
+          found.add(version);
+          bytes += version.bytes().length;
+        }
+      }
+    }
+    return found;
   }
 
   /** Starts to read a version from another node, since a workstation will soon want it. */

@@ -1,11 +1,8 @@
 package dev.keelson.server.shard;
 
-import dev.keelson.protocol.Ids;
-import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.host.Checkpoint;
-import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
@@ -13,20 +10,15 @@ import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.limits.ShardLimits;
 import dev.keelson.server.shard.ShardsImage.ReplicaImage;
 import dev.keelson.server.support.CoreContext;
-import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.ReplicaReport;
-import dev.keelson.server.wire.PeerMessage.StageResult;
-import dev.keelson.server.wire.PeerMessage.Status;
 import dev.keelson.server.wire.PeerMessage.ToShards;
-import dev.keelson.server.wire.StagePiece;
 import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -45,10 +37,6 @@ public final class Shards implements LedgerView.Listener {
   private static final long BYTES_PER_STEP = 1 << 20;
 
   private static final long MAX_RELOGGED_BYTES = 8 << 20;
-  private static final long PIN_MICROS = Limits.SESSION_LEASE_MILLIS * 1000;
-
-  /** A pin that has not been heard of for this long is probably of a snapshot that was closed. */
-  private static final long PIN_RENEWED_MICROS = 3_500_000;
 
   /** Deleted data leaves a full disk this soon: after a checkpoint, once no history shows it. */
   private static final long FULL_DISK_CHECKPOINT_MICROS = 1_000_000;
@@ -76,12 +64,11 @@ public final class Shards implements LedgerView.Listener {
   private final HistoryReads historyReads;
   private final Staging staging;
   private final StageCredits credits;
+  private final StageRequests stageRequests;
+  private final Pins pins;
   private final Reads reads;
   private final PageRepairs repairs;
   private final Int2ObjectLinkedOpenHashMap<Replica> replicas = new Int2ObjectLinkedOpenHashMap<>();
-
-  /** By snapshot, when its pin expires. */
-  private final Map<Long, Long> pins = new TreeMap<>();
 
   /** Shards that left since the last checkpoint, and those whose leaving a checkpoint records. */
   private final Set<Integer> leaving = new TreeSet<>();
@@ -115,6 +102,10 @@ public final class Shards implements LedgerView.Listener {
     this.historyReads = new HistoryReads(context, feed, history, this::applied);
     this.staging = new Staging(context);
     this.credits = new StageCredits(context, staging::dropPieces);
+    this.stageRequests =
+        new StageRequests(
+            context, feed, staging, credits, shard -> replicas.get(shard), this::isBehind);
+    this.pins = new Pins(context, feed);
     this.reads = new Reads(context, feed, history, shard -> replicas.get(shard));
     this.repairs = new PageRepairs(context, feed, history, peers, shard -> replicas.get(shard));
     staged.forEach(staging::keep);
@@ -204,15 +195,11 @@ public final class Shards implements LedgerView.Listener {
 
   public void onMessage(int from, ToShards message) {
     switch (message) {
-      case PeerMessage.Stage stage -> stage(from, stage);
+      case PeerMessage.Stage stage -> stageRequests.onStage(from, stage);
       case PeerMessage.StageCredit request -> credits.onRequest(from, request);
-      case PeerMessage.Piece piece -> stage(from, piece);
-      case PeerMessage.Unstage unstage -> {
-        if (unstage.identity() == feed.identity()) {
-          staging.take(unstage.shard(), unstage.key());
-        }
-      }
-      case PeerMessage.Pins wanted -> pin(wanted);
+      case PeerMessage.Piece piece -> stageRequests.onPiece(from, piece);
+      case PeerMessage.Unstage unstage -> stageRequests.onUnstage(unstage);
+      case PeerMessage.Pins wanted -> pins.renew(wanted);
       case PeerMessage.Read read when read.query() instanceof PeerMessage.Past past ->
           historyReads.onRead(from, read, past);
       case PeerMessage.Read read -> reads.onRead(from, read);
@@ -244,9 +231,9 @@ public final class Shards implements LedgerView.Listener {
 
   public void tick() {
     if (collecting.isDue(context.now())) {
-      pins.values().removeIf(expiry -> expiry < context.now());
+      pins.expire();
       credits.tick();
-      retention.collect(pinsByPriority());
+      retention.collect(pins.byPriority());
       merger.tick();
       if (hasSeenPresent) {
         backfill.tick();
@@ -431,82 +418,10 @@ public final class Shards implements LedgerView.Listener {
         : -1;
   }
 
-  private void pin(PeerMessage.Pins wanted) {
-    for (long snapshot : wanted.snapshots()) {
-      pins.put(snapshot, context.now() + PIN_MICROS);
-    }
-    if (wanted.relay()) {
-      PeerMessage.Pins relayed = new PeerMessage.Pins(wanted.snapshots(), false);
-      feed.members().forEach(node -> context.send(node, relayed));
-    }
-  }
-
-  /** Those still being renewed come first, and of them the oldest, which has the most to lose. */
-  private List<Long> pinsByPriority() {
-    long renewedExpiry = context.now() + PIN_MICROS - PIN_RENEWED_MICROS;
-    return pins.entrySet().stream()
-        .sorted(Comparator.comparing(pin -> pin.getValue() < renewedExpiry))
-        .map(Map.Entry::getKey)
-        .toList();
-  }
-
   private void open(ReplicaImage image) {
     replicas.put(image.shard(), new Replica(image, context, feed, history, staging, peers));
     leaving.remove(image.shard());
     abandoned.remove(image.shard());
-  }
-
-  private void stage(int from, PeerMessage.Stage stage) {
-    Status status = admit(stage.identity(), stage.staged(), stage.makesRoom());
-    if (status == Status.OK) {
-      staging.write(stage.staged());
-    }
-    answer(from, stage.staged(), status);
-  }
-
-  private void stage(int from, PeerMessage.Piece message) {
-    StagePiece piece = message.piece();
-    Staged staged = piece.staged();
-    Status status = admit(message.identity(), staged, message.makesRoom());
-    if (status == Status.OK && !(credits.isLeased(staged.key()) && staging.write(piece))) {
-      status = Status.NOT_READY;
-    }
-    if (status != Status.OK || piece.isLast()) {
-      answer(from, staged, status);
-    }
-    PeerMessage result = new PeerMessage.PieceResult(message.call(), staged.weight());
-    context.whenDurable(() -> context.send(from, result));
-  }
-
-  private Status admit(long identity, Staged staged, boolean makesRoom) {
-    if (!hosts(staged.shard()) || identity != feed.identity()) {
-      return Status.NOT_READY;
-    }
-    DiskSpace space = context.host().diskSpace();
-    if ((space.isFull() || space.overdrawn()) && !makesRoom && !onlyDeletes(staged)) {
-      return space.isFull() ? Status.DISK_FULL : Status.BUSY;
-    }
-    return isBehind() ? Status.BUSY : Status.OK;
-  }
-
-  /** A replica that does not count yet still keeps the writes, which saves fetching them. */
-  private void answer(int from, Staged staged, Status kept) {
-    Status status =
-        kept == Status.OK && !replicas.get(staged.shard()).isReady() ? Status.NOT_READY : kept;
-    StageResult result = new StageResult(staged.key(), staged.shard(), status);
-    if (status == Status.OK) {
-      context.whenDurable(() -> context.send(from, result));
-    } else {
-      context.count(Counter.STAGES_DECLINED);
-      context.send(from, result);
-    }
-  }
-
-  /** Such writes pass on a full disk, whatever the rest of their commit does. */
-  private static boolean onlyDeletes(Staged staged) {
-    return staged.writes().stream()
-        .allMatch(
-            write -> write.kind() == Write.Kind.DELETE || Ids.page(write.id()) == Ids.ROOT_PAGE);
   }
 
   /** Whether less than this many checkpoints' worth waits to be stored, bulk on credit aside. */

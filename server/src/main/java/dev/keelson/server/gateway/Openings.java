@@ -1,0 +1,131 @@
+package dev.keelson.server.gateway;
+
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.limits.GatewayLimits;
+import dev.keelson.server.support.AgentContext;
+import dev.keelson.server.support.Counter;
+import dev.keelson.server.wire.Principal.Role;
+import dev.keelson.server.wire.Topology;
+import java.util.List;
+
+/**
+ * Opens sessions, tells them which database and nodes they have reached, and closes them when the
+ * feed shows that they can no longer be served here.
+ */
+final class Openings implements LedgerView.Listener {
+  private final AgentContext context;
+  private final LedgerView feed;
+  private final Sessions sessions;
+  private final ReadIndex readIndex;
+  private final Revocations revocations;
+  private List<String> announcedGateways = List.of();
+  private boolean draining;
+
+  Openings(
+      AgentContext context,
+      LedgerView feed,
+      Sessions sessions,
+      ReadIndex readIndex,
+      Revocations revocations) {
+    this.context = context;
+    this.feed = feed;
+    this.sessions = sessions;
+    this.readIndex = readIndex;
+    this.revocations = revocations;
+  }
+
+  void open(Session session, long call, Request.Open request) {
+    if (sessions.all().size() > GatewayLimits.MAX_SESSIONS) {
+      turnAway(session, call, Reason.OVERLOADED, "This gateway has too many sessions");
+    } else if (session.name.length() > Limits.NAME_CHARS) {
+      turnAway(
+          session,
+          call,
+          Reason.LIMIT,
+          "A client's name may have " + Limits.NAME_CHARS + " characters at most");
+    } else {
+      readIndex.whenPresent(session, Request.Sync.NOW, () -> welcome(session, call, request));
+    }
+  }
+
+  Reply describe() {
+    Ledger ledger = feed.ledger();
+    return new Reply.Described(
+        ledger.identity(),
+        ledger.isRestoring(),
+        feed.members(),
+        gateways(),
+        ledger.nextPages(),
+        List.copyOf(ledger.revoked()),
+        ledger.epochs().stream()
+            .map(epoch -> new Reply.Described.Epoch(epoch.epoch(), epoch.startNumber()))
+            .toList());
+  }
+
+  @Override
+  public void onGap(long lastNumber) {
+    sessions.closeAll(session -> session.open, Counter.SESSIONS_DROPPED);
+  }
+
+  /** A workstation needs the current nodes to fail over, and to tell a restore from a rehearsal. */
+  @Override
+  public void onRearranged() {
+    boolean wasDraining = draining;
+    draining =
+        feed.ledger().topology().node(context.node()).map(Topology.Node::draining).orElse(false);
+    if (draining && !wasDraining) {
+      sessions.closeAll(session -> session.open, Counter.SESSIONS_DROPPED);
+    }
+    if (!gateways().equals(announcedGateways)) {
+      announcedGateways = gateways();
+      for (Session session : sessions.all().stream().filter(one -> one.open).toList()) {
+        sessions.tell(session, new Reply.Members(announcedGateways));
+      }
+    }
+  }
+
+  @Override
+  public void onRestoring() {
+    sessions.closeAll(session -> session.open && !session.operator, Counter.SESSIONS_DROPPED);
+  }
+
+  private void welcome(Session session, long call, Request.Open request) {
+    if (revocations.shutsOut(session)) {
+      revocations.turnAway(session, call);
+      return;
+    }
+    Ledger ledger = feed.ledger();
+    session.operator = request.operator() && session.link.principal().may(Role.ADMIN);
+    if (ledger.isRestoring() && !session.operator) {
+      turnAway(session, call, Reason.UNAVAILABLE, "its database waits for a restore to finish");
+      return;
+    }
+    revocations.inform(session);
+    session.open = true;
+    context.count(Counter.SESSIONS_OPENED);
+    boolean trusted =
+        request.identity() == ledger.identity()
+            && ledger.descendsFrom(request.epoch(), request.number());
+    sessions.answer(
+        session,
+        call,
+        new Reply.Welcome(ledger.identity(), trusted, gateways(), ledger.isRestored()));
+  }
+
+  private void turnAway(Session session, long call, Reason reason, String why) {
+    sessions.refuse(session, call, reason, why);
+    sessions.close(session);
+  }
+
+  private List<String> gateways() {
+    return feed.ledger().topology().nodes().stream()
+        .filter(node -> !node.draining())
+        .map(Topology.Node::address)
+        .toList();
+  }
+}

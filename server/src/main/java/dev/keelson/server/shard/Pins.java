@@ -1,0 +1,56 @@
+package dev.keelson.server.shard;
+
+import dev.keelson.protocol.Limits;
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.support.CoreContext;
+import dev.keelson.server.wire.PeerMessage;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The snapshots that clients are still reading, each under a lease that their gateways renew. */
+final class Pins {
+  private static final long LEASE_MICROS = Limits.SESSION_LEASE_MILLIS * 1000;
+
+  /** A pin that has not been heard of for this long is probably of a snapshot that was closed. */
+  private static final long RENEWED_MICROS = 3_500_000;
+
+  private final CoreContext context;
+  private final LedgerView feed;
+
+  /** By snapshot, when its pin expires. */
+  private final Map<Long, Long> expiries = new TreeMap<>();
+
+  Pins(CoreContext context, LedgerView feed) {
+    this.context = context;
+    this.feed = feed;
+  }
+
+  int size() {
+    return expiries.size();
+  }
+
+  void renew(PeerMessage.Pins wanted) {
+    for (long snapshot : wanted.snapshots()) {
+      expiries.put(snapshot, context.now() + LEASE_MICROS);
+    }
+    if (wanted.relay()) {
+      PeerMessage.Pins relayed = new PeerMessage.Pins(wanted.snapshots(), false);
+      feed.members().forEach(node -> context.send(node, relayed));
+    }
+  }
+
+  void expire() {
+    expiries.values().removeIf(expiry -> expiry < context.now());
+  }
+
+  /** Those still being renewed come first, and of them the oldest, which has the most to lose. */
+  List<Long> byPriority() {
+    long renewedExpiry = context.now() + LEASE_MICROS - RENEWED_MICROS;
+    return expiries.entrySet().stream()
+        .sorted(Comparator.comparing(pin -> pin.getValue() < renewedExpiry))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+}

@@ -1,0 +1,102 @@
+package dev.keelson.server.shard;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Write;
+import dev.keelson.server.host.DiskSpace;
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.support.CoreContext;
+import dev.keelson.server.support.Counter;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.StageResult;
+import dev.keelson.server.wire.PeerMessage.Status;
+import dev.keelson.server.wire.StagePiece;
+import dev.keelson.server.wire.Staged;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Takes or declines the writes that gateways stage here, and answers once they are durable. */
+final class StageRequests {
+  private final CoreContext context;
+  private final LedgerView feed;
+  private final Staging staging;
+  private final StageCredits credits;
+  private final IntFunction<@Nullable Replica> replicas;
+
+  /** Whether too much already waits for a decision or for the disk. */
+  private final BooleanSupplier isBehind;
+
+  StageRequests(
+      CoreContext context,
+      LedgerView feed,
+      Staging staging,
+      StageCredits credits,
+      IntFunction<@Nullable Replica> replicas,
+      BooleanSupplier isBehind) {
+    this.context = context;
+    this.feed = feed;
+    this.staging = staging;
+    this.credits = credits;
+    this.replicas = replicas;
+    this.isBehind = isBehind;
+  }
+
+  void onStage(int from, PeerMessage.Stage stage) {
+    Status status = admit(stage.identity(), stage.staged(), stage.makesRoom());
+    if (status == Status.OK) {
+      staging.write(stage.staged());
+    }
+    answer(from, stage.staged(), status);
+  }
+
+  void onPiece(int from, PeerMessage.Piece message) {
+    StagePiece piece = message.piece();
+    Staged staged = piece.staged();
+    Status status = admit(message.identity(), staged, message.makesRoom());
+    if (status == Status.OK && !(credits.isLeased(staged.key()) && staging.write(piece))) {
+      status = Status.NOT_READY;
+    }
+    if (status != Status.OK || piece.isLast()) {
+      answer(from, staged, status);
+    }
+    PeerMessage result = new PeerMessage.PieceResult(message.call(), staged.weight());
+    context.whenDurable(() -> context.send(from, result));
+  }
+
+  void onUnstage(PeerMessage.Unstage unstage) {
+    if (unstage.identity() == feed.identity()) {
+      staging.take(unstage.shard(), unstage.key());
+    }
+  }
+
+  private Status admit(long identity, Staged staged, boolean makesRoom) {
+    if (replicas.apply(staged.shard()) == null || identity != feed.identity()) {
+      return Status.NOT_READY;
+    }
+    DiskSpace space = context.host().diskSpace();
+    if ((space.isFull() || space.overdrawn()) && !makesRoom && !onlyDeletes(staged)) {
+      return space.isFull() ? Status.DISK_FULL : Status.BUSY;
+    }
+    return isBehind.getAsBoolean() ? Status.BUSY : Status.OK;
+  }
+
+  /** A replica that does not count yet still keeps the writes, which saves fetching them. */
+  private void answer(int from, Staged staged, Status kept) {
+    boolean counts = replicas.apply(staged.shard()) instanceof Replica replica && replica.isReady();
+    Status status = kept == Status.OK && !counts ? Status.NOT_READY : kept;
+    StageResult result = new StageResult(staged.key(), staged.shard(), status);
+    if (status == Status.OK) {
+      context.whenDurable(() -> context.send(from, result));
+    } else {
+      context.count(Counter.STAGES_DECLINED);
+      context.send(from, result);
+    }
+  }
+
+  /** Such writes pass on a full disk, whatever the rest of their commit does. */
+  private static boolean onlyDeletes(Staged staged) {
+    return staged.writes().stream()
+        .allMatch(
+            write -> write.kind() == Write.Kind.DELETE || Ids.page(write.id()) == Ids.ROOT_PAGE);
+  }
+}
