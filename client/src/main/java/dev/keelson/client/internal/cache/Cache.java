@@ -318,8 +318,8 @@ public final class Cache {
     return all.without(toForget);
   }
 
-  public boolean hasForgettable() {
-    return toForget.pageCount() > 0;
+  public int forgettablePages() {
+    return toForget.pageCount();
   }
 
   public void queueUnverified(Page page) {

@@ -50,6 +50,9 @@ public final class Session {
   /** How long calls in flight may take once their gateway has told the client to leave. */
   private static final long LEAVING_NANOS = 100_000_000;
 
+  /** While a transaction fetches, evicted pages are forgotten this many at a time. */
+  private static final int FORGET_PAGES = 256;
+
   private static final long RECENT_NANOS = 1_000_000_000;
 
   /** A part of the client with business of its own. Called under the lock; it may post. */
@@ -227,7 +230,9 @@ public final class Session {
         scheduleTick(0);
       }
       queued.add(exchange);
-      sendForget();
+      if (!(request instanceof Request.Fetch) || cache.forgettablePages() >= FORGET_PAGES) {
+        sendForget();
+      }
       sendQueued();
       tenants.forEach(Tenant::onRequest);
       unflushed = false;
@@ -622,7 +627,7 @@ public final class Session {
 
   /** A page with a fetch in flight must wait, or that fetch's word that it is tracked is false. */
   private void sendForget() {
-    if (!cache.hasForgettable()) {
+    if (cache.forgettablePages() == 0) {
       return;
     }
     Set<Long> fetching = new HashSet<>();
