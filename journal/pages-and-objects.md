@@ -75,6 +75,32 @@ version newer than the snapshot just sends the query to the core. Reads for othe
 
 Searching the feed for each object of a batch took 7% of a node's CPU, as much as half of reading them, and is now skipped.
 
+## What a fetch costs a server
+
+We expected copies and checksums to lead. `perf` on `e6df964d`, 15 s after the load began, showed the compiler first: 34% of the servers' CPU on `aged` and 29% on `drift`. The whole path of a fetch, from
+decoding to the socket, was 20 to 25%. **So no design of that path can double `drift` per core.** Within it, scattered objects cost misses in the processor's cache, taken one after another.
+
+Two single nodes ran side by side under the same throwaway driver, with a million objects. Microseconds of server CPU for each call, without the compiler, at a load average of about 60:
+
+| a fetch of | a page at a time | in passes over the batch (kept) |
+|---|---|---|
+| 17 scattered objects | 79 to 107 | 60 to 86 |
+| a whole page | 60 to 71 | 56 to 66 |
+| one object that changed lately | 91 to 126 | 39 to 47 |
+
+The last row went through the core and a reader thread, in case it was hot. Residency is now asked for 256 KiB at a time, and an index entry lies in one cache line. What is left is flat: some 35 µs for a call, mostly
+in the kernel, and 2 µs for an object. A whole page spends a quarter in the store and an eighth in encoding, so sending the store's blocks as they are was not built.
+
+The other design kept local pages at the gateway, as it keeps other nodes' (`d0c20484`, removed). On `drift` with one node and 24 workstations, side by side, it answered 65% of the pages from memory and
+did 1,195 per server core against 1,359. One noisy pair shows no loss for certain, but no gain either, and it takes heap.
+
+A full cache sent a `Forget` with almost every fetch. Batching those took an `aged` transaction in [the rig](read-ahead.md#scattered-parts-without-hints) from 52 calls to 32.
+
+At saturation the workers limit `aged`, and not the servers. A third of their CPU was Shenandoah. The array pool now accepts arrays up to four steps longer, which cut new arrays from 109 KB a
+transaction to 38. Each miss still makes a new `Packed`.
+
+OO7's hot T2b is the typed codec: a visit decodes for 1.2 µs and writes for 3.1, of which 2.2 look for fields that the program does not know. It was left as it is.
+
 ## The collector
 
 `Turnover` replaces 2,000 pages a second in a full 2 GiB cache, under G1 with `-XX:MaxRAM=16g -XX:ActiveProcessorCount=4`:

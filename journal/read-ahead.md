@@ -68,7 +68,59 @@ What went wrong on the way:
 - Guesses also hid the misses from which the cache learns whether pages pay. `aged` then shipped 25 MB a transaction. A guess that comes true now counts as a miss there, which gave 0.6 MB,
   and 66 waits against 585 with no guesses (4 workstations, 500,000 objects).
 - OO7 with a cache of a fifth gains little: 13,000 to 19,000 waits from run to run against 22,000, for half as many bytes again. We blamed a backlog that took the cache's room for guesses.
-  Demoting old guesses (`c0c95c1`) and freeing the room sooner both changed nothing. Not rewarding a guess that found no room gave 16,200, and was kept. The cause of the rest was not found.
+  Demoting old guesses (`c0c95c1`) and freeing the room sooner both changed nothing. Not rewarding a guess that found no room gave 16,200, and was kept. [The cause](#a-small-cache) was found later.
+
+## Scattered parts without hints
+
+The load average was 60 to 130, which moves even counts. So these come from a throwaway rig: the real client against a synthetic, unchanging `aged` ship, in virtual time with a round trip
+of 0.3 ms. It has two workstations, and the second 400 transactions are counted. Each cell is fetch waits a transaction, and bytes shipped for each uncached byte.
+
+| the ship | missed assemblies | `e6df964d` | `61cade91` |
+|---|---|---|---|
+| as `aged` | 15.8 | 38.9, 3.42 | 29.2, 2.51 |
+| with prefetching | 15.8 | 30.2, 1.22 | 30.0, 1.14 |
+| skew 0.5 | 20.8 | 49.1, 3.06 | 38.1, 2.42 |
+| skew 1.1 | 7.9 | 18.4, 3.74 | 12.2, 2.21 |
+| 95% of an assembly is read | 14.5 | 46.4, 2.91 | 26.2, 1.27 |
+| 15% is read | 23.3 | 146.1, 1.63 | 30.7, 6.58 |
+| a cache of 3% | 24.9 | 117.2, 2.53 | 43.5, 2.53 |
+| a cache that holds it all | | 0.0 | 0.6 |
+| objects of 100 bytes | 15.8 | 44.3, 4.29 | 36.0, 4.29 |
+| of 3,000 bytes, in a ship a sixth as large | 25.4 | 220.6, 3.41 | 36.5, 2.10 |
+| not aged | 16.6 | 11.7, 1.99 | 11.7, 1.99 |
+
+- A guess of one object counted as a lone miss, so it often took its whole page. It now counts as one of a batch.
+- The holder of a missed reference was looked for on the last 16 pages, and an aged assembly has 64. It is now looked for along the view's last 128 turns.
+- One object cost as much credit as a page. At a third, the row with 15% trades four times the bytes for a fifth of the waits. That is deliberate: a call costs a server as much as 17 objects.
+- Half of the client's CPU went on noting guesses of the neighbours' parts, which never paid. Such holders are now sampled, and the rig's client thread fell from about 6.5 ms a transaction to 3.
+
+**Under 1.5 bytes in two waits cannot be had without hints.** `aged` reads a random half of an assembly, so what arrives in one wait is either twice what is read or incomplete.
+The other design guesses only the next few references after a miss (`26e1986a`, removed):
+
+| references guessed at a time | 2 | 8 | 32 | all (kept) |
+|---|---|---|---|---|
+| fetch waits | 303 | 131 | 55 | 29 |
+| bytes for each uncached byte | 1.60 | 2.18 | 2.39 | 2.51 |
+
+On one real node with four workstations, `aged --typed` gave 36 waits and 3.23 bytes after a short warm-up, and `--prefetch` 37 and 1.22.
+
+## A small cache
+
+Unread guesses may hold a sixteenth of a full cache. Runs that overshot filled that room, and the references of the object being read queued behind them. Runs also claimed those
+pages first, so references were never judged on them and never earned credit. The same rig with OO7's shape and T1, in a cache of 10 MB:
+
+| | fetch waits | MB shipped |
+|---|---|---|
+| `e6df964d` | 17,744 | 189 |
+| what is being read goes first, and holds no room | 12,537 | 189 |
+| and what that refers to in turn | 9,982 | 195 |
+| and references are judged on pages that a run has queued (kept) | 4,888 | 225 |
+| the last, without the second level | 12,097 | 191 |
+
+We first freed the room at every unforeseen miss. Stale guesses took it again at once, and both waits and bytes rose.
+
+Real OO7 with a cache of a fifth went from 16,985 waits and 245 MB to 2,840 and 342 MB on T1. The price is overshoot when the pattern changes: T6 after it takes 545 waits and 33 MB, where it took 475 and 11.
+A limit on the depth was not tried.
 
 ## Placement
 
