@@ -46,6 +46,20 @@ When it started at 2 ms, a cluster that carries 13,000 fell behind at 11,000.
 
 Not built: delaying the answer to a commit in place of the next refresh. It saves that request, but bounds nothing until every client's threads are all waiting.
 
+## On real nodes
+
+Our only machine had a load of 50 to 90 on 32 cores. There `keelson torture overload`, with three nodes on two cores, found a capacity of 7,307 a second, served 50% of that at three times it, and had not
+recovered 15 s later. Minutes later the same nodes on three cores carried 15,000, so that run says little. But it made us doubt the floor of 48, since nodes that share cores lag whatever they admit.
+We switched the floor every 3 s within one run, at 36,000 offered:
+
+| floor | 48 | 144 | 1,000 |
+|---|---|---|---|
+| carried, mean of 12 to 14 seconds that each varied by about 20% | 12,703 | 15,025 | 15,835 |
+
+That load has no conflicts and no hot object, so it shows only what a limit costs. We tried a floor of 96 in the simulation. With the gateways as the bottleneck it carried 10,064 against 11,151, the plan fell from 46 to 32,
+and `OverloadTest` failed. So the floor stays at 48, and may cost nodes that share cores a tenth to a fifth of their throughput under overload. The two gateway designs in the first table had lower floors.
+Nothing has been run on separate machines since this design was built.
+
 ## Wrong guesses
 
 - We began at the gateway, and tried one update at a time only as a control.
