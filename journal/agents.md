@@ -39,6 +39,9 @@ The first thresholds left the main thread at 80% and came back under 65%. A warm
 `peak-a` at 35,000 a second then used 3.3 cores, a third of it on the gateways' threads. They now leave at 90%, and come back when both threads together use
 less than one core, since together they need about a quarter less.
 
+That was still too eager. At 36,000 a second a leader's gateway stayed apart, and its node took 1.26 cores where `2506db9` took 0.98. A share of CPU was also the wrong sign: on separate machines
+a leader in a backlog showed only 83 to 87%. So a gateway now leaves when the thread has no time to rest, and comes back under 1.1 cores.
+
 ## Batching
 
 One rule replaces the paces of the loop, the log and quorum reads, and their hurried forms. We switched the intervals every 3 s within one run of `peak-b` at 15,000 a second,

@@ -30,6 +30,16 @@ serves both (`d7b941d`). `peak-b` at 12,000 a second, single runs:
 
 The second row also has Netty's pooled allocator, and fewer transactions for each workstation, so not all of its gain is the policy's.
 
+## A read that has missed
+
+The slowest read-only transactions are those that fetch: two round trips to a remote shard, and then two for the read index. But a `read` may take its place at any moment after it began, and under load
+its gateway has finished a quorum read since the fetch arrived. The client now says which of its calls came after the start, and the gateway answers from that round (`1ecf21f`). It adds no message.
+
+One pair of runs of `drift` at 2,000 a second, at once on the same cores of a busy machine, had a read p99 of 9.7 ms with it and 14.1 without, and the same median. Updates also differed by that much, so the gain is not shown over loopback.
+
+We did not do the same for a reader of the deck plan, which asks for its read index first. It would have to validate the plan after its body, and about one in six would run again.
+We also forgot that the simulation's check of syncs states the old rule. It failed on 2 seeds in 300, and now counts from the earlier call.
+
 ## An update: stage then order, or both at once
 
 `1104f92` asks the sequencer as soon as the stage is sent. That breaks I1, so it only bounds what a safe version could gain.

@@ -122,8 +122,54 @@ A pace that follows the thread's load (`2601569`) was meant for lightly loaded n
 Netty's io_uring transport with buffer rings (`ec0e37b`) did 18,869 per core against epoll's 19,886, in one run each, and the node's thread had the same share of the profile.
 It saves entering the kernel, and the cost is inside: a quarter of all server CPU in `peak-a` is delivering an answer over loopback and waking its receiver.
 
+## The compiler was a fifth of a short run
+
+Twenty seconds into a run, the C2 compiler still took 16 to 21% of the servers' CPU, and 29 to 34% on `drift` and `aged`. Many paths run only a few hundred times a second, so they
+reach the compiler's thresholds late, and each recompilation of the event loop takes in all that it inlines. A restarted node pays the same just when it has to catch up.
+
+Separate runs differed by more than the effect. So two clusters ran at once on the same cores, one for each setting, at 4,000 updates a second each. Transactions per server core after a warm-up of 20 s:
+
+| setting | with it | without, in the same run |
+|---|---|---|
+| less inlining | 2,246 | 1,964 |
+| thresholds at a fifth | 2,257 | 1,901 |
+| C1 alone | 1,893 | 1,882 |
+| compact object headers | 1,994 | 2,107 |
+| **less inlining and thresholds at 0.3**, over 110 s | 2,367 | 2,340 |
+
+With the last, the compiler was quiet after 20 s instead of 50, and the loops then cost the same within 5%. So this shortens the warm-up and does nothing for a node that has run for minutes.
+We had expected warm code to be much quicker than code with profiling in it. It is not, because the loops wait for memory: the workstations stream through the shared cache, and a line that was last touched
+60 ms ago costs about 140 ns.
+
+## Why four times PostgreSQL is out of reach here
+
+`peak-a` at 16,000 a second, by share of all server CPU:
+
+| | % |
+|---|---|
+| sending answers, in the kernel. Two fifths of it wakes the receiver | 20 |
+| receiving and polling, in the kernel | 7 |
+| sending to other nodes | 4 |
+| sleeping, and waking the log's thread | 7 |
+| the log's thread, at 215 µs an fsync | 12 |
+| checkpoints and history | 5 |
+| all Java code of the loops, where no method has 1.5% | 34 |
+| the compiler and the rest | 11 |
+
+The goal needs a third less. We looked for a design that has it, and found none:
+
+- **Longer batches.** Switched every 3 s within one run at 19,000 a second, four times each, the loops and logs took these cores. So the cost is for each request, and we kept the latency.
+
+  | batch / fsync interval, µs | 300 / 4,400 | 550 / 2,200 | 550 / 4,400 | 800 / 4,400 | 1,100 / 4,400 |
+  |---|---|---|---|---|---|
+  | cores | 1.85 | 1.75 | 1.66 | 1.68 | 1.63 |
+
+- **No waits at all.** One saturated node, with small transactions and 120 in each batch, did 24,510 per core. That is the ceiling for three replicas too.
+- **Fewer requests.** Promise 4 needs 1.2 for each transaction, and there are 1.3.
+
+All of a thread's sockets now read into one buffer, and the log's batches are encoded in a buffer that is kept. The profile had put those at about 3% and 1%; neither was measured alone.
+
 ## Not tried
 
-Carrying small writes in the sequencer's log would save a durable round, but only where the voters are the shard's replicas, so only in the
-smallest clusters. Also letting one replica of three sync lazily, connections between nodes that carry both directions, and client sockets on more than
-one thread. From the profile, none of these is worth more than about a tenth.
+Letting one replica of three sync lazily, connections between nodes that carry both directions, and writing a checkpoint's table and history in one pass.
+From the profile, each is worth 2 to 3%.

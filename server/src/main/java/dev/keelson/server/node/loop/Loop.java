@@ -29,6 +29,9 @@ final class Loop {
   long iterations;
   long slowIterations;
 
+  /** The time that its iterations have taken, without their waits. */
+  long busyMicros;
+
   private final ManualIoEventLoop io;
   private final Clock clock;
 
@@ -102,6 +105,7 @@ final class Loop {
     iterations++;
     long workMicros = clock.nowMicros() - startMicros;
     slowIterations += workMicros > SLOW_MICROS ? 1 : 0;
+    busyMicros += workMicros;
     batching.onWorked(workMicros);
   }
 

@@ -17,18 +17,21 @@ import java.util.function.Consumer;
  * Puts a node's agents on as few threads as its load allows.
  *
  * <p>Every thread costs wake-ups, and every message between threads a wait. So all agents start on
- * the main thread, which the core never leaves. While that thread is nearly full, one gateway after
- * another moves to a thread of its own, sockets and all. It moves back once it would have fitted
- * for a second. Load is measured in CPU time, so a node that is short of cores does not add
- * threads.
+ * the main thread, which the core never leaves. While that thread has no time to rest, one gateway
+ * after another moves to a thread of its own, sockets and all. It moves back once it would have
+ * fitted for a second. A thread that is busy only because it gets little CPU stays as it is, since
+ * more threads would get no more.
  */
 public final class Scheduler {
   private static final long SAMPLE_MICROS = 100_000;
 
+  /** The share of its time that a full thread spends in its iterations. */
+  private static final double FULL_ABOVE = 0.95;
+
   // Shares of a core. Threads that are put together need a quarter less than they did apart, which
   // keeps a gateway from going back and forth.
-  private static final double SPREAD_ABOVE = 0.9;
-  private static final double GATHER_BELOW = 1.0;
+  private static final double STARVED_BELOW = 0.7;
+  private static final double GATHER_BELOW = 1.1;
 
   private static final int SAMPLES_TO_SPREAD = 3;
   private static final int SAMPLES_TO_GATHER = 10;
@@ -66,6 +69,7 @@ public final class Scheduler {
   private final List<Seat> seats = new ArrayList<>();
   private volatile boolean stopping;
   private long sampledMicros;
+  private long sampledBusyMicros;
   private int fullSamples;
   private int roomySamples;
   private long moves;
@@ -186,7 +190,9 @@ public final class Scheduler {
     apart.forEach(seat -> seat.own.sample(micros));
     Seat idlest =
         apart.stream().min(Comparator.comparingDouble(seat -> seat.own.load)).orElse(null);
-    fullSamples = main.load > SPREAD_ABOVE ? fullSamples + 1 : 0;
+    boolean full = main.loop.busyMicros - sampledBusyMicros > FULL_ABOVE * micros;
+    sampledBusyMicros = main.loop.busyMicros;
+    fullSamples = full && main.load > STARVED_BELOW ? fullSamples + 1 : 0;
     roomySamples =
         idlest != null && main.load + idlest.own.load < GATHER_BELOW ? roomySamples + 1 : 0;
     boolean spread =
