@@ -80,9 +80,7 @@ final class Body {
    * the same, and asks for no numbers. Now and then it does not.
    */
   void revise(Transaction tx, long[] reads, long[] writes) {
-    for (long id : reads) {
-      run.read(id, tx.get(id));
-    }
+    get(tx, reads);
     if (world.chance(0.02)) {
       read(tx, catalogue.some(2));
     }
@@ -105,6 +103,12 @@ final class Body {
       throw new GaveUp();
     }
     run.end();
+  }
+
+  void get(View view, long... ids) {
+    for (long id : ids) {
+      run.read(id, view.get(id));
+    }
   }
 
   /** Changes many objects and creates as many, without a pause. */

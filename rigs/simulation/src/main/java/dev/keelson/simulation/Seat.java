@@ -246,7 +246,7 @@ final class Seat {
       long[] writes = changes ? plans : catalogue.some(1);
       write(
           (body, tx) -> {
-            body.revise(tx, plans, new long[0]);
+            body.get(tx, plans);
             workstation.sleep(computeMicros);
             body.revise(tx, reads, writes);
           });
