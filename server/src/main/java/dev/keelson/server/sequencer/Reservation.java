@@ -125,7 +125,9 @@ final class Reservation {
     if (goesBeside(ownEntry, otherEntry)) {
       return false;
     } else if (own.isCommitting() || own.id == 0) {
-      return other.state == State.HELD || ORDER.compare(other, own) < 0;
+      // A writer that was granted behind a deferred commit has been shown its values.
+      boolean follows = own.state == State.DEFERRED && other.defers && other.grant > own.arrival;
+      return other.state == State.HELD ? !follows : ORDER.compare(other, own) < 0;
     } else if (other.state == State.HELD) {
       // A writer may run its body beside those that only read. It is its commit that waits.
       return own.defers ? otherEntry.changes(ownEntry) : !other.sharedOnly;

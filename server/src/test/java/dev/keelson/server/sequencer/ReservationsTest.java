@@ -71,6 +71,49 @@ class ReservationsTest {
   }
 
   @Test
+  void deferredCommitsLetWritersGoOnAndEndTogetherBeforeTheNextReaders() {
+    read(1, PLAN);
+    LongStream.of(2, 3, 4).forEach(writer -> writeDeferring(writer, PLAN));
+    commit(2, PLAN);
+    read(5, PLAN);
+    commit(3, PLAN);
+    assertThat(granted).containsExactly(1L, 2L, 3L, 4L);
+    assertThat(committed).isEmpty();
+    release(1);
+    assertThat(committed).containsExactly(2L, 3L);
+    assertThat(granted).endsWith(4L, 5L);
+  }
+
+  @Test
+  void aCommitIsNotDeferredBehindAReaderOfSeconds() {
+    reserve(1, ObjectSet.of(PLAN), ObjectSet.EMPTY, 3000, NO_LIMIT);
+    writeDeferring(2, PLAN);
+    writeDeferring(3, PLAN);
+    commit(2, PLAN);
+    assertThat(granted).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void overlappingChangesKeepAReaderOutOnlyForSoLong() {
+    long[] others = {KEEL, KEEL + 1};
+    for (int round = 0; round < 50 && !granted.contains(1L); round++) {
+      // Each change of the plan is deferred behind a reader of another object, which ends late.
+      long other = others[round % 2];
+      read(100 + round, other);
+      writeDeferring(200 + round, PLAN, other);
+      if (granted.contains(200L + round)) {
+        commit(200 + round, PLAN, other);
+      }
+      if (round == 0) {
+        read(1, PLAN);
+      }
+      release(99 + round);
+      pass(15_000);
+    }
+    assertThat(granted).contains(202L, 1L);
+  }
+
+  @Test
   void aWaitingCommitKeepsWhatItReserved() {
     read(1, PLAN);
     reserve(2, ObjectSet.of(KEEL), ObjectSet.of(PLAN), 0, NO_LIMIT);
@@ -315,6 +358,15 @@ class ReservationsTest {
     reserve(reservation, ObjectSet.EMPTY, ObjectSet.of(id), 0, NO_LIMIT);
   }
 
+  private void writeDeferring(long id, long... objects) {
+    reservations.reserve(
+        "ann",
+        1,
+        new Request.Reserve(id, ObjectSet.EMPTY, ObjectSet.of(objects), 0, NO_LIMIT, List.of(), true),
+        ok -> granted.add(ok ? id : -1));
+    reservations.step();
+  }
+
   private void reserve(long id, ObjectSet shared, ObjectSet exclusive, long hold, long limit) {
     reservations.reserve(
         "ann", 1, request(id, shared, exclusive, hold, limit), ok -> granted.add(ok ? id : -1));
@@ -332,7 +384,7 @@ class ReservationsTest {
         reservation,
         written,
         NONE,
-        () -> false,
+        () -> true,
         ok -> committed.add(ok ? reservation : -1))) {
       committed.add(reservation);
     }
