@@ -5,9 +5,11 @@ import static dev.keelson.server.support.ScriptedNetwork.ANY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage.Decide;
 import dev.keelson.server.wire.PeerMessage.Read;
+import dev.keelson.server.wire.PeerMessage.Report;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +30,27 @@ class MoveGuardsTest {
     cluster.runUntil(() -> shard().replicas().contains(joining));
 
     assertThat(cluster.decide(late).toString()).contains("UNAVAILABLE", "moved");
+  }
+
+  @Test
+  void deferredCommitIsNumberedBeforeItsShardMoves() {
+    var copying = cluster.hold(Read.class, joining, ANY);
+    startMove();
+    cluster.runUntil(() -> !copying.held().isEmpty());
+    var reports = cluster.hold(Report.class, joining, ANY);
+    copying.discard();
+    cluster.run(3000);
+    ObjectSet object = ObjectSet.of(cluster.a);
+    Client client = cluster.connect(1);
+    client.ask(new Request.Reserve(1, object, ObjectSet.EMPTY, 900, 2000, List.of(), false));
+    client.ask(new Request.Reserve(2, ObjectSet.EMPTY, object, 0, 1000, List.of(), true));
+    Request.Commit commit = Cluster.with(client.transaction(put(cluster.a, "1")), "defers", true);
+    var _ = client.send(Cluster.with(commit, "reservation", 2L));
+    cluster.runUntil(() -> cluster.measure(1, "commits_deferred") == 1);
+    reports.release();
+    cluster.runUntil(() -> shard().replicas().contains(joining));
+
+    assertThat(cluster.status(1).commitNumber()).isEqualTo(cluster.created + 1);
   }
 
   @Test

@@ -362,7 +362,8 @@ class ReservationsTest {
     reservations.reserve(
         "ann",
         1,
-        new Request.Reserve(id, ObjectSet.EMPTY, ObjectSet.of(objects), 0, NO_LIMIT, List.of(), true),
+        new Request.Reserve(
+            id, ObjectSet.EMPTY, ObjectSet.of(objects), 0, NO_LIMIT, List.of(), true),
         ok -> granted.add(ok ? id : -1));
     reservations.step();
   }

@@ -34,6 +34,12 @@ final class Attempt {
     return saw(key, value, view.version(key));
   }
 
+  /** Reads an object that is never deleted, and not its number, which a deferred value lacks. */
+  Value requireValue(View view, long key) {
+    return Objects.requireNonNull(
+        saw(key, wrap(view.get(key)), 0), () -> "Object " + key + " has vanished");
+  }
+
   List<@Nullable Value> readMany(View view, long... keys) {
     List<byte @Nullable []> found = view.getMany(keys);
     List<@Nullable Value> values = new ArrayList<>();

@@ -16,6 +16,8 @@ import java.util.stream.LongStream;
 /** The mix of transactions, for one thread. */
 final class Transactions {
   private static final int NAMED_PARENTS = 4;
+  private static final int PLANS = 2;
+  private static final long PLAN_READING_NANOS = 5_000_000;
 
   private final Recorder recorder;
   private final Dataset data;
@@ -35,7 +37,9 @@ final class Transactions {
     long[] reads = keys(random.nextInt(1, 8));
     long[] appends = acrossShards();
     int parent = random.nextInt(data.parents().length);
-    if (dice < 300) {
+    if (dice < 100) {
+      workOnPlans();
+    } else if (dice < 300) {
       recorder.update((attempt, tx) -> update(attempt, tx, Arrays.copyOf(reads, 1), appends));
     } else if (dice < 330) {
       recorder.explicit((attempt, tx) -> update(attempt, tx, reads, appends));
@@ -105,6 +109,27 @@ final class Transactions {
             .forEach(child -> attempt.saw(child, image.get(child), 0));
       }
     }
+  }
+
+  /** Changes the hottest lists, or reads one for a while. So some changes are deferred. */
+  private void workOnPlans() {
+    long[] plans = pick(Arrays.copyOf(data.hot(), PLANS), random.nextInt(1, 3));
+    long other = pick(data.warm());
+    boolean changes = random.nextBoolean();
+    recorder.update(
+        (attempt, tx) -> {
+          Value read = attempt.requireValue(tx, other);
+          for (long plan : plans) {
+            Value list = attempt.requireValue(tx, plan);
+            if (changes) {
+              attempt.append(tx, plan, list);
+            }
+          }
+          if (!changes) {
+            LockSupport.parkNanos(PLAN_READING_NANOS);
+            attempt.append(tx, other, read);
+          }
+        });
   }
 
   private static void update(Attempt attempt, Transaction tx, long[] reads, long... appends) {
