@@ -402,6 +402,17 @@ public final class Session {
     standby = new Standby(this, hello, address, motive);
   }
 
+  /**
+   * A writer in a hot object's queue is never idle, and its referral is what shortens the queue.
+   */
+  private boolean queuesToWrite() {
+    return sent.values().stream()
+        .anyMatch(
+            exchange ->
+                exchange.request instanceof Request.Reserve reserve
+                    && reserve.exclusive().pageCount() > 0);
+  }
+
   /** Moves to the standby if its time has come, or gives it up. Needs the lock. */
   void considerMoving() {
     if (!(standby instanceof Standby next && connection instanceof Connection current)) {
@@ -419,7 +430,9 @@ public final class Session {
         drop(current, Liveness.FELL_SILENT, false);
       } else if (next.motive != Motive.SILENCE && sent.isEmpty()) {
         drop(current, next.motive.reason, false);
-      } else if (next.motive == Motive.SENT_AWAY && !current.leaving) {
+      } else if (!current.leaving
+          && (next.motive == Motive.SENT_AWAY
+              || (next.motive == Motive.REFERRED && queuesToWrite()))) {
         current.leaving = true;
         platform.schedule(LEAVING_NANOS, () -> current.onClosed(next.motive.reason, false));
       }
