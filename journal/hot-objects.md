@@ -1,5 +1,7 @@
 # Updates that read a hot object
 
+[deferred-numbers.md](deferred-numbers.md) continues this: on separate machines, rounds alone were not enough.
+
 ## The problem
 
 In `peak-b` a fifth of the updates read the deck plan, which changes 50 times a second. Such an update lost whenever a change was logged between
