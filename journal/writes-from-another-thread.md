@@ -15,6 +15,6 @@ The call itself cannot be refused, since the library sees the same calls from a 
 | Fail the outer call once it has outlasted one reservation | An honest body with one slow attempt looks the same, and should commit |
 | **Fail it once it has outlasted two** | Chosen |
 
-A retry reserves its objects for eight times as long as the body last took, and at least 100 ms. The inner write waits for that to run out, so such a body
+A retry reserves its objects for eight times as long as the body last took, from 100 ms to 10 s. The inner write waits for that to run out, so such a body
 outlasts every reservation. An honest one would have to slow down eightfold twice, not counting its waits for the cluster, and would then get a `ConflictException`,
 which is safe to retry.

@@ -21,15 +21,19 @@ final class NestedWriteTest {
   private final long shared = counters[0];
   private final AtomicInteger innerCommits = new AtomicInteger();
 
-  @ParameterizedTest(name = "same connection: {0}, writes counter {1}")
-  @CsvSource({"true, 0", "true, 1", "false, 0", "false, 1"})
-  void itFailsAfterAFewRunsAndNamesTheCure(boolean sameConnection, int written) {
+  @ParameterizedTest(name = "same connection: {0}, writes counter {1}, computes for {2} ms")
+  @CsvSource({
+    "true, 0, 0", "true, 1, 0", "false, 0, 0", "false, 1, 0",
+    "true, 0, 200", "false, 1, 200", "true, 1, 2000", "false, 0, 2000"
+  })
+  void itFailsAfterAFewRunsAndNamesTheCure(boolean sameConnection, int written, int millis) {
     User inner = sameConnection ? user : scene.connect(scene.followers().getFirst());
     String outcome =
         write(
             tx -> {
               tx.get(shared);
               tx.put(counters[written], new byte[] {100});
+              user.workstation.sleep(millis * MILLIS);
               int before = innerCommits.get();
               var _ = inner.start(this::increment);
               while (innerCommits.get() == before) {

@@ -98,7 +98,8 @@ final class Reserver {
 
   /**
    * Whether the body seems to wait for a writer that its own reservation holds up. It has then
-   * outlasted two reservations, though each gave it eight times as long as it took before.
+   * outlasted two reservations, though each gave it eight times as long as it took before, or the
+   * most that any can.
    */
   boolean blocksItself() {
     return overruns >= 2;
@@ -219,7 +220,8 @@ final class Reserver {
     release();
     long hold = millis(holdNanos);
     long longest = millis(holdNanos + (writesHotObject ? hotUsage.commitNanos(true) : 0));
-    limitMillis = Math.max(SLACK * longest, SHORTEST_LIMIT_MILLIS);
+    limitMillis =
+        Math.clamp(SLACK * longest, SHORTEST_LIMIT_MILLIS, Limits.RESERVATION_LIFE_MILLIS);
     boolean givesWay = contested.without(written).pageCount() > 0;
     boolean defers = false;
     if (!givesWay && deferrableReads != null) {
