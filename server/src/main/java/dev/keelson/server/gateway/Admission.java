@@ -70,6 +70,7 @@ final class Admission {
 
   // Since the limit last adapted.
   private double peak;
+  private int fewestInFlight;
   private boolean wasCrowded;
 
   Admission(AgentContext context, Sessions sessions, IntSupplier inFlight) {
@@ -119,11 +120,14 @@ final class Admission {
     overloaded = lagMicros > GatewayLimits.OVERLOAD_LAG_MICROS || (overloaded && wasCrowded);
     if (overloaded) {
       double factor = Math.sqrt((double) GatewayLimits.TARGET_LAG_MICROS / Math.max(1, lagMicros));
-      limit = Math.max(least, Math.min(limit, peak) * Math.clamp(factor, 0.6, 1.1));
+      // What stayed in flight and caused no lag is stuck, and must not keep others out.
+      double carried = Math.max(Math.min(limit, peak), factor > 1 ? fewestInFlight : 0);
+      limit = Math.max(least, carried * Math.clamp(factor, 0.6, 1.1));
     } else {
       limit = Math.max(Math.max(BURST * least, 2 * peak), 0.99 * limit);
     }
     peak = 0;
+    fewestInFlight = inFlight.getAsInt();
     wasCrowded = false;
   }
 
@@ -133,6 +137,7 @@ final class Admission {
       startNext(KINDS.get(turn));
     }
     peak = Math.max(peak, inFlight.getAsInt() + expected);
+    fewestInFlight = Math.min(fewestInFlight, inFlight.getAsInt());
     wasCrowded |= isCrowded();
   }
 

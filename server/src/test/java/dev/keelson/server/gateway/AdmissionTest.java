@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionTest {
   private final ManualHost host = new ManualHost();
@@ -75,6 +77,18 @@ class AdmissionTest {
     assertThat(replies).singleElement().isInstanceOf(Reply.Crowded.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {300, 50_000})
+  void commitsThatAreStuckKeepNobodyOutForLong(long earlierLagMicros) {
+    inFlight = admission.limit();
+    ask(ann, READ, "ann");
+    assertThat(started).isEmpty();
+    lagFor(300_000, earlierLagMicros);
+
+    lagFor(100_000, 300);
+    assertThat(started).containsExactly("ann");
+  }
+
   @Test
   void updatesThatSendNoCommitKeepNobodyOutForLong() {
     IntStream.range(0, admission.limit()).forEach(_ -> admission.admit(ann, 1, UPDATE, () -> {}));
@@ -108,6 +122,13 @@ class AdmissionTest {
       inFlight = admission.limit() + 1;
       runFor(10_000);
       admission.onLag(lagMicros.applyAsLong(inFlight));
+    }
+  }
+
+  private void lagFor(long micros, long lagMicros) {
+    for (long end = host.now + micros; host.now < end; ) {
+      runFor(10_000);
+      admission.onLag(lagMicros);
     }
   }
 
