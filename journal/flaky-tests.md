@@ -26,6 +26,32 @@ so we read every test that uses threads, sockets or a clock, and made the machin
 - Allocation is counted in a JVM that only interprets, since asking for a compilation allocates on the asking thread.
 - A full disk gains room when its log shrinks. Our first fix was a file sized from the data, which forgot the log and the reserve, 13 MB, and failed 2 runs in 6. The file is now far too large, and is removed before the room matters.
 
+## Are the replacements as strict?
+
+A second model, which had written none of them, read every test that changed after `e6df964d`. It then broke the product on purpose wherever the table names a fault.
+
+| test | fault put in | verdict |
+|---|---|---|
+| `FlowControlTest` | Clients that do not read are never dropped | Caught |
+| `MakingRoomTest` | Almost nothing is freed, by leaving out the test's deletions | Caught: removing the ballast alone makes no room |
+| `AllocationTest` | A cached read copies its value | Caught |
+| `RestoreTest`, `RecoveryTest` | A client follows any database, and a node serves during a restore | Caught by all five changed cases |
+| `OlderToolTest`, `OlderToolPropertyTest` | Elements are paired by equality | Caught. The property test skips no seed now |
+| `MovingTest` | A referral is followed with a call in flight | Caught |
+| `HistoryTest`, `ObjectStoreTest` | A pin gives way on a full disk, and data that does not fit counts as clearable | Caught |
+| Revocation and expiry, `ClientConnectionsTest` | None | As strict. The write that may be in doubt is shown to have had no effect |
+| `PatienceTest` | A cluster's only node is not left when it falls silent | **Missed.** It had come to stop counting when another gateway would be preferred. Mended |
+| `StatusPageTest` | The page repeats an old report | **Loosened,** since it polled until the page was right. The first report must now show the dead nodes |
+| The simulation's `SyncCheck` | A gateway reuses too old a read index | Caught in 8 of 100 seeds |
+| | A client allows that | **Missed** in 150 seeds, since the check believes the client. Two scripted tests now pin what the client may allow |
+| `AdmissionTest` | None: its case of stuck commits had been dropped | **Restored, and it failed** |
+
+Once lag had lowered the admission limit, commits that were stuck far above it kept everyone out while it grew back by a tenth every 50 ms. From 48 to 384 that is
+over a second, after which waiting calls are refused. The limit now rises at once past what stays in flight without causing lag.
+
+The same review found no wrong answer or lost commit in deferred numbers or in the reuse of read indexes. No direct test had held a new leader to the order of the log, so
+`DeferralGuardsTest` has three more cases of a fail-over.
+
 ## What remains
 
 Tests with real processes still assume that nothing stalls for many seconds. `FlowControlTest` expects no refusal, `ContainmentTest` gives its client 5 s, and `CertificatesTest` must connect within its certificate's 8 s.

@@ -46,6 +46,13 @@ class StatusPageTest {
             .sslContext(Credentials.load(cluster.credentials()).context())
             .build()) {
       JsonNode command = await(() -> keelson("status", "--json", at(cluster)).out(), state, up);
+      // The page is never stale: a node that has died is down in its very first report.
+      JsonNode first = parse(() -> page(http, cluster));
+      for (int i = 0; i < up.length; i++) {
+        if (!up[i]) {
+          assertThat(first.at("/nodes/" + i + "/up").asBoolean()).as("%s", first).isFalse();
+        }
+      }
       JsonNode page = await(() -> page(http, cluster), state, up);
       assertThat(page.get("headline")).isEqualTo(command.get("headline"));
       return page;

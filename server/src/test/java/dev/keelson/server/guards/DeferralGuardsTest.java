@@ -18,7 +18,9 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.support.ScriptedNode;
+import dev.keelson.server.wire.PeerMessage.Append;
 import dev.keelson.server.wire.PeerMessage.Appended;
+import dev.keelson.server.wire.PeerMessage.CommitResult;
 import dev.keelson.server.wire.PeerMessage.Decide;
 import dev.keelson.server.wire.PeerMessage.Forward;
 import dev.keelson.server.wire.PeerMessage.Release;
@@ -220,6 +222,48 @@ class DeferralGuardsTest {
   }
 
   @Test
+  void newLeaderNumbersInOrderWhatItsPredecessorDeferredAndBeforeTheirReaders() {
+    Request.Commit copy = with(reader.transaction(put(b, "0")), "reads", ObjectSet.of(a, b));
+    var first = defer(ann, change(ann, put(a, "1")));
+    var second = defer(bob, change(bob, put(a, "2")));
+    cluster.run(50);
+    Decide late = cluster.stageOnly(reader, copy);
+    failOver();
+
+    assertThat(ann.await(first)).isEqualTo(committed(1));
+    assertThat(bob.await(second)).isEqualTo(committed(2));
+    assertThat(decideAtNewLeader(late)).isInstanceOf(Reply.Conflict.class);
+    assertThat(ann.readPage()).isEqualTo("2,0");
+  }
+
+  @Test
+  void valueThatAnEarlierLeaderShowedIsNoExcuseFromValidation() {
+    var first = defer(ann, change(ann, put(a, "1")));
+    Client carl = cluster.connect(3, "carl");
+    Decide late = cluster.stageOnly(carl, change(carl, put(a, "2")));
+    assertThat(late.deferredReads()).hasSize(1);
+    failOver();
+    assertThat(ann.await(first)).isEqualTo(committed(1));
+    ann.commit(put(a, "3"));
+
+    assertThat(decideAtNewLeader(late)).isInstanceOf(Reply.Conflict.class);
+    assertThat(ann.readPage()).isEqualTo("3,0");
+  }
+
+  @Test
+  void commitThatOnlyADeadLeaderDeferredIsFenced() {
+    Request.Commit commit = change(ann, put(a, "1"));
+    cluster.hold(Append.class, 1, ANY);
+    var outcome = defer(ann, commit);
+    failOver();
+
+    assertRefused(ann.await(outcome), Reason.UNAVAILABLE);
+    cluster.node(1).start();
+    cluster.awaitReady();
+    assertThat(cluster.connect(1).readPage()).isEqualTo("0,0");
+  }
+
+  @Test
   void deferredCommitOutlivesACheckpointThatDiscardsItsEntry() {
     cluster.awaitCheckpoint(1);
     cluster.run(700);
@@ -264,6 +308,18 @@ class DeferralGuardsTest {
     CompletableFuture<Reply> outcome = client.send(commit);
     cluster.runUntil(() -> cluster.measure(1, "commits_deferred") > before);
     return outcome;
+  }
+
+  private void failOver() {
+    cluster.nominate(2);
+    cluster.node(1).crash();
+    cluster.runUntil(() -> cluster.status(2).leader() == 2);
+  }
+
+  private Reply decideAtNewLeader(Decide request) {
+    cluster.deliver(STRANGER, 2, request);
+    cluster.runUntil(() -> !cluster.sent(CommitResult.class, 2, STRANGER).isEmpty());
+    return cluster.sent(CommitResult.class, 2, STRANGER).getLast().reply();
   }
 
   private void endReader() {

@@ -28,14 +28,22 @@ class PatienceTest {
 
   @Test
   void isGreatestWithAClustersOnlyNodeAndStillEnds() {
-    assertThat(silentNanosAfterWelcome("a:1", "b:1")).isLessThanOrEqualTo(500_000_000);
-    assertThat(silentNanosAfterWelcome("a:1")).isBetween(4_500_000_000L, 5_000_000_000L);
+    welcome("a:1");
+    assertThat(silentTicks() * Liveness.TICK_NANOS).isBetween(4_500_000_000L, 5_000_000_000L);
   }
 
-  private long silentNanosAfterWelcome(String... gateways) {
+  @Test
+  void isLeastIfAnotherGatewayAnswers() {
+    welcome("a:1", "b:1");
+    for (long nanos = 0; nanos < 500_000_000; nanos += Liveness.TICK_NANOS) {
+      assertThat(liveness.tick(Liveness.TICK_NANOS, true)).isNull();
+    }
+    assertThat(liveness.isWorthLeaving()).isTrue();
+  }
+
+  private void welcome(String... gateways) {
     liveness.onConnecting();
     liveness.onReply(new Reply.Welcome(1, true, List.of(gateways), false));
-    return silentTicks() * Liveness.TICK_NANOS;
   }
 
   private int ticksUntilFailure() {
@@ -43,9 +51,10 @@ class PatienceTest {
     return silentTicks();
   }
 
+  /** Until the gateway is left, with no other one to move to. */
   private int silentTicks() {
     int ticks = 1;
-    while (liveness.tick(Liveness.TICK_NANOS, true) == null && !liveness.isWorthLeaving()) {
+    while (liveness.tick(Liveness.TICK_NANOS, true) == null) {
       ticks++;
     }
     return ticks;

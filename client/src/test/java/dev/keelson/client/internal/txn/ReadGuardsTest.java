@@ -170,6 +170,29 @@ class ReadGuardsTest extends ScriptedTest {
     }
   }
 
+  @Test
+  void aReadLetsNoCallFromBeforeItBeganStandInForItsReadIndex() {
+    read(db, X);
+    long lastCall = ((Client) db).session.lastCallId();
+    cluster.requests.clear();
+    read(db, Y);
+
+    assertThat(cluster.seen(Request.Sync.class))
+        .isNotEmpty()
+        .allMatch(sync -> sync.afterCall() >= lastCall);
+  }
+
+  @Test
+  void anUpdateThatWritesNothingLetsNoEarlierCallStandInForItsReadIndex() {
+    read(db, X);
+    cluster.requests.clear();
+    db.update(tx -> value(tx, Y));
+
+    assertThat(cluster.seen(Request.Sync.class))
+        .isNotEmpty()
+        .allMatch(sync -> sync.afterCall() == Request.Sync.NOW);
+  }
+
   /** Replaces the database by one in which X is 40, and waits until the client has followed. */
   private void restore() {
     cluster.model = new ModelDatabase(8);
