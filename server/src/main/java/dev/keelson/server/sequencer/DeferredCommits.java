@@ -141,6 +141,7 @@ final class DeferredCommits {
     if (values.isEmpty()
         || deferred.size() >= SequencerLimits.MAX_DEFERRED_COMMITS
         || bytes > SequencerLimits.MAX_DEFERRED_BYTES
+        || request.expiryMillis() < speculative.ledger().timeMillis() + EXPIRY_MARGIN_MILLIS / 2
         || !hasReadNewest(request)) {
       return false;
     }

@@ -209,6 +209,18 @@ class DeferralGuardsTest {
   }
 
   @Test
+  void commitIsNotDeferredIfItsStagedWritesCouldExpireWithinAStep() {
+    Decide request = cluster.stageOnly(ann, change(ann, put(a, "1")));
+    cluster.hold(Release.class, ANY, 1);
+    cluster.hold(Forward.class, ANY, 1);
+    cluster.deliver(STRANGER, 1, with(request, "expiryMillis", request.expiryMillis() - 19_000));
+    cluster.run(50);
+
+    assertThat(cluster.measure(1, "commits_deferred")).isZero();
+    assertThat(cluster.measure(1, "commits_parked")).isEqualTo(1);
+  }
+
+  @Test
   void newLeaderNumbersWhatWasDeferredEvenAfterEveryNodesCrash() {
     Request.Commit commit = change(ann, put(a, "1"));
     var _ = defer(ann, commit);
