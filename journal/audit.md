@@ -1,12 +1,38 @@
 # Audit
 
 A separate check of the promises, written by a model from the user docs and the public signatures, without the torture checker. Its programs
-are not in the repository. This is the fourth audit; the earlier ones follow it.
+are not in the repository. This is the fifth audit; the earlier ones follow it.
+
+**The commit checked is `650cf1fe`, and every check passed.** It repeats the fourth audit, and adds a load that makes the sequencer defer commit numbers.
+The old load hardly did, because its bodies ask for versions. The new bodies do not, and the checker finds each version from the value.
+
+- **The load.** Twelve connections change one or four plans, and 32 threads read them and write elsewhere. Beside them run snapshots, watches, history, locks, claims, commits of 20 MB,
+  and reads that miss a 100 kB cache just after another connection's commit. The plans were offered 70 changes a second. The busy machine carried 24 to 36 in the median second, faults included.
+- **New faults.** Four leaders are frozen in a row. All nodes are frozen while bodies end. 2,400 callers flood the cluster while a node is killed or frozen.
+- **New checks.** No body that ends while all nodes are silent commits before they return. Nothing changes between two reads under a lock or claim. A nested `read` is current at its update's commit.
+  Messages are kept. A restore's numbers are a billion on, and it refuses the old ones. A body that waits for its own side effect runs at most four times.
+
+| run | commits with writes | values checked | faults | deferred | reads that missed | calls held by admission | clients referred |
+|---|---|---|---|---|---|---|---|
+| 3 nodes, one plan, power cuts, backups | 23,193 | 256,694 | 9 | 635 | 2,191 | 1,951 | 15 |
+| Their restore | 3,446 | 52,908 | 1 | | 500 | | |
+| 5 nodes, one plan, power cuts | 30,113 | 352,144 | 12 | 1,328 | 2,751 | 2,255 | 143 |
+| 7 nodes, four plans | 29,979 | 381,202 | 10 | 1,199 | 2,627 | 717 | 124 |
+| The fourth audit's four runs | 86,798 | 795,927 | 48 | | | | |
+
+The checker caught all 13 doctored records. It also caught a server that skips the read index after a fetch, and one that grants a lock ahead of a deferred commit.
+It did not notice, in runs of under a minute, a server without [rule](../docs/design.md#deferred-numbers) 2, rule 3, or the guard on reads in rules 4 and 6. Reservations probably hide those, so they rest on the direct tests and the model.
+A server without rule 5 stalled the run. Not checked: partitions, separate machines, full disks and typed objects.
+
+**It found one bug.** A body that waits for another thread's write ran five times or more, not three or four, if it first took over 160 ms. The client expected a reservation
+of more than the 10 s that it can get. Fixed in `cad89e05`. One alarm was the audit's own: it took a nested `read` for part of its update's snapshot.
+
+## The fourth audit
 
 **The commit checked is `ed51f337`, and every check passed.** The same checks had passed at `7ac69ed0`. Power cuts on separate machines were
 not run, since no machines could be had.
 
-## Method
+### Method
 
 Four client processes recorded every call and every run of a body, over TLS. Their caches held 150 kB to 64 MB, three had cache files, and two had timeouts of
 0.7 and 1.5 s. Each value names the run that wrote it, and all its bytes are verified. The checker takes the commit numbers as a claimed serial order, replays it, and
@@ -21,7 +47,7 @@ holds every answer and the clock against it. Each node drew `dedicated`, `restle
 The checker can fail. It caught seven doctored records: a stale read, a mixed picture, a lost update, an aborted commit that applied, a lost commit, an ignored lock and an incomplete restore.
 Nodes whose fsync was made to do nothing did not recover from the first power cut.
 
-## Runs
+### Runs
 
 All on one busy 32-core machine. There was no violation and no halt.
 
@@ -35,7 +61,7 @@ All on one busy 32-core machine. There was no violation and no halt.
 At the same commit, `./keelson torture --faults all --nodes 5` had 335,307 transactions, 32 faults, a longest pause of 1.04 s and no violation.
 `./keelson simulate --seeds 3000 --from 710001` passed. Five replicas on five nodes passed at `480fb911`, with 15,032 commits, 18 faults and power cuts.
 
-## The promises
+### The promises
 
 | promise | checked by |
 |---|---|
@@ -62,7 +88,7 @@ At the same commit, `./keelson torture --faults all --nodes 5` had 335,307 trans
 Not checked by this audit: separate machines, floods, typed objects and indexes, roots, import and export, rights, limits, a claim's expiry, the history's expiry, salvage and any speed.
 Partitions, full or damaged disks and changes of the cluster were left to the torture run.
 
-## What it found
+### What it found
 
 - **A restored database's history held the restore's own commits.** So `asOf` could name a half-loaded database, and `undo` a commit that loaded objects. Fixed in `d09a0fb7`.
 - **A message that an edit set was dropped** when its session was saved. Fixed in `a851b1fd`.
