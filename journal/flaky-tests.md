@@ -55,3 +55,8 @@ The same review found no wrong answer or lost commit in deferred numbers or in t
 ## What remains
 
 Tests with real processes still assume that nothing stalls for many seconds. `FlowControlTest` expects no refusal, `ContainmentTest` gives its client 5 s, and `CertificatesTest` must connect within its certificate's 8 s.
+
+## One more, in the replacement itself
+
+`AllocationTest` then failed once in a full run, and in 3 of 120 runs under load. Its first pass filled the cache by misses, which are guessed ahead. A reader can reach a guessed page just before
+it is marked as one, and the second pass then credits the guess, which allocates. A print showed that in the one failure of 480 further runs. The cache is now filled by `getMany`, and 600 runs passed.

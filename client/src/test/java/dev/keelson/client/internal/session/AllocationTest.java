@@ -50,6 +50,9 @@ class AllocationTest extends ScriptedTest {
           return threads.getCurrentThreadAllocatedBytes() - before;
         };
     Database db = cluster.connect();
+    // Not by misses, which would be guessed ahead: a later read may be the one that credits a
+    // guess.
+    db.read(view -> view.getMany(ids));
     db.read(readAll);
     System.out.println("read: " + db.read(readAll));
     try (OpenTransaction first = db.begin()) {
