@@ -58,6 +58,7 @@ We switched the floor every 3 s within one run, at 36,000 offered:
 
 That load has no conflicts and no hot object, so it shows only what a limit costs. We tried a floor of 96 in the simulation. With the gateways as the bottleneck it carried 10,064 against 11,151, the plan fell from 46 to 32,
 and `OverloadTest` failed. So the floor stays at 48, and may cost nodes that share cores a tenth to a fifth of their throughput under overload. The two gateway designs in the first table had lower floors.
+With three cores to themselves, the nodes of `fa87dc93` then served 22,075 a second at three times a capacity of 18,906, and recovered in 3 s. The capacity was found on colder code, so 116% flatters.
 Nothing has been run on separate machines since this design was built.
 
 ## Wrong guesses

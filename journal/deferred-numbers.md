@@ -86,3 +86,8 @@ With 100 and 150 workstations, `peak-b` and `spiral` queued for seconds there, a
 - A writer in a full queue is never idle, so it never took its referral. It now moves anyway.
 - A plan of over 128 KiB is not deferred, and its chain includes staging it. At 200 KB, 2 ms and 35 changes a second its writers' p99 went from 277 to 151 ms. At 50 a second neither scheme kept up.
 - There are more mechanisms than before, not fewer. Estimating the end of long readers and their longer patience went. Pools, deferral, the referral and sending back came.
+
+## Beside the release
+
+Later runs on a quieter machine are in [performance.md](../docs/performance.md#contention-overload-and-threads). Attempts fell by a third in `spiral` and `silent`, and frozen clients no longer hold the plan for a second.
+The price is that a change is acknowledged only after its readers: in `spiral` the plan's p99 rose from 32 to 58 ms. Over [a delay line](../docs/performance.md#separate-machines) the release's writers starved and these did not.

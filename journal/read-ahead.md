@@ -70,6 +70,41 @@ What went wrong on the way:
 - OO7 with a cache of a fifth gains little: 13,000 to 19,000 waits from run to run against 22,000, for half as many bytes again. We blamed a backlog that took the cache's room for guesses.
   Demoting old guesses (`c0c95c1`) and freeing the room sooner both changed nothing. Not rewarding a guess that found no room gave 16,200, and was kept. [The cause](#a-small-cache) was found later.
 
+## The first build, measured
+
+Single runs on a shared 32-core machine with a load average of 50 to 95, so the times are upper bounds.
+
+`./keelson bench --workload drift --workstations 40 --seconds 10 --server-cores 0 --server-heap-mb 1536 --processes 2`, for each transaction:
+
+| further options | 0.1.0: fetch waits | KB shipped | now: fetch waits | KB shipped |
+|---|---|---|---|---|
+| | 1.58 | 24 | 0.45 | 35 |
+| `--update-share 1` | 2.05 | 28 | 0.54 | 40 |
+| `--typed` | 2.47 | 55 | 0.60 | 40 |
+| with 120 workstations | 1.61 | 25 | 0.51 | 35 |
+
+`./keelson bench features walk --size 50000` walks a tree of 50,000 objects and 5 MB on an empty cache, through a relay with a round trip of 30 ms and 100 Mbit/s. Seconds, and fetch waits:
+
+| typed objects, created | pages alone | plain recursion | after `prefetchReachable` |
+|---|---|---|---|
+| parts first | 26.3, 782 | 0.76, 27 | 1.14, 14 |
+| level by level | 26.2, 782 | 1.25, 45 | 1.03, 12 |
+| in random order | 25.6, 782 | 0.90, 15 | 0.88, 12 |
+
+Plain bytes with ids of eight bytes take about as long. With ids that cannot be recognised and objects in random order, the walk takes 5 to 6 s.
+
+`./keelson bench --workload oo7 --server-cores 0 --server-heap-mb 1536`, on 51 MB. Milliseconds, fetch waits and MB received. "Pages alone" is a build that makes no guesses, and "hybrid" is the default.
+
+| operation | atomic parts | cold: pages alone | hybrid | hot, ms | cache of a fifth: pages alone | hybrid |
+|---|---|---|---|---|---|---|
+| T1 | 437,400 | 5,452, 6,427, 45.0 | 1,994, 264, 47.1 | 488 | 16,776, 22,037, 154.2 | 10,304, 16,202, 231.3 |
+| T6 | 2,187 | 303, 511, 7.2 | 202, 41, 7.2 | 4 | 1,026, 712, 8.7 | 560, 683, 12.2 |
+| T2a | 437,400 | 4,674, 6,427, 45.0 | 1,305, 240, 47.1 | 594 | 11,555, 22,291, 153.7 | 12,597, 16,519, 233.8 |
+| T2b | 437,400 | 12,062, 6,427, 45.9 | 7,871, 249, 47.8 | 6,142 | 15,988, 22,140, 158.6 | 23,918, 18,947, 247.5 |
+| Q1 | 10 | 14, 24, 0.6 | 45, 24, 0.6 | 8 | 9, 21, 0.5 | 74, 17, 1.9 |
+| insert | 1,000 | 84, 13, 0.1 | 1,303, 7, 3.1 | 276 | 111, 7, 0.0 | 281, 7, 0.4 |
+| delete | 1,000 | 293, 80, 0.6 | 655, 25, 1.2 | 204 | 40, 0, 0.0 | 229, 1, 0.2 |
+
 ## Scattered parts without hints
 
 The load average was 60 to 130, which moves even counts. So these come from a throwaway rig: the real client against a synthetic, unchanging `aged` ship, in virtual time with a round trip

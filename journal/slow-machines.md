@@ -35,6 +35,27 @@ A node sends at most 40 pulses a second. At the peak it makes some 8,000 socket 
 
 On that overloaded machine, after the change, loading a ship drew no verdict of `loss` and one of `cpu`, for 3 s. Before it, 40 s of `peak-a` on five nodes and 40 s of saturated `peak-b` on three had no verdict and no election, with a second's read p99 of up to 294 ms.
 
+## The table on separate machines
+
+One run of `peak-a` at 40,000 a second with TLS: 3,000 workstations in 24 processes on 12 virtual machines, and 12 servers of 4 cores, built between `8eacc48` and `ef1e1c1`.
+Every answer was right, and nothing was lost, refused or left in doubt. The limits did not hold between the faults, so "usual" is a second's read p99 of
+up to 40 ms and update p99 of up to 130. Faults lasted 4 to 6 s. Each cell gives the worst wait of any transaction, then the whole seconds until both were usual again.
+
+| fault | leader | voter | another node | target |
+|---|---|---|---|---|
+| 30 ms of delay | 3.0 s, 5 | 1.2 s, 2 | 1.6 s, 3 | 1.5 s, 3: **missed** but for the voter |
+| 2% loss | 0.34 s, 1 | 0.43 s, 2 | 0.44 s, 2 | Met |
+| A tenth of the CPU (stopped for 90 ms in every 100) | 3.9 s, 9 | 3.7 s, 4 | 4.5 s, 7 | **Missed** |
+| Fsyncs of 100 ms | 0.62 s, 0 | 0.17 s, 0 | 0.11 s, 0 | Met |
+| A hung fsync | 0.26 s, 0 | 0.16 s, 0 | 0.18 s, 0 | Met |
+| A freeze | 0.95 s, 2 | 0.66 s, 1 | 1.6 s, 1 | 0.7 s, 2: the wait **missed** but for the voter |
+| Power loss, in silence | 1.1 s, 1 | | | The same: the wait **missed** |
+| An orderly restart | 1.05 s, 9 | 0.39 s, 0 | 0.36 s, 0 | The limits in 95% of the seconds: **not shown** |
+| Killed, and rebuilt on an empty disk | | | 0.31 s, 1 | The same |
+
+Each slow node was named within 1.0 s for delay and CPU, 1.3 s for loss and 1.9 s for its disk. When all nodes were killed and started again, the worst wait was 16 s and reads were usual after 16 s, against a
+target of 10. Updates were not usual when the run ended 30 s later. `drift`, a backup under load, and two silent nodes of five were not run at this size.
+
 ## Where the time went
 
 The runs on separate machines missed for delay, CPU, a freeze, and restarts of all nodes or all workstations. No such machines could be had afterwards, so two smaller rigs traced the misses.

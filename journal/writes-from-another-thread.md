@@ -16,5 +16,5 @@ The call itself cannot be refused, since the library sees the same calls from a 
 | **Fail it once it has outlasted two** | Chosen |
 
 A retry reserves its objects for eight times as long as the body last took, from 100 ms to 10 s. The inner write waits for that to run out, so such a body
-outlasts every reservation. An honest one would have to slow down eightfold twice, not counting its waits for the cluster, and would then get a `ConflictException`,
+outlasts every reservation. An honest one would have to slow down eightfold, or to over 10 s, twice, not counting its waits for the cluster, and would then get a `ConflictException`,
 which is safe to retry.
