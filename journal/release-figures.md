@@ -165,3 +165,75 @@ Nine power cuts (five of the leader, four of all three nodes) lost nothing in 30
 | loading a ship | 200,000 objects a second | Met: 255,000 to 555,000 on one machine (`Trials cluster`), and 1.9 million on 24 servers |
 | data ten times the servers' memory | 70% of the rate in memory | 76% and 97% in [two runs](compaction.md) of `20410a4`, whose rates the network set. With 20% from anywhere, 1,720 to 1,874 tx/s |
 | 30 minutes of `peak-b` | no drift | Met at 4,553 a second, within the limits, on an 8-core machine (`--workstations 350 --server-heap-mb 2048`, `1fa27e2`). By five minutes, the median second's update p99 was 9.7 to 10.8 ms, memory 6,542 to 6,547 MB, and the disks 7.6 GB and then 7.8 to 8.0 |
+
+## Beside the first builds with agents
+
+These came before deferred numbers, the present admission control and the compiler's settings.
+
+Three alternating rounds on a virtual machine that ran nothing else. Its host was noisy: during each commit's turn of about 200 s, the vCPUs waited for it 11 to 86 s in all.
+The rates are fixed, and the highest rate within the limits was not searched for. Medians are bold.
+
+| `peak-a` | tx/s | per server core | read p50, p99 | update p50, p99 | deck plan | limits |
+|---|---|---|---|---|---|---|
+| Keelson, `263db01` | 32,055 | 9,267 | 4.4, 20 | 11, 102 | 244 | missed |
+| | 32,060 | **11,688** | 3.8, 16 | 6.7, 24 | 24 | missed |
+| | 32,020 | 12,166 | 2.9, 8.9 | 5.4, 16 | 27 | held |
+| 0.1.0, `2506db9` | 31,965 | 10,687 | 3.5, 21 | 10, 60 | 156 | missed |
+| | 32,065 | **12,971** | 2.7, 11 | 7.5, 25 | 36 | missed |
+| | 31,957 | 13,076 | 2.6, 8.3 | 7.4, 21 | 49.7 | held |
+| PostgreSQL 18.6, saturated | 14,440 | 3,763 | 1.1, 4.5 | 13, 142 | 107 | missed |
+| | 17,307 | 4,509 | 1.0, 4.0 | 12, 92 | 74 | missed |
+| | 16,753 | **4,325** | 1.0, 4.0 | 12, 96 | 76 | missed |
+
+| `peak-b` | tx/s | per server core | update p50, p99 | deck plan | limits |
+|---|---|---|---|---|---|
+| Keelson, `263db01` | 15,590 | **3,615** | 8.5, 1,827 | 3,981 | missed, in a backlog |
+| | 14,005 | 5,009 | 6.3, 24 | 39 | held |
+| | 13,774 | 3,290 | 10, 1,221 | 1,327 | missed, in a backlog |
+| 0.1.0, `2506db9` | 14,055 | **4,366** | 9.3, 43 | 74 | missed |
+| | 13,997 | 4,329 | 9.2, 40 | 65 | missed |
+| | 13,907 | 5,824 | 8.2, 23 | 26 | held |
+| PostgreSQL 18.6, saturated | 3,249 | **940** | 8.1, 48 | 40 | not judged |
+| | 3,328 | 974 | 7.8, 47 | 40 | not judged |
+| | 3,090 | 905 | 8.5, 51 | 41 | missed |
+
+    ./keelson bench --workload peak-a --workstations 1000 --rate 32000 --warm-up-seconds 20 --seconds 10    # and peak-b at 14000
+    ./keelson bench --workload peak-a --store postgres --workstations 400 --rate saturate --server-cores 4 --seconds 10
+
+- Round by round the ratio to PostgreSQL was 2.46, 2.59 and 2.81 on `peak-a`, and 3.85, 5.14 and 3.63 on `peak-b`. For 0.1.0 the ratios of the medians are 3.0 and 4.6.
+- `peak-b` fell into a backlog twice, and 0.1.0 did not. `ed51f33` has since bounded a scan of waiting readers that fed backlogs.
+- A transaction costs its workstation more CPU than in 0.1.0: at the median 549 against 474 µs in `peak-a`, and 878 against 680 in `peak-b`.
+- PostgreSQL has the number of cores at which it does best per core. A saturated run is a closed loop, so its latencies leave out queueing.
+- Keelson has more workstations than PostgreSQL, since it carries more load, and fewer would conflict more.
+- Keelson's figure per core rises with load, because part of its CPU is a fixed cost.
+- Ignite did 501 to 589 per core on `peak-a` and 196 on `peak-b`, in [separate runs](peers.md).
+
+Alternating rounds on the same kind of machine, with a quiet host. `081af8e` is 0.1.0 with these workloads added. Fetch waits and KB are for each transaction. Every run of Keelson in `drift` held the limits.
+
+| `drift` at 3,900 a second | per server core | read p50, p99 | update p50, p99 | deck plan | fetch waits | KB sent |
+|---|---|---|---|---|---|---|
+| Keelson, `7ac69ed` | **2,552** | 2.3, 6.7 | 3.7, 9.6 | 11 | 0.44 | 35 |
+| | 2,579 | 2.4, 7.2 | 4.0, 10 | 11 | 0.45 | 35 |
+| | 2,318 | 2.3, 7.1 | 3.9, 10 | 12 | 0.45 | 35 |
+| 0.1.0, `081af8e` | 3,189 | 3.0, 9.0 | 6.4, 17 | 15 | 1.55 | 26 |
+| | **2,865** | 3.1, 8.7 | 6.7, 16 | 13 | 1.59 | 26 |
+| | 2,629 | 3.3, 9.2 | 7.3, 20 | 15 | 1.53 | 26 |
+| PostgreSQL 18.6 | 1,587 | 1.8, 6.7 | 6.4, 17 | 13 | 1.13 | 25 |
+| | 1,545 | 1.8, 7.7 | 6.6, 24 | 21 | 1.16 | 25 |
+| the same, saturated at 7,387 a second | 1,946 | 2.1, 13 | 17, 264 | 218 | 0.73 | 18 |
+| and at 8,193 | 2,126 | 2.0, 10 | 16, 220 | 141 | 0.68 | 17 |
+
+PostgreSQL's `drift` runs came afterwards, on another such machine with a noisier host, so they did not alternate with Keelson's. It held the limits at 3,900 and missed them at saturation.
+
+| `aged`, saturated, each run | tx/s | per server core | read p50 | fetch waits | shipped per uncached byte |
+|---|---|---|---|---|---|
+| Keelson, `7ac69ed` | 419, 397 | 189, 174 | 44, 47 | 39, 40 | 1.34, 1.34 |
+| 0.1.0, `081af8e` | 48, 40, 45 | 14, 13, 14 | 305, 293, 334 | 82, 80, 78 | 169, 167, 164 |
+| PostgreSQL 18.6 | 828, 766 | 210, 194 | 22, 23 | 28, 28 | 2.18, 2.17 |
+
+On `aged` PostgreSQL is ahead: by a tenth per core, and twofold in rate with 16 transactions in flight.
+
+    ./keelson bench --workload drift --workstations 300 --warm-up-seconds 14 --seconds 10
+    ./keelson bench --workload drift --workstations 300 --store postgres --server-cores 4 --seconds 10    # and with --rate saturate
+    ./keelson bench --workload aged --workstations 40 --rate saturate --concurrency 16 --server-cores 4 --seconds 10 --prefetch --server-heap-mb 2048 --warm-up-seconds 14
+    ./keelson bench --workload aged --workstations 40 --rate saturate --concurrency 16 --server-cores 4 --seconds 10 --store postgres
