@@ -169,6 +169,20 @@ The goal needs a third less. We looked for a design that has it, and found none:
 
 All of a thread's sockets now read into one buffer, and the log's batches are encoded in a buffer that is kept. The profile had put those at about 3% and 1%; neither was measured alone.
 
+## The read tail against the release
+
+In the [final rounds](../docs/performance.md#against-the-peers), `peak-a` missed its read limit every time and the release never, and the workstations used three to four more cores. One more pair of that run, on another
+machine and with the workers' collections logged:
+
+| | per server core | workstation µs | read p99 | in each second |
+|---|---|---|---|---|
+| `4009caa` | 13,124 | 519 | 9.9 | 22, 7.9, 7.7, 5.4, 7.2, 16, 5.4, 7.4, 5.6, 4.9 |
+| `2506db9` | 12,128 | 488 | 6.2 | 6.9, 5.6, 7.4, 5.6, 5.1, 5.9, 7.4, 5.4, 5.1, 11 |
+
+The usual seconds are alike, and a few bad ones make the difference. Each worker holds 8 GB of caches, and Shenandoah ran cycles for one to four seconds around the measured ten, somewhat longer with the new client.
+Four workers that collect at once would be the extra cores. We did not match the bad seconds to the cycles, so this is a guess, and the backlog in one round is unexplained.
+A transaction allocates about 11 KB in its worker, of which a tenth is the trail that reading ahead keeps.
+
 ## Not tried
 
 Letting one replica of three sync lazily, connections between nodes that carry both directions, and writing a checkpoint's table and history in one pass.
