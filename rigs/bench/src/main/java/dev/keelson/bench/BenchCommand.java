@@ -32,10 +32,16 @@ import picocli.CommandLine.Option;
 @Command(
     name = "bench",
     description =
-        "Measures a workload and checks every answer. Starts its own servers unless it is given a cluster. The steps load, run and merge spread a run over many machines.",
+        "Measures a workload and checks every answer. Starts its own servers unless it is given a cluster. With join, or with the steps load, run and merge, a run spreads over many machines.",
     sortOptions = false,
     abbreviateSynopsis = true,
-    subcommands = {FeaturesCommand.class, LoadCommand.class, RunCommand.class, MergeCommand.class})
+    subcommands = {
+      FeaturesCommand.class,
+      JoinCommand.class,
+      LoadCommand.class,
+      RunCommand.class,
+      MergeCommand.class
+    })
 final class BenchCommand implements Callable<Integer> {
   private static final int TRIAL_SECONDS = 3;
   private static final long LEAD_IN_MILLIS = 1000;

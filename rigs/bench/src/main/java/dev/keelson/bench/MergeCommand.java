@@ -38,6 +38,11 @@ final class MergeCommand implements Callable<Integer> {
     for (Path file : files) {
       slices.add(SliceResult.read(file));
     }
+    return console.show(audit(endpoint, slices, console));
+  }
+
+  /** Audits the ship against one result of each slice, and reports on them. */
+  static Report audit(Endpoint endpoint, List<SliceResult> slices, Console console) {
     Measurement whole = SliceResult.merge(slices);
     Roster roster = slices.getFirst().roster();
     int processes = slices.stream().mapToInt(SliceResult::processes).sum();
@@ -46,9 +51,8 @@ final class MergeCommand implements Callable<Integer> {
       Evidence evidence =
           Audit.check(
               driver, roster.ship(), roster.traffic(), roster.run(), whole.result().evidence());
-      return console.show(
-          new Report(
-              KeelsonStore.NAME, roster, slices.getFirst().caches(), processes, whole, evidence));
+      return new Report(
+          KeelsonStore.NAME, roster, slices.getFirst().caches(), processes, whole, evidence);
     }
   }
 }

@@ -230,6 +230,7 @@ final class Commits {
     private Phase phase = Phase.QUEUED;
     private long resendMicros;
     private long deadlineMicros = arrivedMicros + GatewayLimits.COMMIT_QUEUE_MICROS;
+    private long askedMicros;
     private long askedTerm;
     private int askedNode;
 
@@ -389,6 +390,11 @@ final class Commits {
 
     private void onCommitResult(CommitResult commitResult) {
       end();
+      context.time(
+          request.reservation() != 0 && route.changesHotObject(request.writes())
+              ? Latency.HOT_DECISION
+              : Latency.DECISION,
+          context.now() - askedMicros);
       decided.put(key, session);
       core.whenApplied(
           commitResult.index(),
@@ -405,6 +411,10 @@ final class Commits {
       check(phase == Phase.STAGED, "a decision is asked for once (I7)");
       check(parts.stream().allMatch(Part::isDurable), "staged writes are durable first (I1)");
       phase = Phase.ASKED;
+      askedMicros = context.now();
+      if (!parts.isEmpty()) {
+        context.time(Latency.STAGING, askedMicros - arrivedMicros);
+      }
       askedTerm = core.term();
       askedNode = core.leader();
       deadlineMicros =

@@ -327,9 +327,15 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
           session, call, Reason.OVERLOADED, "Too many requests are waiting for the sequencer");
     } else {
       heartbeats.onForwarded(session, request);
+      long arrivedMicros = context.now();
       Consumer<Reply> then =
           reply -> {
             if (request instanceof Request.Reserve reserve && !(reply instanceof Reply.Refused)) {
+              context.time(
+                  reserve.exclusive().pageCount() == 0
+                      ? Latency.READ_RESERVATION
+                      : Latency.WRITE_RESERVATION,
+                  context.now() - arrivedMicros);
               grant(session, call, reserve, reply);
             } else {
               sessions.answer(session, call, reply);

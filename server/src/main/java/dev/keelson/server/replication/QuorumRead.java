@@ -3,6 +3,7 @@ package dev.keelson.server.replication;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Hedging;
+import dev.keelson.server.support.Latency;
 import dev.keelson.server.wire.PeerMessage.AskPresent;
 import dev.keelson.server.wire.PeerMessage.Present;
 import dev.keelson.server.wire.PeerMessage.ToQuorumRead;
@@ -96,6 +97,7 @@ public final class QuorumRead {
           while (!open.isEmpty() && tryToFinish(open.getFirst())) {
             long micros = context.now() - open.removeFirst().startMicros;
             hedging.onAnswer(micros);
+            context.time(Latency.QUORUM_READ, micros);
             long half = micros / 2;
             overlapMicros +=
                 (Math.clamp(half, MIN_OVERLAP_MICROS, MAX_OVERLAP_MICROS) - overlapMicros) / 8;

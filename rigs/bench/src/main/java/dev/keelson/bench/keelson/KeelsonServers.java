@@ -1,5 +1,6 @@
 package dev.keelson.bench.keelson;
 
+import dev.keelson.bench.run.Waits;
 import dev.keelson.bench.store.NodeFault;
 import dev.keelson.bench.store.Parallel;
 import dev.keelson.bench.store.Servers;
@@ -28,6 +29,9 @@ final class KeelsonServers implements Servers {
   private final @Nullable LocalCluster local;
   private final Network network;
   private final Admin admin;
+
+  /** Started by the first request for counters, if the servers are somebody else's. */
+  private @Nullable Pinger pinger;
 
   /** Those given, until a node has named all members. */
   private volatile List<String> members;
@@ -71,7 +75,15 @@ final class KeelsonServers implements Servers {
     for (NodeStatus status : statuses()) {
       Map<String, Long> counters = new TreeMap<>();
       status.counters().forEach(counter -> counters.put(counter.name(), counter.value()));
+      status.latencies().forEach(histogram -> Waits.put(histogram, counters));
+      counters.put(
+          Servers.CORE_THREAD + "node " + status.node(),
+          counters.getOrDefault("core_thread_cpu_micros", 0L));
       nodes.put("node " + status.node(), counters);
+    }
+    if (local == null) {
+      pinger = pinger == null ? new Pinger(members) : pinger;
+      nodes.put("this machine", pinger.counters());
     }
     return nodes;
   }
@@ -109,6 +121,9 @@ final class KeelsonServers implements Servers {
   @Override
   public void close() {
     admin.close();
+    if (pinger != null) {
+      pinger.close();
+    }
     if (local != null) {
       local.stop();
     }

@@ -27,6 +27,7 @@ import dev.keelson.bench.load.Result;
 import dev.keelson.bench.load.Traffic;
 import dev.keelson.bench.load.Upheaval;
 import dev.keelson.bench.ship.Ship;
+import dev.keelson.bench.store.Servers;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -109,7 +110,10 @@ public final class Report implements Figures {
   public String json() {
     Map<String, Object> all = new LinkedHashMap<>(fields);
     if (isCorrect()) {
-      all.put("server_counters", run.servers().counters());
+      Map<String, Long> counters = new TreeMap<>(run.servers().counters());
+      counters.keySet().removeIf(Waits::isBucket);
+      all.put("server_counters", counters);
+      all.put("waits", waits());
       all.put("timeline", timeline());
     }
     return Json.write(all);
@@ -173,6 +177,12 @@ public final class Report implements Figures {
                   ? "held again after {limits_hold_again_s} s"
                   : "did not hold again"));
     }
+    waits()
+        .forEach(
+            (name, wait) ->
+                out.printf(
+                    "  waits: %-18s p50 %s ms, p99 %s ms, %s a second%n",
+                    name, wait.get("p50_ms"), wait.get("p99_ms"), wait.get("per_s")));
     row(out, "limits", limits());
     result.failures().forEach(failure -> out.println("    " + failure));
     row(
@@ -269,6 +279,33 @@ public final class Report implements Figures {
         .cpuMicrosByServer()
         .forEach((server, micros) -> cores.put(server, rounded(perSecond(micros) / 1e6)));
     fields.put("cores_by_server", cores);
+    Map<String, BigDecimal> threads = new TreeMap<>();
+    nodes.forEach(
+        (name, micros) -> {
+          if (name.startsWith(Servers.CORE_THREAD)) {
+            threads.put(
+                name.substring(Servers.CORE_THREAD.length()), rounded(perSecond(micros) / 1e6));
+          }
+        });
+    fields.put("core_thread_by_server", threads);
+  }
+
+  private Map<String, Map<String, BigDecimal>> waits() {
+    Map<String, Map<String, BigDecimal>> waits = new TreeMap<>();
+    Waits.in(run.servers().counters())
+        .forEach(
+            (name, wait) ->
+                waits.put(
+                    name,
+                    new TreeMap<>(
+                        Map.of(
+                            "p50_ms",
+                            rounded(wait.p50Millis()),
+                            "p99_ms",
+                            rounded(wait.p99Millis()),
+                            "per_s",
+                            rounded(perSecond(wait.count()))))));
+    return waits;
   }
 
   /** Columns with a value for each second. */

@@ -8,6 +8,9 @@ import java.util.Optional;
 
 /** A store's running servers. Closing them stops those that the benchmark started. */
 public interface Servers extends AutoCloseable {
+  /** With a node's name, the counter of the CPU time of its core's thread. */
+  String CORE_THREAD = "core_thread_cpu_micros of ";
+
   List<String> addresses();
 
   /** The folder with a workstation's certificate, if one is needed. */

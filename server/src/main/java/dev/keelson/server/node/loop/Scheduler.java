@@ -147,6 +147,7 @@ public final class Scheduler {
       slow += seat.own.loop.slowIterations;
     }
     return List.of(
+        new Measure("core_thread_cpu_micros", main.cpuNanos / 1000),
         new Measure("loop_turns", iterations),
         new Measure("loop_slow_turns", slow),
         new Measure("gateway_moves", moves));
