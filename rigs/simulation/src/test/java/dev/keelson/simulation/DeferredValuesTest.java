@@ -2,8 +2,12 @@ package dev.keelson.simulation;
 
 import static dev.keelson.simulation.world.World.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.keelson.client.ConflictException;
 import dev.keelson.client.Database;
+import dev.keelson.client.EditingSession;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Transaction;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
@@ -105,6 +109,44 @@ final class DeferredValuesTest {
     List<Long> versions = new ArrayList<>();
     onSeeingTheChange((_, tx) -> versions.add(tx.version(plan)));
     assertThat(versions).containsExactly(change.get());
+  }
+
+  @Test
+  void aSaveClashesWithADeferredChangeToWhatItsEditRead() {
+    EditingSession session = next.call(Database::edit);
+    long read =
+        next.call(
+            _ ->
+                session.update(
+                    "add ten",
+                    tx -> {
+                      tx.put(plan, new byte[] {(byte) (tx.get(plan)[0] + 10)});
+                      return tx.version(plan);
+                    }));
+    ConflictException clash =
+        next.call(_ -> catchThrowableOfType(ConflictException.class, session::save));
+
+    assertThat(clash).isNotNull();
+    assertThat(List.of(clash.versionRead(), clash.currentVersion()))
+        .containsExactly(read, change.get());
+    next.call(_ -> session.redo());
+    next.call(_ -> session.save());
+    assertThat(next.read(plan)).isEqualTo(12);
+  }
+
+  @Test
+  void aBodyIsNeverToldOfAConflictWithACommitThatHasNoNumber() {
+    List<KeelsonException> told = new ArrayList<>();
+    onSeeingTheChange(
+        (_, tx) -> {
+          try {
+            tx.version(plan);
+          } catch (KeelsonException e) {
+            told.add(e);
+            throw e;
+          }
+        });
+    assertThat(told).singleElement().isNotInstanceOf(ConflictException.class);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.cache;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Points at one version of an object where it lies, so that reading allocates nothing. */
 public final class Cursor {
@@ -14,16 +15,49 @@ public final class Cursor {
   /** The value's length, {@link #ABSENT} or {@link #WITHHELD}. */
   public int length;
 
-  public long number;
   public boolean hot;
+
+  private boolean numbered;
+  private long number;
 
   public void pointAt(Copy copy) {
     byte[] value = copy.value();
+    pointAt(value == null ? NONE : value, 0, lengthOf(copy), copy.number());
+  }
+
+  public void pointAt(Cursor other) {
+    pointAt(other.bytes, other.offset, other.length, other.number);
+    numbered = other.numbered;
+  }
+
+  void pointAt(byte[] bytes, int offset, int length, long number) {
+    this.bytes = bytes;
+    this.offset = offset;
+    this.length = length;
+    this.number = number;
+    numbered = true;
+    hot = false;
+  }
+
+  /** Points at an uncommitted or deferred value, or given null at such a deletion. */
+  public void pointAtUnnumbered(byte @Nullable [] value) {
     bytes = value == null ? NONE : value;
     offset = 0;
-    length = lengthOf(copy);
-    number = copy.number();
+    length = value == null ? ABSENT : value.length;
+    numbered = false;
     hot = false;
+  }
+
+  public boolean isNumbered() {
+    return numbered;
+  }
+
+  /** The commit that made this version. Only one that {@link #isNumbered} has any. */
+  public long number() {
+    if (!numbered) {
+      throw new IllegalStateException("This value has no commit number yet");
+    }
+    return number;
   }
 
   public boolean exists() {

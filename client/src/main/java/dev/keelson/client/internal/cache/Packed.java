@@ -77,11 +77,7 @@ public final class Packed {
   }
 
   void point(long entry, Cursor at) {
-    at.bytes = bytes;
-    at.offset = offset(entry) + Long.BYTES;
-    at.length = length(entry);
-    at.number = number(entry);
-    at.hot = false;
+    at.pointAt(bytes, offset(entry) + Long.BYTES, length(entry), number(entry));
   }
 
   /**

@@ -124,13 +124,13 @@ public final class Page {
       long entry = current.entry(slot);
       if (!Packed.isLoose(entry)) {
         current.point(entry, at);
-        return at.number;
+        return at.number();
       }
       Copy patch = patch(slot);
       if (patch != null) { // Otherwise it has been packed since the first look.
         at.pointAt(patch);
         at.hot = patch.isHot(clock);
-        return at.number;
+        return at.number();
       }
     }
   }
@@ -176,7 +176,7 @@ public final class Page {
     peek(slot, 0, at);
     byte[] value = withValue && at.length >= 0 ? at.copyOfValue() : null;
     long changedAt = (freshSlots & 1L << slot) == 0 ? Copy.LONG_AGO : freshAt;
-    return new Copy(at.number, at.exists(), value, null, 0, changedAt);
+    return new Copy(at.number(), at.exists(), value, null, 0, changedAt);
   }
 
   public long number(int slot) {

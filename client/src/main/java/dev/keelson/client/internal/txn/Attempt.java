@@ -44,6 +44,9 @@ class Attempt extends OnlineView {
   /** The newer versions that are known to have replaced what was read. */
   final List<Version> conflicts = new ArrayList<>();
 
+  /** What was read and is replaced by a deferred commit, which has no number to name. */
+  final PageMasks lostToDeferred = new PageMasks();
+
   /** The hot objects among those read. */
   final PageMasks hotReads = new PageMasks();
 
@@ -170,7 +173,7 @@ class Attempt extends OnlineView {
   }
 
   final boolean isKnownStale() {
-    return !conflicts.isEmpty();
+    return !conflicts.isEmpty() || lostToDeferred.pageCount() > 0;
   }
 
   /** Ends the reading. All waits from here on share this deadline. */
@@ -323,7 +326,7 @@ class Attempt extends OnlineView {
     boolean newer =
         cached != null
             && cached.peek(Ids.slot(id), clock, at) > snapshot()
-            && at.number != Page.UNKNOWN_NUMBER;
+            && at.number() != Page.UNKNOWN_NUMBER;
     boolean hot = first && ((cached != null && at.hot) || (hotSlots & Ids.bit(id)) != 0);
     if (hot) {
       noteHotRead(id);

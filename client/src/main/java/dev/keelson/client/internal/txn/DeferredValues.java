@@ -1,8 +1,6 @@
 package dev.keelson.client.internal.txn;
 
-import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.PageMasks;
-import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Write;
@@ -41,14 +39,11 @@ final class DeferredValues {
     return read;
   }
 
-  /** The object's deferred state, or null if it has none. */
-  @Nullable Copy find(long id) {
-    if (!ids.contains(id)
-        || !(byId.get(id) instanceof Reply.DeferredWrite(long key, Write write))) {
-      return null;
-    }
-    boolean exists = write.kind() != Write.Kind.DELETE;
-    return Copy.of(BaseView.UNCOMMITTED, exists, exists ? write.value() : null);
+  /** The object's deferred write, or null if it has none. */
+  @Nullable Write find(long id) {
+    return ids.contains(id) && byId.get(id) instanceof Reply.DeferredWrite deferred
+        ? deferred.write()
+        : null;
   }
 
   /** Whether this version of another object belongs to the same state as the deferred values. */

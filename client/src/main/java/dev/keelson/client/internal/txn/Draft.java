@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.protocol.ObjectSet;
 import java.util.HashSet;
@@ -26,7 +27,7 @@ final class Draft extends Tx {
   @Override
   public void locate(long id, Need need) {
     EditLog.Unsaved unsaved = earlier.latest(id);
-    if (unsaved == null || (need != Need.VERSION && writes.get(id) != null)) {
+    if (unsaved == null || (!need.readsBeneathOwnWrite() && writes.get(id) != null)) {
       super.locate(id, need);
       return;
     }
@@ -35,12 +36,14 @@ final class Draft extends Tx {
       restOn(id);
     }
     if (need != Need.VERSION) {
-      at.pointAt(unsaved.state().at(UNCOMMITTED));
+      if (need == Need.READ && !unsaved.created()) {
+        super.locate(id, need); // The earlier write may have been blind.
+      }
+      unsaved.state().showIn(at);
     } else if (unsaved.created()) {
-      at.pointAt(unsaved.state().at(0));
+      at.pointAt(Copy.NEVER_USED);
     } else {
       super.locate(id, need);
-      at.pointAt(unsaved.state().at(at.number));
     }
   }
 
@@ -56,7 +59,7 @@ final class Draft extends Tx {
   @Override
   void onFirstRead(long id) {
     super.onFirstRead(id);
-    versions.add(id).add(at.number);
+    versions.add(id).add(at.number());
   }
 
   /** They were read at this snapshot or later, so they stand if nothing has replaced them since. */

@@ -231,7 +231,7 @@ public final class Editor implements EditingSession {
       draft.checkOpen();
       draft.endReading();
       if (draft.wasInterrupted()) {
-        throw draft.conflict();
+        throw draft.lost();
       }
       boolean mayReferToUnsaved = to.hasCreated() || gone.pageCount() > 0;
       for (Write write : draft.writes.inOrder()) {

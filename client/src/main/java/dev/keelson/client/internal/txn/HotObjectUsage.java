@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,7 @@ final class HotObjectUsage {
   record Prediction(ObjectSet reads, long holdNanos) {}
 
   /** Several threads may lose to one change, which is no sign of heat. */
-  private record Loss(long number, long nanos) {}
+  private record Loss(OptionalLong number, long nanos) {}
 
   /** The attempts that read one particular hot object before any other. */
   private static final class Usage {
@@ -126,18 +127,26 @@ final class HotObjectUsage {
 
   synchronized void onLost(List<Version> conflicts, PageMasks written, long nowNanos) {
     for (Version newer : conflicts.subList(0, Math.min(conflicts.size(), MAX_OBJECTS))) {
-      Loss before = losses.get(newer.id());
-      keep(losses, newer.id(), new Loss(newer.number(), nowNanos));
-      if (before != null
-          && before.number != newer.number()
-          && nowNanos - before.nanos < QUICK_LOSS_NANOS) {
-        keep(hotSinceNanos, newer.id(), nowNanos);
-        oftenLost = idsOf(hotSinceNanos);
-      }
-      if (written.contains(newer.id())) {
-        keep(racedNanos, newer.id(), nowNanos);
-        raced = idsOf(racedNanos);
-      }
+      noteLoss(newer.id(), new Loss(OptionalLong.of(newer.number()), nowNanos), written);
+    }
+  }
+
+  synchronized void onLostToDeferred(PageMasks objects, PageMasks written, long nowNanos) {
+    objects.toSet().forEach(id -> noteLoss(id, new Loss(OptionalLong.empty(), nowNanos), written));
+  }
+
+  private void noteLoss(long id, Loss loss, PageMasks written) {
+    Loss before = losses.get(id);
+    keep(losses, id, loss);
+    if (before != null
+        && (loss.number.isEmpty() || !loss.number.equals(before.number))
+        && loss.nanos - before.nanos < QUICK_LOSS_NANOS) {
+      keep(hotSinceNanos, id, loss.nanos);
+      oftenLost = idsOf(hotSinceNanos);
+    }
+    if (written.contains(id)) {
+      keep(racedNanos, id, loss.nanos);
+      raced = idsOf(racedNanos);
     }
   }
 

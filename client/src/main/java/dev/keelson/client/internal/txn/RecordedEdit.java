@@ -57,9 +57,9 @@ final class RecordedEdit implements EditingSession.Edit {
   /** Reads again, through this view, all that the edit read, and reports what has changed. */
   void findClashes(BaseView now, Consumer<EditingSession.Clash> found) {
     for (int i = 0; i < versions.length; i += 2) {
-      now.locate(versions[i], BaseView.Need.VERSION);
-      if (now.at.number > versions[i + 1]) {
-        found.accept(new EditingSession.Clash(this, versions[i], versions[i + 1], now.at.number));
+      long current = now.committedVersion(versions[i]);
+      if (current > versions[i + 1]) {
+        found.accept(new EditingSession.Clash(this, versions[i], versions[i + 1], current));
       }
     }
     for (Write write : writes) {
@@ -67,7 +67,7 @@ final class RecordedEdit implements EditingSession.Edit {
       if (write.kind() == Write.Kind.BLIND && !reads.contains(id) && !readUnsaved.contains(id)) {
         now.locate(id, BaseView.Need.EXISTENCE);
         if (!now.at.exists()) {
-          found.accept(new EditingSession.Clash(this, id, snapshot, now.at.number));
+          found.accept(new EditingSession.Clash(this, id, snapshot, now.committedVersion(id)));
         }
       }
     }

@@ -152,6 +152,7 @@ final class Reserver {
   /** Learns from an attempt that did not commit, and gives up a reservation that it has used. */
   void onLost(Tx tx) {
     hotUsage.onLost(tx.conflicts, tx.writes.ids(), now());
+    hotUsage.onLostToDeferred(tx.lostToDeferred, tx.writes.ids(), now());
     if (tx.strayed()) {
       hotUsage.onStrayed();
     }
@@ -187,6 +188,7 @@ final class Reserver {
 
   private void learnFrom(Tx tx) {
     tx.conflicts.forEach(newer -> contested.add(newer.id()));
+    contested.addAll(tx.lostToDeferred);
     contested.addAll(tx.hotReads);
     read.addAll(contested);
     written.addAll(tx.writes.ids().without(tx.created));

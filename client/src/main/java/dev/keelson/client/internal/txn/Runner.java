@@ -155,12 +155,12 @@ public final class Runner {
         }
         reserver.onLost(tx);
         noteWinners(tx, lostTo);
-        if (wasTooLong && reserver.isTooLong() && tx.isKnownStale()) {
+        if (wasTooLong && reserver.isTooLong() && !tx.conflicts.isEmpty()) {
           throw withAdvice(tx.conflict(), TOO_LONG);
         } else if (reserver.blocksItself() && !tx.conflicts.isEmpty()) {
           throw withAdvice(tx.conflict(), BLOCKS_ITSELF);
         } else if (mayBeLast && session.platform.nanoTime() - lastAttemptNanos >= 0) {
-          throw tx.conflict();
+          throw tx.lost();
         }
         present = retry(tx);
         lastReads = tx.reads;

@@ -83,7 +83,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   @Override
   public void locate(long id, Need need) {
     Write write = writes.get(id);
-    if (write == null || (need == Need.VERSION && !created.contains(id))) {
+    if (write == null || (need.readsBeneathOwnWrite() && !created.contains(id))) {
       if (deferred == null) {
         super.locate(id, need);
       } else {
@@ -92,23 +92,14 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
       if (at.length > Limits.SMALL_OBJECT_BYTES) {
         largeLengths.put(id, at.length);
       }
+      wantedNumbers |= need == Need.VERSION && hotReads.contains(id);
       return;
     }
     checkOpen();
-    boolean exists = write.kind() != Write.Kind.DELETE;
-    long number = need == Need.VERSION ? 0 : UNCOMMITTED;
-    at.pointAt(Copy.of(number, exists, exists ? write.value() : null));
-  }
-
-  @Override
-  public long version(long id) {
-    try (var guard = viewLock.acquire()) {
-      if (deferred != null && deferred.ids().contains(id)) {
-        leaveDeferredValues();
-      }
-      long version = super.version(id);
-      wantedNumbers |= hotReads.contains(id);
-      return version;
+    if (need == Need.VERSION) {
+      at.pointAt(Copy.NEVER_USED);
+    } else {
+      pointAt(write);
     }
   }
 
@@ -300,7 +291,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
         .forEach(
             id -> {
               if (reads.contains(id)) {
-                loseTo(id);
+                lostToDeferred.add(id);
               }
             });
   }
@@ -429,6 +420,14 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     reads.add(id);
   }
 
+  /** What to throw from an attempt that has lost. */
+  KeelsonException lost() {
+    return conflicts.isEmpty()
+        ? new KeelsonException(
+            "This attempt met a commit that has no number yet, so its body will run again")
+        : conflict();
+  }
+
   ConflictException conflict() {
     Version newer = conflicts.getFirst();
     long versionRead = seen == null ? snapshot() : seen.versionOf(newer.id(), snapshot());
@@ -493,22 +492,27 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
 
   @Override
   KeelsonException stuck() {
-    return conflict();
+    return lost();
   }
 
   private void locateBeside(DeferredValues values, long id, Need need) {
-    if (need != Need.EXISTENCE && values.find(id) instanceof Copy copy) {
+    if (need != Need.EXISTENCE && values.find(id) instanceof Write write) {
       checkOpen();
+      if (need == Need.VERSION) {
+        leaveDeferredValues();
+        super.locate(id, need);
+        return;
+      }
       if (!values.read().contains(id)) {
         countReads(1);
         values.read().add(id);
         noteHotRead(id);
       }
-      at.pointAt(copy);
+      pointAt(write);
       return;
     }
     super.locate(id, need);
-    if (need != Need.EXISTENCE && !values.goesWith(id, at.number)) {
+    if (need != Need.EXISTENCE && !values.goesWith(id, at.number())) {
       leaveDeferredValues();
     }
   }
@@ -520,26 +524,25 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   private void leaveDeferredValues() {
     strayed = true;
     if (deferred != null && restsOnDeferredValues()) {
-      deferred.read().toSet().forEach(this::loseTo);
-      throw conflict();
+      lostToDeferred.addAll(deferred.read());
+      throw lost();
     }
     deferred = null;
   }
 
-  /** The change's number is not known yet, only that it will be a later one. */
-  private void loseTo(long id) {
-    conflicts.add(Version.withheld(id, cache.through() + 1));
+  private void pointAt(Write write) {
+    at.pointAtUnnumbered(write.kind() == Write.Kind.DELETE ? null : write.value());
   }
 
   private void remember(long id) {
-    if (seen != null) {
-      seen.add(id, at.number);
+    if (seen != null && at.isNumbered()) {
+      seen.add(id, at.number());
     }
   }
 
   private void readExisting(long id) {
     if (isObject(id)) {
-      locate(id, Need.VERSION);
+      locate(id, Need.READ);
       Write write = writes.get(id);
       if (write == null ? at.exists() : write.kind() != Write.Kind.DELETE) {
         return;

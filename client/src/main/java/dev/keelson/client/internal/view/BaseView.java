@@ -22,15 +22,20 @@ import org.jspecify.annotations.Nullable;
  * view holds {@link #viewLock}, which is taken before the client's lock.
  */
 public abstract class BaseView implements View {
-  /** The number at which the cursor shows a value that the transaction itself has written. */
-  public static final long UNCOMMITTED = -1;
-
   /** How much of an object a caller looks at. */
   public enum Need {
     VALUE,
+    /** As for a put, which is a read of the object that needs neither its value nor its number. */
+    READ,
+    /** The committed version, beneath any write of the view's own. It always has a number. */
     VERSION,
     /** As for a blind write, which does not count as a read. */
-    EXISTENCE
+    EXISTENCE;
+
+    /** Whether the committed object is read even if the view has written over it. */
+    public boolean readsBeneathOwnWrite() {
+      return this == READ || this == VERSION;
+    }
   }
 
   public final Session session;
@@ -98,14 +103,16 @@ public abstract class BaseView implements View {
   }
 
   @Override
-  public long version(long id) {
+  public final long version(long id) {
     try (var guard = viewLock.acquire()) {
-      if (!isObject(id)) {
-        return 0;
-      }
-      locate(id, Need.VERSION);
-      return at.number;
+      return isObject(id) ? committedVersion(id) : 0;
     }
+  }
+
+  /** Reads the version of an object, or of a bucket of roots. */
+  public final long committedVersion(long id) {
+    locate(id, Need.VERSION);
+    return at.number();
   }
 
   @Override
@@ -142,26 +149,30 @@ public abstract class BaseView implements View {
 
   @SuppressWarnings("unchecked") // What is kept under a decoder is what that decoder returned.
   private <T> T decode(long id, Decoder<T> decoder) {
-    long number = at.number;
-    Page holder = number == UNCOMMITTED ? null : page;
-    Object kept =
-        holder == null
-            ? decodedUncommitted(id, decoder)
-            : holder.decoded(Ids.slot(id), number, decoder);
-    if (kept != null) {
+    int reentries = viewLock.reentries();
+    if (page != null && at.isNumbered()) {
+      long number = at.number();
+      if (page.decoded(Ids.slot(id), number, decoder) instanceof Object kept) {
+        return (T) kept;
+      }
+      T value = decoder.decode(at.copyOfValue());
+      if (mayKeep(value, reentries)) {
+        session.keepDecoded(cache, id, number, decoder, value);
+      }
+      return value;
+    } else if (decodedUncommitted(id, decoder) instanceof Object kept) {
       return (T) kept;
     }
-    int reentries = viewLock.reentries();
     T value = decoder.decode(at.copyOfValue());
-    // A decoder that used the view made its value from more than this one version.
-    if (value != null && viewLock.reentries() == reentries && !isMutable(value)) {
-      if (holder != null) {
-        session.keepDecoded(cache, id, number, decoder, value);
-      } else {
-        keepUncommitted(id, decoder, value);
-      }
+    if (mayKeep(value, reentries)) {
+      keepUncommitted(id, decoder, value);
     }
     return value;
+  }
+
+  /** A decoder that used the view made its value from more than this one version. */
+  private boolean mayKeep(@Nullable Object value, int reentriesBefore) {
+    return value != null && viewLock.reentries() == reentriesBefore && !isMutable(value);
   }
 
   /** What a view has kept of decoding an object that is on no cached page, or null. */

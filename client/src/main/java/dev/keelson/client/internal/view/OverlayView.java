@@ -1,7 +1,7 @@
 package dev.keelson.client.internal.view;
 
 import dev.keelson.client.Decoder;
-import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.client.internal.cache.Cursor;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +26,8 @@ public final class OverlayView extends BaseView {
       this.value = value;
     }
 
-    public Copy at(long number) {
-      return Copy.of(number, value != null, value);
+    public void showIn(Cursor at) {
+      at.pointAtUnnumbered(value);
     }
   }
 
@@ -45,16 +45,13 @@ public final class OverlayView extends BaseView {
   public void locate(long id, Need need) {
     Written written = need == Need.VERSION ? null : overlay.find(id);
     if (written != null) {
-      at.pointAt(written.at(UNCOMMITTED));
+      written.showIn(at);
       return;
     }
     try (var guard = below.viewLock.acquire()) {
       below.locate(id, need);
       page = below.page;
-      at.bytes = below.at.bytes;
-      at.offset = below.at.offset;
-      at.length = below.at.length;
-      at.number = below.at.number;
+      at.pointAt(below.at);
     }
   }
 

@@ -282,7 +282,7 @@ class CacheModelTest {
       Page page = cache.page(Ids.page(id));
       Cursor at = view.cursors.get(id);
       if (at != null) {
-        requireTrueAt(id, Copy.of(at.number, true, at.copyOfValue()), view.snapshot, when);
+        requireTrueAt(id, Copy.of(at.number(), true, at.copyOfValue()), view.snapshot, when);
       } else if (page != null) {
         at = new Cursor();
         if (page.find(Ids.slot(id), view.snapshot, 0, at) && at.length >= 0) {
