@@ -57,6 +57,11 @@ public final class Disk {
     return shard(objects, shard).values();
   }
 
+  /** What the checkpointed objects take. Deleted ones take nothing. */
+  public long liveBytes() {
+    return objects.values().stream().mapToLong(version -> version.bytes().length).sum();
+  }
+
   /** Deletes the files of the history, as an operator in need of room might. */
   public void loseHistory() {
     historyFiles.clear();
@@ -99,6 +104,10 @@ public final class Disk {
 
   void sync(int records) {
     syncedRecords += records;
+  }
+
+  long logBytes() {
+    return log.stream().mapToLong(record -> record.length).sum();
   }
 
   long unsyncedBytes() {

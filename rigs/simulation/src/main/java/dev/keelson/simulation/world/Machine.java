@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A server, with a disk that outlives the runs of its node. */
 public final class Machine {
+  /** What a disk holds beyond its capacity, for the writes that are on their way when it fills. */
+  public static final long RESERVE_BYTES = 128 << 10;
+
   private final Cluster cluster;
   private final World world;
   private final int id;
@@ -19,6 +22,8 @@ public final class Machine {
   private int diskSlowness = 1;
   private boolean diskIsStuck;
   private boolean diskIsFull;
+  private long capacityBytes = Long.MAX_VALUE;
+  private long clockErrorMillis;
 
   Machine(Cluster cluster, int id) {
     this.cluster = cluster;
@@ -139,8 +144,23 @@ public final class Machine {
     diskIsStuck = stuck;
   }
 
+  /** Another program takes every free byte, so that not even a checkpoint can be stored. */
   public void setDiskFull(boolean full) {
     diskIsFull = full;
+  }
+
+  /** The node counts as full while its objects and its log take more than this. */
+  public void setCapacity(long bytes) {
+    capacityBytes = bytes;
+  }
+
+  public boolean isOverCapacity() {
+    return capacityBytes != Long.MAX_VALUE && disk.liveBytes() + disk.logBytes() > capacityBytes;
+  }
+
+  /** Steps the time of day to this far from the truth. It stays so across restarts. */
+  public void setClockError(long millis) {
+    clockErrorMillis = millis;
   }
 
   @Override
@@ -157,7 +177,23 @@ public final class Machine {
   }
 
   boolean diskIsFull() {
-    return diskIsFull;
+    return diskIsFull || isOverCapacity();
+  }
+
+  boolean diskTakesCheckpoints() {
+    return !diskIsFull;
+  }
+
+  /** A real disk would have refused the checkpoint, and could then not even delete. */
+  void checkReserve() {
+    if (capacityBytes != Long.MAX_VALUE && disk.liveBytes() > capacityBytes + RESERVE_BYTES) {
+      throw new Violation(
+          "disk", this + " stores " + disk.liveBytes() + " bytes, with room for " + capacityBytes);
+    }
+  }
+
+  long wallMillis() {
+    return Cluster.START_MILLIS + world.nowMicros() / 1000 + clockErrorMillis;
   }
 
   @Nullable SimulatedHost host() {

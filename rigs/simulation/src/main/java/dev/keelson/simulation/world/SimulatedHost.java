@@ -164,7 +164,7 @@ final class SimulatedHost implements Host {
 
   @Override
   public long wallMillis() {
-    return Cluster.START_MILLIS + world.nowMicros() / 1000;
+    return machine.wallMillis();
   }
 
   @Override
@@ -218,6 +218,7 @@ final class SimulatedHost implements Host {
     Runnable store =
         () -> {
           disk.store(checkpoint, cut);
+          machine.checkReserve();
           world.trace().note(machine, "checkpoints");
           StoredObjects storeSnapshot = disk.storeSnapshot(cluster.network().conditions().warm());
           post(
@@ -234,7 +235,7 @@ final class SimulatedHost implements Host {
               () -> durableTicket >= ticket,
               () -> {
                 disk.drop(checkpoint.droppedShards());
-                onDisk(10, () -> !diskIsFull(), store);
+                onDisk(10, machine::diskTakesCheckpoints, store);
               });
         });
   }
