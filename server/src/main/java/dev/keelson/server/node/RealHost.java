@@ -97,7 +97,7 @@ final class RealHost implements Host, Closeable {
 
   @Override
   public long wallMillis() {
-    return System.currentTimeMillis();
+    return WallClock.millis();
   }
 
   @Override

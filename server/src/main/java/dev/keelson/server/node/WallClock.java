@@ -1,0 +1,41 @@
+package dev.keelson.server.node;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The time of day, which a fault test can set wrong for one process. If the system property {@value
+ * #PROPERTY} names a folder, and that holds a file named after this process's id, the clock is
+ * ahead by as many milliseconds as the file says.
+ */
+public final class WallClock {
+  public static final String PROPERTY = "keelson.clocks";
+
+  private static final @Nullable Path FILE =
+      System.getProperty(PROPERTY) instanceof String folder
+          ? Path.of(folder, Long.toString(ProcessHandle.current().pid()))
+          : null;
+
+  private WallClock() {}
+
+  static long millis() {
+    return System.currentTimeMillis() + offsetMillis();
+  }
+
+  private static long offsetMillis() {
+    if (FILE == null || !Files.exists(FILE)) {
+      return 0;
+    }
+    try {
+      return Long.parseLong(Files.readString(FILE));
+    } catch (NoSuchFileException setRight) {
+      return 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
