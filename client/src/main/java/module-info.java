@@ -1,10 +1,13 @@
 /**
  * The workstation library, on ids and bytes. Keelson's own tools reach its internals by class path.
  */
+@SuppressWarnings("module") // keelson.objects is compiled later.
 module keelson.client {
   requires transitive keelson.protocol;
 
   exports dev.keelson.client;
+  exports dev.keelson.client.internal.heap to
+      keelson.objects;
   // For the codec of its records.
   exports dev.keelson.client.internal.cachefile to
       keelson.protocol;

@@ -69,6 +69,7 @@ class ArchitectureTest {
 
   @ParameterizedTest(name = "{0} uses only: {1}")
   @CsvSource({
+    "heap, heap",
     "platform, platform",
     "cache, cache",
     "session, platform cache",
@@ -80,7 +81,9 @@ class ArchitectureTest {
   void clientPackagesAreLayered(String part, String below) {
     String prefix = "client.internal.";
     assertUsesOnly(
-        "dev.keelson.client.internal..", packages(prefix, part)[0], packages(prefix, below));
+        "dev.keelson.client.internal..",
+        packages(prefix, part)[0],
+        packages(prefix, "heap " + below));
   }
 
   @Test

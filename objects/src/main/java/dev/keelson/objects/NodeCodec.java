@@ -75,6 +75,11 @@ final class NodeCodec implements Decoder<Node> {
     return node.build();
   }
 
+  @Override
+  public long heapBytes(Node node) {
+    return ValueSize.of(node);
+  }
+
   byte[] encode(Node node) {
     ObjectNode fields = JsonNodeFactory.instance.objectNode().put("height", node.height());
     ArrayNode keyList = fields.putArray("keys");

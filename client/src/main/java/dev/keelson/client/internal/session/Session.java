@@ -173,9 +173,9 @@ public final class Session {
   }
 
   public <T> void keepDecoded(Cache history, long id, long number, Decoder<T> decoder, T value) {
-    long extraBytes = decoder.extraBytes(value);
+    long bytes = decoder.heapBytes(value) + decoder.extraBytes(value);
     try (var held = lock()) {
-      history.keepDecoded(id, number, decoder, value, extraBytes);
+      history.keepDecoded(id, number, decoder, value, bytes);
     }
   }
 
