@@ -30,6 +30,10 @@ public final class AgentRunner {
   private final Queue<Runnable> submitted = new ConcurrentLinkedQueue<>();
   private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
   private volatile Loop loop;
+
+  /** The only thread that may touch the agent and its connections. None while they move. */
+  private volatile @Nullable Thread owner;
+
   private @Nullable Agent agent;
   private Runnable flush = () -> {};
   private long dueNanos = System.nanoTime();
@@ -37,6 +41,7 @@ public final class AgentRunner {
   AgentRunner(Clock clock, Loop loop) {
     this.clock = clock;
     this.loop = loop;
+    owner = loop.thread;
   }
 
   /** Gives it its agent, and what sends off the agent's output after each iteration. */
@@ -47,7 +52,25 @@ public final class AgentRunner {
 
   /** Queues an event, from the agent's thread. */
   public void post(Runnable event) {
+    checkOwner();
     posted.add(event);
+  }
+
+  /** Whether this is the agent's thread. Netty runs a listener where its promise was made. */
+  public boolean isOwner() {
+    return Thread.currentThread().equals(owner);
+  }
+
+  /** Halts the node if this is not the agent's thread, even if the caller swallows exceptions. */
+  public void checkOwner() {
+    if (!isOwner()) {
+      var trespass = new IllegalStateException("only an agent's own thread touches its state");
+      submit(
+          () -> {
+            throw trespass;
+          });
+      throw trespass;
+    }
   }
 
   /** Queues an event from any thread. It never runs if the node has stopped. */
@@ -109,8 +132,10 @@ public final class AgentRunner {
     Loop source = loop;
     loop = target;
     source.remove(this);
+    owner = null;
     target.execute(
         () -> {
+          owner = target.thread;
           target.add(this);
           for (Channel channel : List.copyOf(channels)) {
             // Flushing again makes the new thread wait for room for what is unsent.

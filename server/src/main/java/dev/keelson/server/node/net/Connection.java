@@ -183,10 +183,20 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Frames
     chunk = null;
     traffic.bytesSent += bytes;
     bytesWritten += bytes;
-    channel.write(full).addListener(_ -> changeBacklog(-bytes));
+    channel.write(full).addListener(_ -> onWritten(bytes));
+  }
+
+  /** A write that waited for the socket may end on the thread that its agent has since left. */
+  private void onWritten(int bytes) {
+    if (traffic.runner.isOwner()) {
+      changeBacklog(-bytes);
+    } else {
+      traffic.runner.submit(() -> changeBacklog(-bytes));
+    }
   }
 
   private void changeBacklog(long bytes) {
+    traffic.runner.checkOwner();
     if (!ended) {
       backlogBytes += bytes;
       onBacklogChange(bytes);
