@@ -14,8 +14,25 @@ import java.util.stream.Stream;
 final class Binder {
   private final Map<Class<?>, RecordBinding> records = new HashMap<>();
 
+  /** Whether to bind the types that references lead to as well. */
+  private final boolean followsReferences;
+
+  private Binder(boolean followsReferences) {
+    this.followsReferences = followsReferences;
+  }
+
+  /** The binding of an object's type. */
+  static SealedBinding of(Class<?> type) {
+    return new Binder(false).family(type);
+  }
+
+  /** Refuses a type unless it can be read, and so can all that its references lead to. */
+  static void checkReachable(Class<?> type) {
+    new Binder(true).family(type);
+  }
+
   /** The binding of a record, or of all the records under a sealed interface. */
-  SealedBinding family(Class<?> type) {
+  private SealedBinding family(Class<?> type) {
     return new SealedBinding(members(type).map(this::record).toList());
   }
 
@@ -62,14 +79,14 @@ final class Binder {
     Type raw = type.getRawType();
     Type[] arguments = type.getActualTypeArguments();
     if (raw.equals(Ref.class) && arguments[0] instanceof Class<?> target) {
-      ObjectCodec<?> codec = ObjectCodec.of(target);
+      ObjectCodec<?> codec = target(target);
       return Scalar.ofHandle(id -> new Ref<>(codec, id));
     }
     if (raw.equals(Index.class)
         && arguments[0] instanceof Class<?> key
         && arguments[1] instanceof Class<?> target) {
       NodeCodec nodes = NodeCodec.of(key);
-      ObjectCodec<?> codec = ObjectCodec.of(target);
+      ObjectCodec<?> codec = target(target);
       return Scalar.ofHandle(id -> new Index<>(nodes, codec, id));
     }
     if (raw.equals(List.class) || raw.equals(Set.class)) {
@@ -87,6 +104,13 @@ final class Binder {
       return new MapBinding(key, bind(arguments[1]), text);
     }
     throw unsupported(type);
+  }
+
+  private ObjectCodec<?> target(Class<?> type) {
+    if (followsReferences) {
+      family(type);
+    }
+    return ObjectCodec.of(type);
   }
 
   private static IllegalArgumentException unsupported(Type type) {

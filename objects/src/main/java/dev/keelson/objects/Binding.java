@@ -1,6 +1,7 @@
 package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeType;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import java.util.IdentityHashMap;
@@ -41,6 +42,11 @@ sealed interface Binding
 
   /** The value of a stored null. */
   default @Nullable Object whenNull() {
+    return null;
+  }
+
+  /** The stored kind if this is a number or a flag, whose default looks like a real value. */
+  default @Nullable JsonNodeType quantityKind() {
     return null;
   }
 

@@ -40,6 +40,10 @@ public final class Index<K extends Comparable<? super K>, V> implements Handle {
     return root;
   }
 
+  ObjectCodec<V> values() {
+    return values;
+  }
+
   /** The reference under this key, if any. */
   public Optional<Ref<V>> get(ObjectView view, K key) {
     try (var held = view.guard.lock()) {

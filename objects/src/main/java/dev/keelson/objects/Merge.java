@@ -24,6 +24,8 @@ import java.util.function.Consumer;
  *   <li>It is in the place of a stored record with the same {@link Key}.
  * </ul>
  *
+ * <p>What a constructor made of the stored values is written too, like any change.
+ *
  * <p>Any other record is new, and one that is left out takes its unknown fields with it. If one
  * write does both for a type, the new record may be the old one edited, and the write is refused.
  */
@@ -66,7 +68,13 @@ final class Merge {
     record.checkIsVersion(stored);
     Merge merge = new Merge();
     ObjectNode merged = merge.fields(record, stored, record.tracedView(stored), written, "");
-    merge.certainRemovals().forEach(onRemoved);
+    List<PartlyKnown> removed = merge.certainRemovals();
+    if (!Views.readsAs(record, merged, written)) {
+      throw new WrongTypeException(
+          "with the stored fields that this program lacks or reads inexactly, this %s would not read back as it is written"
+              .formatted(record.name()));
+    }
+    removed.forEach(onRemoved);
     return merged;
   }
 
@@ -109,19 +117,66 @@ final class Merge {
   private ObjectNode fields(
       RecordBinding record, JsonNode stored, JsonNode view, JsonNode written, String path) {
     ObjectNode merged = JsonNodeFactory.instance.objectNode().setAll((ObjectNode) stored);
+    ObjectNode trial = JsonNodeFactory.instance.objectNode().setAll((ObjectNode) written);
     for (RecordBinding.Field field : record.fields()) {
+      Binding binding = field.binding();
       JsonNode before = stored.path(field.name());
       JsonNode after = written.path(field.name());
-      // The constructor may have changed what was read. A default that it supplied gets stored.
-      boolean unchanged =
-          Views.unchanged(view.path(field.name()), after)
-              && (!before.isMissingNode() || Views.identical(field.binding().view(before), after));
-      if (!unchanged) {
-        String fieldPath = PartlyKnown.pathOf(path, field.name());
-        merged.set(field.name(), node(field.binding(), before, after, fieldPath));
+      String fieldPath = PartlyKnown.pathOf(path, field.name());
+      if (Views.unchanged(view.path(field.name()), after)) {
+        if (Views.identical(binding.view(before), after)) {
+          if (!before.isMissingNode()) {
+            merged.set(field.name(), asConstructed(binding, before, fieldPath));
+          }
+          continue;
+        }
+        // The constructor changed it, perhaps by sorting or dropping records that it sees in part.
+        // They stay if it will do the same again.
+        if (!Inventory.of(binding, before, fieldPath).partlyKnown().isEmpty()) {
+          if (Views.readsAs(record, trial.set(field.name(), before), written)) {
+            continue;
+          }
+          trial.set(field.name(), after);
+        }
       }
+      merged.set(field.name(), node(binding, before, after, fieldPath));
+    }
+    if (merged.size() > stored.size()) {
+      // Beside a new number that it lacks, an older tool would take an absent one for a rename.
+      record.fields().stream()
+          .filter(field -> field.binding().quantityKind() != null && !merged.has(field.name()))
+          .forEach(field -> merged.putNull(field.name()));
     }
     return merged;
+  }
+
+  /** A stored node that the program has not changed, with what its constructors made of it. */
+  private JsonNode asConstructed(Binding binding, JsonNode stored, String path) {
+    if (!binding.holdsRecords() || !stored.isContainerNode()) {
+      return stored;
+    }
+    return switch (binding) {
+      case Scalar scalar -> stored;
+      case OptionalBinding optional -> asConstructed(optional.content(), stored, path);
+      case SealedBinding family -> asConstructed(family.namedIn(stored), stored, path);
+      case RecordBinding record -> {
+        JsonNode view = record.tracedView(stored);
+        yield Views.identical(view, stored) ? stored : fields(record, stored, view, view, path);
+      }
+      case CollectionBinding collection -> {
+        ArrayNode items = JsonNodeFactory.instance.arrayNode(stored.size());
+        stored.forEach(item -> items.add(asConstructed(collection.element(), item, path)));
+        yield items;
+      }
+      case MapBinding map ->
+          map.node(
+              map.entries(stored).values().stream()
+                  .map(
+                      e ->
+                          new MapBinding.Entry(
+                              e.key(), asConstructed(map.value(), e.value(), path)))
+                  .toList());
+    };
   }
 
   private JsonNode node(Binding binding, JsonNode stored, JsonNode written, String path) {

@@ -2,13 +2,13 @@ package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.Decoder;
+import dev.keelson.client.View;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns whole objects of one type into bytes and back. One per type, since it keys the cache. */
-final class ObjectCodec<T> implements Decoder<T> {
+final class ObjectCodec<T> {
   private static final ClassValue<ObjectCodec<?>> CODECS =
       new ClassValue<>() {
         @Override
@@ -17,7 +17,26 @@ final class ObjectCodec<T> implements Decoder<T> {
         }
       };
 
+  /** What the cache keeps in place of a value that could be changed. Each read decodes its own. */
+  private record Unshared(byte[] bytes) {}
+
+  /** Gives the cache a value, or {@link Unshared}. */
+  private final class ForCache implements Decoder<Object> {
+    @Override
+    public Object decode(byte[] bytes) {
+      Object value = type.cast(ObjectCodec.this.decode(bytes));
+      return Sharing.isImmutable(family(), value) ? value : new Unshared(bytes);
+    }
+
+    @Override
+    public long extraBytes(Object value) {
+      return Origins.bytesFor(value);
+    }
+  }
+
   private final Class<T> type;
+  private final ForCache forCache = new ForCache();
+  private volatile boolean referencesChecked;
 
   /** Bound on first use, because types refer to each other in cycles. A race only repeats work. */
   private volatile @Nullable SealedBinding family;
@@ -40,15 +59,26 @@ final class ObjectCodec<T> implements Decoder<T> {
     return Document.isDocument(bytes) && family().has(Document.decode(bytes).type());
   }
 
-  @Override
-  public T decode(byte[] bytes) {
+  /** An object's value, or null if it does not exist. */
+  @Nullable T get(View view, long id) {
+    Object cached = view.get(id, forCache);
+    return cached instanceof Unshared unshared ? decode(unshared.bytes) : type.cast(cached);
+  }
+
+  T decode(byte[] bytes) {
     Document document = Document.decode(bytes);
     return type.cast(Origins.read(family().named(document.type()), document.fields(), bytes));
   }
 
-  @Override
-  public long extraBytes(T value) {
-    return Origins.bytesFor(Objects.requireNonNull(value));
+  /**
+   * Refuses a type with a reference that could not be followed. Only writes call this, so that an
+   * object which already holds such a reference can be read.
+   */
+  void checkReachable() {
+    if (!referencesChecked) {
+      Binder.checkReachable(type);
+      referencesChecked = true;
+    }
   }
 
   /**
@@ -56,7 +86,15 @@ final class ObjectCodec<T> implements Decoder<T> {
    */
   Document write(T value) {
     RecordBinding record = family().of(value);
-    return new Document(record.name(), record.write(value, 0, Origins::of));
+    checkReachable();
+    ObjectNode fields = record.write(value, 0, Origins::of);
+    if (!Views.readsAs(record, fields, fields)) {
+      throw new IllegalArgumentException(
+          ("This %s would not read back as it is written. A record's constructor must accept the"
+                  + " values that its accessors give, and leave them as they are")
+              .formatted(record.name()));
+    }
+    return new Document(record.name(), fields);
   }
 
   /** Encodes a new object. */
@@ -93,7 +131,7 @@ final class ObjectCodec<T> implements Decoder<T> {
   private SealedBinding family() {
     SealedBinding bound = family;
     if (bound == null) {
-      bound = new Binder().family(type);
+      bound = Binder.of(type);
       family = bound;
     }
     return bound;

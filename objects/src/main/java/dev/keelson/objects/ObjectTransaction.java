@@ -68,6 +68,7 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
       Class<K> keyType, Class<V> valueType) {
     try (var held = guard.lock()) {
       NodeCodec codec = NodeCodec.of(keyType);
+      ObjectCodec.of(valueType).checkReachable();
       long root = nodes(codec).createApart(view(), Node.EMPTY);
       return new Index<>(codec, ObjectCodec.of(valueType), root);
     }
@@ -139,6 +140,10 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
 
   /** Gives a name to an object or an index, in place of whatever had that name. */
   public final <H extends Handle> void setRoot(Root<H> root, H target) {
+    switch (root.handle(target.id())) {
+      case Ref<?> ref -> ref.codec().checkReachable();
+      case Index<?, ?> index -> index.values().checkReachable();
+    }
     view().setRoot(root.name(), target.id());
   }
 

@@ -112,7 +112,7 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
   private <T> @Nullable T decoded(Ref<T> ref) {
     beforeReading(ref);
     try {
-      return view().get(ref.id(), ref.codec());
+      return ref.codec().get(view(), ref.id());
     } catch (WrongTypeException e) {
       throw e.at("Cannot read " + ref);
     }

@@ -1,6 +1,7 @@
 package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeType;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,11 @@ record OptionalBinding(Binding content) implements Binding {
   @Override
   public @Nullable RecordBinding recordIn(JsonNode node) {
     return content.recordIn(node);
+  }
+
+  @Override
+  public @Nullable JsonNodeType quantityKind() {
+    return content.quantityKind();
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.JsonNodeType;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
@@ -15,7 +16,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds a record to a map from field names to values. */
 final class RecordBinding implements Binding {
-  record Field(String name, Method accessor, Binding binding, boolean isKey) {}
+  /**
+   * @param lookalike the kind of stored value that, under an unknown name, may be this field's own
+   */
+  record Field(
+      String name,
+      Method accessor,
+      java.lang.reflect.Field member,
+      Binding binding,
+      boolean isKey,
+      @Nullable JsonNodeType lookalike) {
+    /** What a record holds here, which its accessor may hide. */
+    @Nullable Object heldBy(Object record) {
+      try {
+        return member.get(record);
+      } catch (IllegalAccessException e) {
+        throw new LinkageError("Cannot get " + member, e);
+      }
+    }
+  }
 
   private final Class<?> type;
   private final String name;
@@ -48,7 +67,17 @@ final class RecordBinding implements Binding {
     }
     Method accessor = component.getAccessor();
     accessor.setAccessible(true);
-    fields.add(new Field(field, accessor, binding, component.isAnnotationPresent(Key.class)));
+    java.lang.reflect.Field member;
+    try {
+      member = type.getDeclaredField(component.getName());
+    } catch (NoSuchFieldException e) {
+      throw new LinkageError("A record without the field of a component", e);
+    }
+    member.setAccessible(true);
+    boolean isKey = component.isAnnotationPresent(Key.class);
+    JsonNodeType lookalike =
+        component.isAnnotationPresent(MayBeAbsent.class) ? null : binding.quantityKind();
+    fields.add(new Field(field, accessor, member, binding, isKey, lookalike));
   }
 
   Class<?> type() {
@@ -91,16 +120,27 @@ final class RecordBinding implements Binding {
     if (!node.path(SealedBinding.TYPE_FIELD).asText(name).equals(name)) {
       throw WrongTypeException.expected(name, node.path(SealedBinding.TYPE_FIELD));
     }
-    for (Field field : fields) {
-      if (node.has(field.name)) {
-        return;
-      }
+    List<Field> missing = fields.stream().filter(field -> !node.has(field.name)).toList();
+    if (missing.isEmpty()) {
+      return;
     }
     List<String> unknown = unknownFields(node);
-    if (!fields.isEmpty() && !unknown.isEmpty()) {
+    if (missing.size() == fields.size() && !unknown.isEmpty()) {
       throw new WrongTypeException(
           "it has the fields %.200s, and none in common with %s"
               .formatted(unknown, type.getName()));
+    }
+    for (Field field : missing) {
+      List<String> alike =
+          unknown.stream().filter(u -> node.get(u).getNodeType() == field.lookalike).toList();
+      if (!alike.isEmpty()) {
+        throw new WrongTypeException(
+            ("it has no field %1$s, but has %2$.200s, which %3$s lacks. If you renamed the field,"
+                    + " mark %1$s with @StoredAs(\"%4$.80s\"). If it is another field, mark it"
+                    + " with @MayBeAbsent. If this is another type, give yours a name of its own"
+                    + " with @StoredAs")
+                .formatted(field.name, String.join(", ", alike), type.getName(), alike.getFirst()));
+      }
     }
   }
 

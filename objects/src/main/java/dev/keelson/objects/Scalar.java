@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.BinaryNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.DoubleNode;
+import com.fasterxml.jackson.databind.node.JsonNodeType;
 import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.math.BigDecimal;
@@ -135,6 +136,14 @@ record Scalar(
   @Override
   public @Nullable Object whenNull() {
     return zero;
+  }
+
+  @Override
+  public @Nullable JsonNodeType quantityKind() {
+    if (reader.apply(BooleanNode.TRUE) != null) {
+      return JsonNodeType.BOOLEAN;
+    }
+    return reader.apply(LongNode.valueOf(0)) != null ? JsonNodeType.NUMBER : null;
   }
 
   private static long exactLong(JsonNode number) {

@@ -86,6 +86,12 @@ final class Views {
     return true;
   }
 
+  /** Whether a program that reads this stored node gets the value that it wrote. */
+  static boolean readsAs(Binding binding, JsonNode stored, JsonNode written) {
+    JsonNode view = binding.view(stored);
+    return identical(view, written) || content(binding, view).equals(content(binding, written));
+  }
+
   /** Whether two scalars are equal, whatever types hold their numbers. */
   static boolean sameValue(JsonNode a, JsonNode b) {
     return (isFinite(a) && isFinite(b))
