@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import dev.keelson.client.Commit;
 import dev.keelson.client.Database;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,7 +19,12 @@ final class UndoCommand extends Subcommand {
   @Override
   public Integer call() {
     try (Database database = connection.connect()) {
-      out().printf("Commit %d undid commit %d.%n", database.history().undo(commit), commit);
+      long undoing = database.history().undo(commit);
+      if (undoing == Commit.NONE) {
+        out().printf("Commit %d changed nothing, so there is nothing to undo.%n", commit);
+      } else {
+        out().printf("Commit %d undid commit %d.%n", undoing, commit);
+      }
     }
     return 0;
   }

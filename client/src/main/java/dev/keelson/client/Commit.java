@@ -18,4 +18,10 @@ public record Commit(
     String message,
     List<Long> written,
     List<Long> deleted,
-    boolean changesRoots) {}
+    boolean changesRoots) {
+  /**
+   * What a transaction that wrote nothing returns, since it made no commit. Commits are numbered
+   * from 1. {@linkplain History#undo Undoing} this does nothing.
+   */
+  public static final long NONE = 0;
+}

@@ -41,7 +41,10 @@ public interface Database extends AutoCloseable {
   /** Runs a transaction, again after each conflict, until it commits or the timeout passes. */
   <T extends @Nullable Object> T update(Function<Transaction, T> body);
 
-  /** Like {@link #update} for a body without a result. Returns the commit number. */
+  /**
+   * Like {@link #update} for a body without a result. Returns the commit number, or {@link
+   * Commit#NONE} if it wrote nothing.
+   */
   long write(Consumer<Transaction> body);
 
   /** Begins a transaction that the caller commits or aborts. It is not retried. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A person's unsaved work. It is a list of edits, each with what it read and wrote, that {@link
  * #save} commits as one transaction. What is only displayed, through {@link #read}, never makes the
- * save fail.
+ * save fail. But an edit clashes if it replaces a later version than the display last showed.
  *
  * <p>A session lives in the client's memory and holds nothing at the servers. It outlasts any time
  * offline, and needs no closing. Threads may share it: reads never wait for an edit or a save.
@@ -27,7 +27,12 @@ public interface EditingSession {
     byte @Nullable [] value(long id);
   }
 
-  /** Another commit has replaced or deleted an object that an edit rests on. */
+  /**
+   * Another commit has replaced or deleted an object that an edit rests on.
+   *
+   * @param versionRead the version that the edit read or, if it replaced one that the display had
+   *     not shown, the version that was shown
+   */
   record Clash(Edit edit, long id, long versionRead, long currentVersion) {}
 
   /** Finds the ids in an object's bytes, so that a session knows which edits need which. */
@@ -37,10 +42,30 @@ public interface EditingSession {
   }
 
   /**
+   * A session's views, and the transactions of its edits, also implement this. It is for a
+   * structure of several objects, such as an index, that gives wrong answers if an unsaved part is
+   * mixed with the other parts of a colleague's change.
+   */
+  interface Structures {
+    /** Says that this edit has replaced or deleted a part of the structure with this root. */
+    void addPart(long root, long part);
+
+    /**
+     * Is called before the structure is read.
+     *
+     * @throws ConflictException if a commit has replaced one of its unsaved parts. An edit throws
+     *     it when its body has ended.
+     */
+    void checkWhole(long root);
+  }
+
+  /**
    * Makes an edit. The body runs once, on the present database with the earlier edits laid over it.
    * If it throws, the session stays as it was.
    *
    * @throws LimitExceededException if the session would outgrow one transaction
+   * @throws ConflictException if it reads a {@linkplain Structures structure} in which an earlier
+   *     edit clashes
    */
   <T extends @Nullable Object> T update(String label, Function<Transaction, T> body);
 
@@ -52,7 +77,8 @@ public interface EditingSession {
    * is still shown.
    *
    * @throws ConflictException in place of {@link NoSuchObjectException} while there is a clash,
-   *     since such an edit may refer to what a colleague has deleted
+   *     since such an edit may refer to what a colleague has deleted. Also for a {@linkplain
+   *     Structures structure} in which an edit clashes.
    */
   <T extends @Nullable Object> T read(Function<View, T> body);
 
@@ -82,8 +108,9 @@ public interface EditingSession {
   List<Edit> redo();
 
   /**
-   * Commits all the edits in one transaction, and returns its number. The session is then empty,
-   * and can be used again. After any exception it keeps its edits.
+   * Commits all the edits in one transaction, and returns its number, or {@link Commit#NONE} if
+   * they write nothing. The session is then empty, and can be used again. After any exception it
+   * keeps its edits.
    *
    * @throws ConflictException if there is a {@linkplain #clashes clash}
    * @throws InDoubtException if the outcome is not known. The session then resolves the commit

@@ -3,8 +3,9 @@ package dev.keelson.client;
 /** A transaction that its caller ends. It may stay open for hours. */
 public interface OpenTransaction extends Transaction, AutoCloseable {
   /**
-   * Commits, and returns the commit number. Only {@link InDoubtException} leaves the outcome open:
-   * after any other exception the transaction has had no effect and never will.
+   * Commits, and returns the commit number, or {@link Commit#NONE} if it wrote nothing. Only {@link
+   * InDoubtException} leaves the outcome open: after any other exception the transaction has had no
+   * effect and never will.
    *
    * @throws ConflictException if something that it read has changed
    */

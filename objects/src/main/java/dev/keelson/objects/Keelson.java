@@ -58,7 +58,10 @@ public final class Keelson implements AutoCloseable {
     return database.<T>update(raw -> ObjectTransaction.<T>apply(raw, body));
   }
 
-  /** Like {@link #update} for a body without a result. Returns the commit number. */
+  /**
+   * Like {@link #update} for a body without a result. Returns the commit number, or 0 if it wrote
+   * nothing.
+   */
   public long write(Consumer<ObjectTransaction> body) {
     return database.write(raw -> ObjectTransaction.run(raw, body));
   }

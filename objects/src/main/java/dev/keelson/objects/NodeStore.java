@@ -1,10 +1,13 @@
 package dev.keelson.objects;
 
+import dev.keelson.client.EditingSession.Structures;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The index nodes with one type of key, as one view sees them. The client caches only what is
@@ -18,11 +21,20 @@ final class NodeStore {
   private final View view;
   private final NodeCodec codec;
   private final Map<Long, Node> written = new HashMap<>();
+  private final Set<Long> whole = new HashSet<>();
 
   NodeStore(View view, NodeCodec codec, ViewGuard guard) {
     this.guard = guard;
     this.view = view;
     this.codec = codec;
+  }
+
+  /** Refuses to answer from an index whose unsaved nodes no longer fit the committed ones. */
+  void checkWhole(long root) {
+    if (view instanceof Structures session && !whole.contains(root)) {
+      session.checkWhole(root);
+      whole.add(root);
+    }
   }
 
   Node load(long id) {
@@ -50,14 +62,22 @@ final class NodeStore {
     return remember(tx.create(codec.encode(node), near), node);
   }
 
-  void put(Transaction tx, long id, Node node) {
+  void put(Transaction tx, long root, long id, Node node) {
     tx.put(id, codec.encode(node));
     written.put(id, node);
+    addPart(root, id);
   }
 
-  void delete(Transaction tx, long id) {
+  void delete(Transaction tx, long root, long id) {
     tx.delete(id);
     written.remove(id);
+    addPart(root, id);
+  }
+
+  private void addPart(long root, long id) {
+    if (view instanceof Structures session) {
+      session.addPart(root, id);
+    }
   }
 
   private long remember(long id, Node node) {

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A person's unsaved work on typed objects: edits that {@link #save} commits as one transaction.
- * What is only displayed never makes the save fail. {@link EditingSession} has the details.
+ * What is only displayed never makes the save fail, but an edit clashes if it replaces a later
+ * version than the display last showed. {@link EditingSession} has the details.
  */
 public final class ObjectEditingSession {
   private final EditingSession session;
@@ -70,7 +71,8 @@ public final class ObjectEditingSession {
   }
 
   /**
-   * Commits all the edits, and returns the commit number. After any exception they stay.
+   * Commits all the edits, and returns the commit number, or 0 if they write nothing. After any
+   * exception they stay.
    *
    * @see EditingSession#save()
    */

@@ -114,7 +114,7 @@ public final class OpenObjectTransaction extends ObjectTransaction implements Au
   }
 
   /**
-   * Commits, and returns the commit number.
+   * Commits, and returns the commit number, or 0 if it wrote nothing.
    *
    * @see OpenTransaction#commit
    */

@@ -68,6 +68,7 @@ final class TreeScan<E> implements Spliterator<E> {
 
   private void nextLeaf() {
     try (var held = nodes.guard.lock()) {
+      nodes.checkWhole(root);
       Object fence = null;
       long id = root;
       Node node = nodes.load(id);

@@ -43,7 +43,7 @@ final class TreeWriter {
       store(top, top.key(0), parent, nodes.createApart(tx, Node.EMPTY));
       top = parent.build();
     }
-    nodes.put(tx, root, top);
+    nodes.put(tx, root, root, top);
   }
 
   /** The node with the entries added under it, perhaps overfull; null if it stays as it is. */
@@ -103,9 +103,9 @@ final class TreeWriter {
     if (!top.isLeaf() && top.size() == 1) {
       long child = top.id(0);
       top = nodes.load(child);
-      nodes.delete(tx, child);
+      nodes.delete(tx, root, child);
     }
-    nodes.put(tx, root, top);
+    nodes.put(tx, root, root, top);
   }
 
   /** The node without the key under it, perhaps underfull; null if it stays as it is. */
@@ -123,7 +123,7 @@ final class TreeWriter {
       return null;
     }
     if (changed.size() >= MIN_ENTRIES) {
-      nodes.put(tx, node.id(child), changed);
+      nodes.put(tx, root, node.id(child), changed);
       return null;
     }
     // Join it with a neighbour. If the two are too much for one node, storing splits them evenly.
@@ -132,7 +132,7 @@ final class TreeWriter {
     for (int i = left; i <= left + 1; i++) {
       joined.add(i == child ? changed : nodes.load(node.id(i)));
     }
-    nodes.delete(tx, node.id(left + 1));
+    nodes.delete(tx, root, node.id(left + 1));
     rest.add(node, 0, left);
     store(joined.build(), node.key(left), rest, node.id(left));
     rest.add(node, left + 2, node.size());
@@ -143,7 +143,7 @@ final class TreeWriter {
   private void store(Node node, Object key, Node.Builder parent, long id) {
     int size = node.size();
     int pieces = size <= MAX_ENTRIES ? 1 : Math.ceilDiv(size, FILL_ENTRIES);
-    nodes.put(tx, id, node.slice(0, size / pieces));
+    nodes.put(tx, root, id, node.slice(0, size / pieces));
     parent.add(key, id);
     long previous = id;
     for (long i = 1; i < pieces; i++) {
@@ -165,6 +165,6 @@ final class TreeWriter {
       nodes.prefetch(children);
       LongStream.of(children).forEach(this::delete);
     }
-    nodes.delete(tx, id);
+    nodes.delete(tx, root, id);
   }
 }

@@ -16,6 +16,7 @@ import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +43,8 @@ public final class Committer {
     this.timeoutNanos = timeoutNanos;
   }
 
-  /** Returns the commit number, or {@link Tx#CONFLICT} with the conflicts noted in the attempt. */
-  long commit(Tx tx, @Nullable Reservation reservation) {
+  /** Returns the commit number, or none with the conflicts noted in the attempt. */
+  OptionalLong commit(Tx tx, @Nullable Reservation reservation) {
     Caller caller = new Caller(session, tx.deadline());
     ObjectSet reads = tx.allReads().toSet();
     List<Write> writes = tx.writes.inOrder();
@@ -52,7 +53,7 @@ public final class Committer {
     }
   }
 
-  private long commit(
+  private OptionalLong commit(
       Tx tx,
       ObjectSet reads,
       List<Write> writes,
@@ -99,14 +100,14 @@ public final class Committer {
       }
       switch (outcome) {
         case Reply.Committed(long number) -> {
-          return number;
+          return OptionalLong.of(number);
         }
         case Reply.Conflict(List<Version> newer) when !newer.isEmpty() -> {
           tx.conflicts.addAll(newer);
-          return Tx.CONFLICT;
+          return OptionalLong.empty();
         }
         case Reply.Conflict unexplained when tx.restsOnDeferredValues() -> {
-          return Tx.CONFLICT;
+          return OptionalLong.empty();
         }
         case Refused refused when Caller.passes(refused) -> {
           caller.pauseAfter(refused);
@@ -122,7 +123,7 @@ public final class Committer {
           upload = Upload.whole(writes); // What was too old may be the base of a delta.
           caller.checkTime();
           if (!tx.catchUp()) {
-            return Tx.CONFLICT;
+            return OptionalLong.empty();
           }
         }
       }

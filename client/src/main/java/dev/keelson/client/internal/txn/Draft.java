@@ -1,9 +1,12 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.EditingSession;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.protocol.ObjectSet;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 
@@ -11,13 +14,22 @@ import java.util.stream.LongStream;
  * The transaction in which an edit's body runs. It sees the session's earlier edits, notes the
  * version of all else that it reads, and is never committed: a {@link RecordedEdit} is made of it.
  */
-final class Draft extends Tx {
+final class Draft extends Tx implements EditingSession.Structures {
   /** An id and then its version, for each committed object that was read. */
   final LongStream.Builder versions = LongStream.builder();
 
   final PageMasks readUnsaved = new PageMasks();
   final Set<RecordedEdit> restsOn = new HashSet<>();
+
+  /** By the root of a structure, the parts that it has written. */
+  final Map<Long, Set<Long>> parts = new HashMap<>();
+
   private final EditLog earlier;
+
+  /** The unsaved parts of the structures that the body read. */
+  private final PageMasks partsRead = new PageMasks();
+
+  private final PageMasks bucketsRead = new PageMasks();
 
   Draft(Transactions shared, EditLog earlier, long present) {
     super(shared, earlier.cache, present, Start.FRESH, false);
@@ -39,11 +51,48 @@ final class Draft extends Tx {
       if (need == Need.READ && !unsaved.created()) {
         super.locate(id, need); // The earlier write may have been blind.
       }
+      if (!isObject(id)) {
+        bucketsRead.add(id);
+      }
       unsaved.state().showIn(at);
     } else if (unsaved.created()) {
       at.pointAt(Copy.NEVER_USED);
     } else {
       super.locate(id, need);
+    }
+  }
+
+  @Override
+  public void addPart(long root, long part) {
+    try (var guard = viewLock.acquire()) {
+      parts.computeIfAbsent(root, unused -> new HashSet<>()).add(part);
+    }
+  }
+
+  @Override
+  public void checkWhole(long root) {
+    try (var guard = viewLock.acquire()) {
+      LongStream.of(earlier.partsOf(root)).forEach(partsRead::add);
+    }
+  }
+
+  /**
+   * Refuses what the body made of a structure that the earlier edits no longer fit. It is asked
+   * last, when the snapshot has stopped advancing, so that the parts need not count as read.
+   */
+  void checkStructures() {
+    try (var guard = viewLock.acquire()) {
+      partsRead.addAll(bucketsRead.without(writes.ids()));
+      if (partsRead.pageCount() > 0) {
+        prefetch(partsRead);
+        partsRead.toSet().forEach(this::checkPart);
+      }
+    }
+  }
+
+  private void checkPart(long id) {
+    if (earlier.latest(id) instanceof EditLog.Unsaved unsaved) {
+      unsaved.state().checkFits(id, inspectVersion(id));
     }
   }
 

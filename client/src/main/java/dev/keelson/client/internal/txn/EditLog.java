@@ -8,8 +8,10 @@ import dev.keelson.client.internal.view.OverlayView;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Write;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,7 @@ final class EditLog {
 
   private final List<RecordedEdit> edits = new ArrayList<>();
   private final Map<Long, Unsaved> latest = new ConcurrentHashMap<>();
+  private final Map<Long, Set<Long>> parts = new ConcurrentHashMap<>();
   private final PageMasks reads = new PageMasks();
   private int readCount;
   private long bytes;
@@ -65,6 +68,16 @@ final class EditLog {
     return latest.get(id);
   }
 
+  /** The objects that the edits have written. */
+  Set<Long> written() {
+    return Collections.unmodifiableSet(latest.keySet());
+  }
+
+  /** The committed parts of a structure that the edits have replaced or deleted. */
+  long[] partsOf(long root) {
+    return parts.getOrDefault(root, Set.of()).stream().mapToLong(id -> id).toArray();
+  }
+
   /** The writes of the edits so far. Later ones do not show in it. */
   synchronized OverlayView.Overlay overlay() {
     int size = edits.size();
@@ -82,17 +95,25 @@ final class EditLog {
     countIn(edit);
     reads.addAll(edit.reads);
     hasCreated |= edit.created.pageCount() > 0;
-    for (Write write : edit.writes) {
+    for (int i = 0; i < edit.writes.size(); i++) {
+      Write write = edit.writes.get(i);
       Unsaved previous = latest.get(write.id());
-
+      long replaces = previous == null ? edit.replaced[i] : previous.state.replaces;
       Write.Kind kind =
           previous != null && write.kind() == Write.Kind.BLIND ? previous.kind : write.kind();
       boolean created = previous == null ? edit.created.contains(write.id()) : previous.created;
-      var state = new OverlayView.Written(kind == Write.Kind.DELETE ? null : write.value());
+      var state =
+          new OverlayView.Written(kind == Write.Kind.DELETE ? null : write.value(), replaces);
       latest.put(
           write.id(),
           new Unsaved(edit, edits.size(), kind, write.value(), state, created, previous));
     }
+    edit.parts.forEach(
+        (root, ids) ->
+            ids.stream()
+                .filter(id -> latest.get(id) instanceof Unsaved part && !part.created)
+                .forEach(
+                    parts.computeIfAbsent(root, unused -> ConcurrentHashMap.newKeySet())::add));
     synchronized (this) {
       edits.add(edit);
     }

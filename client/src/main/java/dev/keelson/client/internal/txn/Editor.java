@@ -11,7 +11,6 @@ import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.PageMasks;
-import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.OfflineView;
 import dev.keelson.client.internal.view.OverlayView;
 import dev.keelson.protocol.Write;
@@ -21,6 +20,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -34,6 +34,15 @@ import org.jspecify.annotations.Nullable;
  * later version, and repeats their writes. So the usual validation covers every read.
  */
 public final class Editor implements EditingSession {
+  private enum Run {
+    FIRST,
+    /** The user has chosen to redo it on whatever is there now, and nobody sees its result. */
+    AGAIN
+  }
+
+  /** A run of a display's body. Only the one that stands has shown anything. */
+  private record Sight<T extends @Nullable Object>(T result, ShownVersions shown, long snapshot) {}
+
   private final Transactions shared;
   private final Runner runner;
   private final References references;
@@ -43,6 +52,8 @@ public final class Editor implements EditingSession {
 
   /** Objects of edits that were discarded or redone. They will never exist. */
   private final PageMasks abandoned = new PageMasks();
+
+  private final ShownVersions displayed = new ShownVersions();
 
   private volatile EditLog log;
 
@@ -70,7 +81,7 @@ public final class Editor implements EditingSession {
         () -> {
           long present = readIndex();
           try {
-            return append(log, label, body, present, abandoned);
+            return append(log, label, body, present, abandoned, Run.FIRST);
           } catch (NoSuchObjectException e) {
             throw explained(e);
           }
@@ -85,7 +96,22 @@ public final class Editor implements EditingSession {
       Cache cache = cacheOf(shown);
       OverlayView.Overlay overlay = shown.overlay();
       try {
-        return runner.<T>read(cache, view -> body.apply(new OverlayView((BaseView) view, overlay)));
+        Sight<T> sight =
+            runner.read(
+                cache,
+                view -> {
+                  Attempt attempt = (Attempt) view;
+                  ShownVersions seen = new ShownVersions();
+                  T result = body.apply(new Display(attempt, shown, overlay, displayed, seen));
+                  return new Sight<T>(result, seen, attempt.snapshot());
+                });
+        displayed.putAll(sight.shown, sight.snapshot);
+        return sight.result;
+      } catch (ConflictException e) {
+        // What has overtaken the edits may be their own save, on another thread.
+        if (exclusively(() -> log).equals(shown)) {
+          throw e;
+        }
       } catch (NoSuchObjectException e) {
         throw shown.isEmpty() ? e : exclusively(() -> explained(e));
       } catch (DatabaseReplacedException e) {
@@ -99,7 +125,9 @@ public final class Editor implements EditingSession {
   @Override
   public View offline() {
     EditLog shown = log;
-    return new OverlayView(new OfflineView(shared.session, cacheOf(shown)), shown.overlay());
+    OverlayView.Overlay overlay = shown.overlay();
+    OfflineView cached = new OfflineView(shared.session, cacheOf(shown));
+    return new Display(cached, shown, overlay, displayed, displayed);
   }
 
   @Override
@@ -141,8 +169,7 @@ public final class Editor implements EditingSession {
     shared.bodies.checkOutside("An editing session");
     lock.lock();
     try {
-      long earlierSave = resolveDoubt();
-      return earlierSave != 0 ? earlierSave : commit(last);
+      return resolveDoubt().orElseGet(() -> commit(last));
     } finally {
       lock.unlock();
     }
@@ -161,7 +188,7 @@ public final class Editor implements EditingSession {
         };
     try {
       long number = runner.update(log.cache, body).commitNumber();
-      log = new EditLog(log.cache);
+      onSaved(number);
       return number;
     } catch (InDoubtException e) {
       doubt = e.transactionId();
@@ -169,16 +196,21 @@ public final class Editor implements EditingSession {
     }
   }
 
-  /** Returns the commit number of a save that was in doubt and has committed, or else 0. */
-  private long resolveDoubt() {
-    long number = 0;
+  private void onSaved(long number) {
+    log.written().forEach(id -> displayed.onSaved(id, number));
+    log = new EditLog(log.cache);
+  }
+
+  /** Returns the commit number of a save that was in doubt and has committed. */
+  private OptionalLong resolveDoubt() {
+    OptionalLong number = OptionalLong.empty();
     if (doubt != null) {
       Outcome outcome = shared.committer.resolve(log.cache, Doubt.parse(doubt));
       if (outcome instanceof Outcome.Unknown) {
         throw new InDoubtException(doubt);
       } else if (outcome instanceof Outcome.Committed committed) {
-        number = committed.commitNumber();
-        log = new EditLog(log.cache);
+        number = OptionalLong.of(committed.commitNumber());
+        onSaved(committed.commitNumber());
       }
       doubt = null;
     }
@@ -206,7 +238,7 @@ public final class Editor implements EditingSession {
           || edit.touches(rewritten)) {
         replaced.add(edit);
         gone.addAll(edit.created);
-        RecordedEdit again = append(next, edit.label(), edit.body, present, gone);
+        RecordedEdit again = append(next, edit.label(), edit.body, present, gone, Run.AGAIN);
         again.writes.forEach(write -> rewritten.add(write.id()));
         redone.add(again);
       } else {
@@ -220,7 +252,7 @@ public final class Editor implements EditingSession {
 
   /** Runs a body on top of a log, and adds the edit to it. */
   private RecordedEdit append(
-      EditLog to, String label, Consumer<Transaction> body, long present, PageMasks gone) {
+      EditLog to, String label, Consumer<Transaction> body, long present, PageMasks gone, Run run) {
     try (Draft draft = new Draft(shared, to, present)) {
       shared.bodies.run(
           draft,
@@ -229,6 +261,9 @@ public final class Editor implements EditingSession {
             return true;
           });
       draft.checkOpen();
+      if (run == Run.FIRST) {
+        draft.checkStructures();
+      }
       draft.endReading();
       if (draft.wasInterrupted()) {
         throw draft.lost();
@@ -240,7 +275,8 @@ public final class Editor implements EditingSession {
           references.forEach(write.value().clone(), id -> onReference(draft, to, gone, id));
         }
       }
-      RecordedEdit edit = new RecordedEdit(label, body, draft);
+      RecordedEdit edit =
+          new RecordedEdit(label, body, draft, run == Run.FIRST ? displayed : new ShownVersions());
       to.add(edit);
       draft.sharePages();
       return edit;

@@ -6,9 +6,11 @@ import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Write;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,12 @@ final class RecordedEdit implements EditingSession.Edit {
 
   /** In ascending order of id. */
   final List<Write> writes;
+
+  /** For each write, a number at which the committed object was as the edit found it. */
+  final long[] replaced;
+
+  /** By the root of a structure, the parts that it wrote. */
+  final Map<Long, Set<Long>> parts;
 
   final ObjectSet created;
 
@@ -41,7 +49,7 @@ final class RecordedEdit implements EditingSession.Edit {
 
   private final long snapshot;
 
-  RecordedEdit(String label, Consumer<Transaction> body, Draft draft) {
+  RecordedEdit(String label, Consumer<Transaction> body, Draft draft, ShownVersions shown) {
     this.label = label;
     this.body = body;
     message = draft.message;
@@ -52,6 +60,20 @@ final class RecordedEdit implements EditingSession.Edit {
     restsOn = Set.copyOf(draft.restsOn);
     versions = draft.versions.build().toArray();
     snapshot = draft.snapshot();
+    parts = Map.copyOf(draft.parts);
+    replaced = new long[writes.size()];
+    Arrays.fill(replaced, snapshot);
+    for (int i = 0; i < versions.length; i += 2) {
+      long id = versions[i];
+      if (draft.writes.get(id) != null) {
+        long version = versions[i + 1];
+        replaced[indexOf(id)] = version;
+        // The person may have computed the new value from the display, and so rests on that too.
+        if (!readUnsaved.contains(id) && !created.contains(id)) {
+          versions[i + 1] = Math.min(version, shown.of(id).orElse(version));
+        }
+      }
+    }
   }
 
   /** Reads again, through this view, all that the edit read, and reports what has changed. */
@@ -92,11 +114,15 @@ final class RecordedEdit implements EditingSession.Edit {
 
   @Override
   public byte @Nullable [] value(long id) {
-    Write key = new Write(id, Write.Kind.PUT, new byte[0]);
-    int index = Collections.binarySearch(writes, key, Comparator.comparingLong(Write::id));
+    int index = indexOf(id);
     return index < 0 || writes.get(index).kind() == Write.Kind.DELETE
         ? null
         : writes.get(index).value().clone();
+  }
+
+  private int indexOf(long id) {
+    Write key = new Write(id, Write.Kind.PUT, new byte[0]);
+    return Collections.binarySearch(writes, key, Comparator.comparingLong(Write::id));
   }
 
   @Override

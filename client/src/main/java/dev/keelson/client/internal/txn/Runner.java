@@ -14,6 +14,7 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -133,11 +134,11 @@ public final class Runner {
           Returned<T> returned = run(tx, body, deadline);
           if (returned != null) {
             boolean stale = !tx.wasRefreshed();
-            long number = tx.tryCommit(reserver.prepareCommit(tx, deadline));
+            OptionalLong number = tx.tryCommit(reserver.prepareCommit(tx, deadline));
             if (attempts == 1) {
-              updates.record(tx.computeNanos(), askedFirst, stale && number == Tx.CONFLICT);
+              updates.record(tx.computeNanos(), askedFirst, stale && number.isEmpty());
             }
-            if (number != Tx.CONFLICT) {
+            if (number.isPresent()) {
               reserver.onCommitted(tx);
               // Only by now is the commit that it lost to sure to have been answered.
               // Writers that defer take turns at the sequencer, and must overlap to keep up.
@@ -145,9 +146,9 @@ public final class Runner {
                   !(reserver.reservation() instanceof Reservation held && held.defers())
                       && ownCommits.includeAnyOf(lostTo));
               if (!tx.writes.isEmpty()) {
-                ownCommits.add(number);
+                ownCommits.add(number.getAsLong());
               }
-              return new Result<T>(returned.value(), number);
+              return new Result<T>(returned.value(), number.getAsLong());
             }
           }
         } finally {

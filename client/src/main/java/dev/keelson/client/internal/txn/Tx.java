@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.Commit;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.KeelsonException;
@@ -21,15 +22,13 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An attempt that also writes, and that commits only if all that it read is still current. */
 public sealed class Tx extends Attempt implements OpenTransaction permits Draft {
-  /** What {@link #tryCommit} returns after a conflict. */
-  static final long CONFLICT = -1;
-
   private static final long FRESH_NANOS = 5_000_000;
   private static final byte[] NO_VALUE = {};
 
@@ -231,11 +230,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     try (var guard = viewLock.acquire()) {
       checkOpen();
       endBy(fetcher.newDeadline());
-      long number = tryCommit(null);
-      if (number == CONFLICT) {
-        throw conflict();
-      }
-      return number;
+      return tryCommit(null).orElseThrow(this::conflict);
     }
   }
 
@@ -350,22 +345,29 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     super.refresh(needed);
   }
 
-  /** Ends a transaction whose reading has ended. Returns its commit number or {@link #CONFLICT}. */
-  long tryCommit(@Nullable Reservation reservation) {
-    long number = CONFLICT;
+  /**
+   * Ends a transaction whose reading has ended. Returns its commit number, which is {@link
+   * Commit#NONE} if it wrote nothing, or empty after a conflict.
+   */
+  OptionalLong tryCommit(@Nullable Reservation reservation) {
+    OptionalLong number = OptionalLong.empty();
     try {
       if (deferred != null) {
         onReplacedBy(deferred); // A nested read sees only what has a number.
       }
       if (writes.isEmpty()) {
-        number = !isKnownStale() && !restsOnDeferredValues() && catchUp() ? snapshot() : CONFLICT;
+        if (!isKnownStale() && !restsOnDeferredValues() && catchUp()) {
+          number = OptionalLong.of(Commit.NONE);
+        }
       } else {
         advance(false);
-        number = isKnownStale() ? CONFLICT : shared.committer.commit(this, reservation);
+        if (!isKnownStale()) {
+          number = shared.committer.commit(this, reservation);
+        }
       }
       return number;
     } finally {
-      end(number != CONFLICT);
+      end(number.isPresent());
     }
   }
 
@@ -400,6 +402,12 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   Cursor inspect(long id) {
     locate(id, Need.EXISTENCE);
     return at;
+  }
+
+  /** The object's version at the snapshot, without reading it. */
+  long inspectVersion(long id) {
+    super.locate(id, Need.EXISTENCE);
+    return at.number();
   }
 
   /** Reads a slot of this client's own page. The body never sees it, so it need not be reserved. */

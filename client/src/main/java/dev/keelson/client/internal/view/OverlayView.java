@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.view;
 
+import dev.keelson.client.ConflictException;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.internal.cache.Cursor;
 import java.util.Arrays;
@@ -7,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Another view, with uncommitted writes laid over it. */
-public final class OverlayView extends BaseView {
+public class OverlayView extends BaseView {
   /** The uncommitted writes. */
   public interface Overlay {
     /** An object's state, or null if it is not written. */
@@ -18,12 +19,28 @@ public final class OverlayView extends BaseView {
   public static final class Written {
     private record Decoded(Decoder<?> decoder, Object value) {}
 
+    /** It was made of the committed object as of this number. */
+    public final long replaces;
+
     private final byte @Nullable [] value;
     private volatile @Nullable Decoded decoded;
 
     /** The value is null for a deletion. */
-    public Written(byte @Nullable [] value) {
+    public Written(byte @Nullable [] value, long replaces) {
       this.value = value;
+      this.replaces = replaces;
+    }
+
+    /** Refuses to show a part of a structure over a later version than it was made of. */
+    public void checkFits(long id, long committedVersion) {
+      if (committedVersion > replaces) {
+        throw new ConflictException(
+            id,
+            replaces,
+            committedVersion,
+            "An unsaved edit has changed the same part of an index or of the roots. To read it"
+                + " again, redo or discard the edits that clash.");
+      }
     }
 
     public void showIn(Cursor at) {

@@ -1,0 +1,77 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.client.EditingSession;
+import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.view.OverlayView;
+
+/**
+ * What an editing session shows: the database with the unsaved edits laid over it. It notes the
+ * versions that it shows, and refuses a structure that the edits no longer fit.
+ */
+final class Display extends OverlayView implements EditingSession.Structures {
+  private final BaseView committed;
+  private final EditLog log;
+  private final Overlay overlay;
+  private final ShownVersions shownBefore;
+  private final ShownVersions shown;
+
+  /**
+   * @param shownBefore the session's table
+   * @param shown where this display notes what it shows, which may be the same table
+   */
+  Display(
+      BaseView committed,
+      EditLog log,
+      Overlay overlay,
+      ShownVersions shownBefore,
+      ShownVersions shown) {
+    super(committed, overlay);
+    this.committed = committed;
+    this.log = log;
+    this.overlay = overlay;
+    this.shownBefore = shownBefore;
+    this.shown = shown;
+  }
+
+  @Override
+  public void locate(long id, Need need) {
+    super.locate(id, need);
+    if (need != Need.VALUE) {
+      return;
+    } else if (at.isNumbered()) {
+      shown.put(id, at.number(), at.number());
+    } else if (overlay.find(id) instanceof Written unsaved) {
+      if (!isObject(id)) {
+        checkPart(id); // Unrelated roots share a bucket.
+      }
+      // An unsaved value shows nothing of the committed one, so an earlier sight of that stands.
+      if (shownBefore.of(id).isEmpty()) {
+        shown.put(id, unsaved.replaces, unsaved.replaces);
+      }
+    }
+  }
+
+  @Override
+  public void addPart(long root, long part) {
+    throw new IllegalStateException("A display cannot write");
+  }
+
+  @Override
+  public void checkWhole(long root) {
+    try (var guard = viewLock.acquire()) {
+      long[] parts = log.partsOf(root);
+      committed.prefetch(parts);
+      for (long part : parts) {
+        checkPart(part);
+      }
+    }
+  }
+
+  private void checkPart(long id) {
+    if (overlay.find(id) instanceof Written unsaved) {
+      try (var guard = committed.viewLock.acquire()) {
+        unsaved.checkFits(id, committed.committedVersion(id));
+      }
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package dev.keelson.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.ConflictException;
+import dev.keelson.client.EditingSession.Clash;
+import dev.keelson.client.EditingSession.Edit;
+import dev.keelson.testkit.TestDatabase;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** What a session displays is right, and no edit overwrites what it has not shown. */
+class SessionDisplayTest {
+  record Pipe(int bore) {}
+
+  @AutoClose static final TestDatabase DATABASE = TestDatabase.start();
+  @AutoClose final Keelson ann = Keelson.of(DATABASE.connect());
+  @AutoClose final Keelson bob = Keelson.of(DATABASE.connect());
+  final Ref<Pipe> pipe = bob.update(tx -> tx.create(new Pipe(2)));
+  final ObjectEditingSession session = ann.edit();
+
+  @Test
+  void anEditClashesIfItReplacesAVersionThatWasNotShown() {
+    long shown = session.read(view -> view.get(pipe).bore() == 2 ? view.version(pipe) : 0);
+    long unseen = colleagueSets(100);
+    session.read(view -> view.version(pipe));
+    Edit edit = put(7);
+    assertThat(display()).isEqualTo(7);
+
+    assertSaveClashes();
+    assertThat(session.clashes()).containsExactly(new Clash(edit, pipe.id(), shown, unseen));
+    session.discard(edit);
+    session.write("delete", tx -> tx.delete(pipe));
+    assertSaveClashes();
+  }
+
+  @Test
+  void anOfflineViewCountsAsADisplay() {
+    ann.read(view -> view.get(pipe));
+    assertThat(session.offline().get(pipe).bore()).isEqualTo(2);
+    colleagueSets(100);
+    put(7);
+    assertSaveClashes();
+  }
+
+  @Test
+  void aValueThatWasShownUnsavedIsGuardedOnceItIsSaved() {
+    put(3);
+    assertThat(display()).isEqualTo(3);
+    session.save();
+    colleagueSets(100);
+    put(7);
+    assertSaveClashes();
+  }
+
+  @Test
+  void redoingOrDisplayingAgainAcceptsTheNewerVersion() {
+    display();
+    colleagueSets(100);
+    put(7);
+    session.redo();
+    put(8);
+    session.save();
+
+    colleagueSets(200);
+    put(display() + 1);
+    session.save();
+    assertThat(saved()).isEqualTo(201);
+  }
+
+  @Test
+  void theSessionsOwnSavesAndWhatItNeverShowedDoNotClash() {
+    put(3);
+    session.save();
+    colleagueSets(100);
+    put(4);
+    session.save();
+    display();
+    for (int bore = 5; bore < 8; bore++) {
+      put(bore);
+      session.save();
+    }
+    assertThat(saved()).isEqualTo(7);
+  }
+
+  @Test
+  void anIndexShowsTheRightEntriesOrRefuses() {
+    Random random = new Random(53);
+    int refused = 0;
+    int rounds = 60;
+    for (int round = 0; round < rounds; round++) {
+      SortedSet<Integer> keys = new TreeSet<>();
+      IntStream.range(0, 40 + random.nextInt(200)).forEach(i -> keys.add(100 * i));
+      Index<Integer, Pipe> index = indexOf(keys);
+      int own = 100 * random.nextInt(keys.size()) + 99;
+      session.write("add", tx -> index.put(tx, own, pipe));
+      int near = own - 99 + 100 * (random.nextInt(100) - 50);
+      boolean adds = random.nextBoolean();
+      List<Integer> changed =
+          IntStream.range(0, 40).mapToObj(i -> near + (adds ? i : 100 * i)).toList();
+      bob.write(
+          tx ->
+              changed.forEach(
+                  key -> {
+                    var _ = adds ? index.put(tx, key, pipe) : index.remove(tx, key);
+                  }));
+      var _ = adds ? keys.addAll(changed) : keys.removeAll(changed);
+      keys.add(own);
+      List<Integer> right = List.copyOf(keys);
+
+      Function<ObjectView, List<Integer>> list =
+          view -> index.entries(view).map(Map.Entry::getKey).toList();
+      Function<ObjectView, List<Integer>> lookUp =
+          view -> right.stream().filter(key -> index.get(view, key).isPresent()).toList();
+      refused += isRefused(() -> session.read(list), right) ? 1 : 0;
+      isRefused(() -> session.read(lookUp), right);
+      isRefused(() -> list.apply(session.offline()), right);
+      isRefused(() -> session.update("list", list::apply), right);
+      session.redo();
+      assertThat(session.read(list)).isEqualTo(right);
+      session.save();
+      assertThat(bob.read(list)).isEqualTo(right);
+    }
+    assertThat(refused).isBetween(1, rounds - 1);
+  }
+
+  @Test
+  void aClashElsewhereLeavesAnIndexOnDisplayAndOneInItLeavesItEditable() {
+    Index<Integer, Pipe> index = indexOf(new TreeSet<>(List.of(1)));
+    session.write(
+        "add",
+        tx -> {
+          index.put(tx, 2, pipe);
+          tx.put(pipe, new Pipe(3));
+        });
+    colleagueSets(100);
+    assertThat(session.<Long>read(view -> index.entries(view).count())).isEqualTo(2);
+
+    bob.write(tx -> index.put(tx, 3, pipe));
+    session.write("add more", tx -> index.put(tx, 4, pipe));
+    session.redo();
+    assertThat(session.<Long>read(view -> index.entries(view).count())).isEqualTo(4);
+  }
+
+  @Test
+  void anUnsavedRootHidesNoRootOfAColleague() {
+    session.raw().write("name", tx -> tx.setRoot("own", pipe.id()));
+    List<String> names = IntStream.range(0, 500).mapToObj(i -> "other-" + i).sorted().toList();
+    bob.raw().write(tx -> names.forEach(name -> tx.setRoot(name, pipe.id())));
+    Function<ObjectView, List<String>> list =
+        view -> view.raw().roots().keySet().stream().filter(name -> !name.equals("own")).toList();
+
+    isRefused(() -> session.read(list), names);
+    isRefused(() -> session.update("list", list::apply), names);
+    session.redo();
+    assertThat(session.read(list)).isEqualTo(names);
+  }
+
+  /** Fails on a wrong answer. */
+  private static <T> boolean isRefused(Supplier<T> answer, T right) {
+    try {
+      assertThat(answer.get()).isEqualTo(right);
+      return false;
+    } catch (ConflictException e) {
+      return true;
+    }
+  }
+
+  private Index<Integer, Pipe> indexOf(SortedSet<Integer> keys) {
+    return bob.update(
+        tx -> {
+          Index<Integer, Pipe> index = tx.createIndex(Integer.class, Pipe.class);
+          index.putAll(tx, keys.stream().collect(Collectors.toMap(key -> key, _ -> pipe)));
+          return index;
+        });
+  }
+
+  private void assertSaveClashes() {
+    assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
+    assertThat(saved()).isEqualTo(100);
+  }
+
+  private int display() {
+    return session.read(view -> view.get(pipe)).bore();
+  }
+
+  private Edit put(int bore) {
+    return session.write("put", tx -> tx.put(pipe, new Pipe(bore)));
+  }
+
+  private long colleagueSets(int bore) {
+    return bob.write(tx -> tx.put(pipe, new Pipe(bore)));
+  }
+
+  private int saved() {
+    return bob.read(view -> view.get(pipe)).bore();
+  }
+}
