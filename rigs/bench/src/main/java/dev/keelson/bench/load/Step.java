@@ -4,7 +4,7 @@ package dev.keelson.bench.load;
  * A stretch of load that all processes run together.
  *
  * @param startMillis when measuring starts, by the wall clock
- * @param leadInMillis how long the same load runs before that
+ * @param leadInMillis how long load runs before that. An open loop rises through its first half.
  * @param working the workstations with numbers below this run transactions
  * @param rate their arrivals a second, in all; or 0 for a closed loop
  * @param concurrency in a closed loop, their transactions in flight, in all

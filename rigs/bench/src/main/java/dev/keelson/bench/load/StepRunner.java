@@ -24,6 +24,8 @@ final class StepRunner {
   final long end;
   final Tally tally;
 
+  private static final double FIRST_SHARE = 0.1;
+
   private final long leadIn;
   private final long cutOff;
   private final Supplier<Job.Blank> factory;
@@ -57,7 +59,9 @@ final class StepRunner {
     }
     Runnable schedule =
         () -> {
-          for (long at = leadIn + gap(rate, random); at - end < 0; at += gap(rate, random)) {
+          for (long at = leadIn + gap(rate, random);
+              at - end < 0;
+              at += gap(rate * shareAt(at), random)) {
             Freezer.sleepUntil(at);
             Workstation workstation = workstations.get(random.nextInt(workstations.size()));
             long scheduled = at;
@@ -95,6 +99,11 @@ final class StepRunner {
       throw new IllegalStateException(
           "Transactions were still running " + HUNG_SECONDS + " s after the load had ended");
     }
+  }
+
+  /** The load rises through the first half of the lead-in, or cold code would leave a backlog. */
+  private double shareAt(long nanos) {
+    return Math.min(1, FIRST_SHARE + 2.0 * (nanos - leadIn) / Math.max(1, start - leadIn));
   }
 
   private static long gap(double rate, RandomGenerator random) {
