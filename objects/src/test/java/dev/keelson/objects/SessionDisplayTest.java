@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -150,6 +151,20 @@ class SessionDisplayTest {
     session.write("add more", tx -> index.put(tx, 4, pipe));
     session.redo();
     assertThat(session.<Long>read(view -> index.entries(view).count())).isEqualTo(4);
+  }
+
+  @Test
+  void aDisplayIsNotRefusedForTheSessionsOwnSave() {
+    Index<Integer, Pipe> index = indexOf(new TreeSet<>(List.of(1)));
+    session.write("add", tx -> index.put(tx, 2, pipe));
+    long entries =
+        session.read(
+            view -> {
+              CompletableFuture.runAsync(session::save).join();
+              view.raw().commitNumber(); // Moves the snapshot past the save.
+              return index.entries(view).count();
+            });
+    assertThat(entries).isEqualTo(2);
   }
 
   @Test
