@@ -69,7 +69,7 @@ final class Audit {
     Catalogue catalogue = workload.catalogue();
     for (Seat seat : workload.seats()) {
       demand(seat, () -> seat.read(catalogue.some(30)));
-      demand(seat, () -> seat.update(catalogue.some(3), catalogue.some(3)));
+      demand(seat, seat::updateAny);
     }
     resolveDoubts();
     Seat visitor = workload.newVisitor();

@@ -53,7 +53,7 @@ final class Body {
         case 0 -> run.readVersion(id, view.version(id));
         case 1, 2 -> run.read(id, view.get(id, DECODER));
         case 3 -> readInto(view, id);
-        case 4 -> readRoot(view);
+        case 4 -> readRoot(view, world.random().nextInt(1, ROOTS + 1));
         default -> run.read(id, view.get(id));
       }
       think();
@@ -101,6 +101,20 @@ final class Body {
       finish(tx);
     } else if (world.chance(0.02)) {
       throw new GaveUp();
+    }
+    run.end();
+  }
+
+  /** Replaces these objects without reading them. */
+  void overwrite(Transaction tx, long... ids) {
+    for (long id : ids) {
+      byte[] value = run.value(catalogue.lengthOf(id));
+      try {
+        tx.overwrite(id, value);
+        run.overwrite(id, value);
+      } catch (NoSuchObjectException e) {
+        run.read(id, null);
+      }
     }
     run.end();
   }
@@ -182,23 +196,31 @@ final class Body {
 
   private void changeRoot(Transaction tx, long id) {
     int root = world.random().nextInt(1, ROOTS + 1);
+    byte[] entry = null;
     if (world.chance(0.8)) {
       byte[] target = tx.get(id);
       run.read(id, target);
-      if (target != null) {
-        tx.setRoot(name(root), id);
-        run.setRoot(-root, encode(id));
+      if (target == null) {
+        return;
       }
-    } else {
-      tx.removeRoot(name(root));
-      run.setRoot(-root, null);
+      entry = encode(id);
     }
+    // An edit that leaves a root as it was writes nothing, so a display would not lay it over.
+    if (run.isEdit() && Arrays.equals(readRoot(tx, root), entry)) {
+      return;
+    } else if (entry == null) {
+      tx.removeRoot(name(root));
+    } else {
+      tx.setRoot(name(root), id);
+    }
+    run.setEntry(-root, entry);
   }
 
-  private void readRoot(View view) {
-    int root = world.random().nextInt(1, ROOTS + 1);
+  private byte @Nullable [] readRoot(View view, int root) {
     OptionalLong id = view.root(name(root));
-    run.read(-root, id.isPresent() ? encode(id.getAsLong()) : null);
+    byte[] entry = id.isPresent() ? encode(id.getAsLong()) : null;
+    run.read(-root, entry);
+    return entry;
   }
 
   private void readInto(View view, long id) {

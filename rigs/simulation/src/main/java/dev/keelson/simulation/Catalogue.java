@@ -1,5 +1,6 @@
 package dev.keelson.simulation;
 
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.simulation.world.World;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -16,6 +17,7 @@ final class Catalogue {
   private final double largeShare;
   private final boolean bulky;
   private int bulkLoadsLeft;
+  private int unusedIds;
   private final LongArrayList ids = new LongArrayList();
   private final Long2IntOpenHashMap lengths = new Long2IntOpenHashMap();
 
@@ -58,6 +60,10 @@ final class Catalogue {
     return LongStream.generate(this::any).limit(world.random().nextInt(1, most + 1)).toArray();
   }
 
+  long hottest() {
+    return ids.getLong(0);
+  }
+
   /** One or two of the very hottest. */
   long[] plans() {
     int count = world.random().nextInt(1, 3);
@@ -68,6 +74,11 @@ final class Catalogue {
   long[] takeBulk() {
     int count = bulkLoadsLeft-- > 0 ? (int) world.spread(30, bulky ? 200 : 3000) : 0;
     return world.random().ints(count, 0, ids.size()).mapToLong(ids::getLong).toArray();
+  }
+
+  /** An id that no object has, and that has not been given before. */
+  long unusedId() {
+    return Ids.firstOf(1) - ++unusedIds;
   }
 
   boolean mayDelete(long id) {

@@ -3,7 +3,6 @@ package dev.keelson.simulation;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 
-import dev.keelson.client.Checkout;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.InDoubtException;
@@ -40,7 +39,8 @@ final class Seat {
     EXPLICIT(4),
     SNAPSHOT(1),
     OFFLINE(1),
-    LOCK(1),
+    ANY_WAY(10),
+    GUARDED(2),
     WATCH(1),
     PAST(1),
     RESOLVE(1);
@@ -63,17 +63,32 @@ final class Seat {
   private final Workstation workstation;
   private final ClientOptions options;
   private final List<OpenWatch> watches = new ArrayList<>();
+  private final Writer writer;
+  private final boolean keepsIndex;
   private @Nullable Database database;
+  private long lastCommit;
   private int busyThreads;
   private boolean leaving;
 
-  Seat(Workload workload, Workstation workstation, ClientOptions options) {
+  /** One that keeps the index does nothing else, so that no other object shares a page with it. */
+  Seat(Workload workload, Workstation workstation, ClientOptions options, boolean keepsIndex) {
     this.world = workload.world();
     this.workload = workload;
     this.oracle = workload.oracle();
     this.catalogue = workload.catalogue();
     this.workstation = workstation;
     this.options = options;
+    this.keepsIndex = keepsIndex;
+    this.writer = new Writer(workload, this);
+  }
+
+  boolean keepsIndex() {
+    return keepsIndex;
+  }
+
+  /** The number that the last call to return one has given, or 0. */
+  long lastCommit() {
+    return lastCommit;
   }
 
   Workstation workstation() {
@@ -156,14 +171,25 @@ final class Seat {
         });
   }
 
+  Optional<KeelsonException> createIndex() {
+    return transact(Kind.UPDATE, call -> new IndexWork(workload, this).found(call::newRun));
+  }
+
   /** Reads some objects and changes others. Returns the library's complaint, if any. */
-  Optional<KeelsonException> update(long[] reads, long[] writes) {
+  private Optional<KeelsonException> update(long[] reads, long[] writes) {
     return write(
         (body, tx) -> {
           body.read(tx, reads);
           body.write(tx, writes);
           body.finish(tx);
         });
+  }
+
+  /** Commits something of the kind that it works on. */
+  Optional<KeelsonException> updateAny() {
+    return keepsIndex
+        ? transact(Kind.UPDATE, call -> new IndexWork(workload, this).update(call::newRun))
+        : update(catalogue.some(3), catalogue.some(3));
   }
 
   Optional<KeelsonException> read(long[] ids) {
@@ -191,20 +217,27 @@ final class Seat {
             run.claim(snapshot.commitNumber());
             snapshot.scan(run::read);
             run.sawEverything();
-            new Body(world, catalogue, workstation, run).readRoots(snapshot);
+            body(run).readRoots(snapshot);
           }
           return 0;
         });
   }
 
   private void work() {
+    boolean readsInRush = world.chance(0.3);
     while (!leaving) {
       workstation.sleep(workload.pauseMicros());
       if (workload.isResting()) {
         workstation.sleep(200 * MILLIS);
       } else if (!leaving) {
         busyThreads++;
-        perform(workload.nextTask());
+        if (keepsIndex) {
+          writer.useIndex(workload.nextWay());
+        } else if (workload.isRushing()) {
+          rush(readsInRush);
+        } else {
+          perform(workload.nextTask());
+        }
         busyThreads--;
       }
     }
@@ -229,10 +262,29 @@ final class Seat {
         }
       }
       case OFFLINE -> transact(Kind.OFFLINE, this::offline);
-      case LOCK -> tolerate(this::lock);
+      case ANY_WAY -> writer.write(workload.nextWay(), catalogue.some(3));
+      case GUARDED -> tolerate(() -> writer.writeGuarded(workload.nextWay(), catalogue.some(2)));
       case PAST -> new Historian(workload, this).browse();
       case WATCH -> tolerate(this::watch);
       case RESOLVE -> tolerate(this::resolve);
+    }
+  }
+
+  /** Changes the hottest objects, or reads them in a slow update, which makes writers defer. */
+  private void rush(boolean reads) {
+    long[] plans = world.chance(0.7) ? new long[] {catalogue.hottest()} : catalogue.plans();
+    if (reads) {
+      long[] writes = catalogue.some(1);
+      write(
+          (body, tx) -> {
+            body.get(tx, plans);
+            workstation.sleep(world.spread(2 * MILLIS, 20 * MILLIS));
+            body.revise(tx, new long[0], writes);
+          });
+    } else if (world.chance(0.02)) {
+      tolerate(() -> writer.writeGuarded(workload.nextWay(), plans));
+    } else {
+      writer.write(world.chance(0.4) ? Writer.Way.UPDATE : workload.nextWay(), plans);
     }
   }
 
@@ -291,19 +343,6 @@ final class Seat {
     return 0;
   }
 
-  private void lock() {
-    long[] ids = catalogue.some(2);
-    try (Checkout checkout = database().lock(ids)) {
-      long from = oracle.tick();
-      workstation.sleep(world.spread(MILLIS, SECONDS));
-      update(ids, ids);
-      long to = oracle.tick();
-      if (checkout.isHeld()) {
-        oracle.held(workstation, ids, from, to);
-      }
-    }
-  }
-
   private void watch() {
     if (watches.size() >= MAX_WATCHES) {
       watches.removeFirst().watch().close();
@@ -323,7 +362,7 @@ final class Seat {
   }
 
   /** Keeps a transaction open for long, and through a rest, when every disk may be rolled back. */
-  private void linger() {
+  void linger() {
     workstation.sleep(world.spread(10 * MILLIS, 3 * SECONDS));
     if (workload.isResting() && workload.holdsTransactionsOpen()) {
       busyThreads--;
@@ -334,20 +373,26 @@ final class Seat {
     }
   }
 
-  private Optional<KeelsonException> write(BiConsumer<Body, Transaction> work) {
+  Optional<KeelsonException> write(BiConsumer<Body, Transaction> work) {
     return transact(
         Kind.UPDATE, operation -> database().write(tx -> work.accept(body(operation), tx)));
   }
 
+  Body body(Run run) {
+    return new Body(world, catalogue, workstation, run);
+  }
+
   private Body body(Operation operation) {
-    return new Body(world, catalogue, workstation, operation.newRun());
+    return body(operation.newRun());
   }
 
   /** Makes a call that returns a commit number or 0, and tells the oracle how it ended. */
-  private Optional<KeelsonException> transact(Kind kind, ToLongFunction<Operation> call) {
+  Optional<KeelsonException> transact(Kind kind, ToLongFunction<Operation> call) {
     Operation operation = oracle.begin(kind, workstation);
     try {
-      operation.returned(call.applyAsLong(operation));
+      long number = call.applyAsLong(operation);
+      operation.returned(number);
+      lastCommit = number > 0 ? number : lastCommit;
     } catch (Body.GaveUp e) {
       operation.threw();
     } catch (InDoubtException e) {
@@ -362,7 +407,7 @@ final class Seat {
     return Optional.empty();
   }
 
-  private void tolerate(Runnable call) {
+  void tolerate(Runnable call) {
     try {
       call.run();
     } catch (KeelsonException e) {

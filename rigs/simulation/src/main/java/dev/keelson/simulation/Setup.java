@@ -15,7 +15,9 @@ record Setup(
     int shards,
     int replication,
     int workstations,
+    int indexKeepers,
     long stormMicros,
+    long rushMicros,
     boolean largeObjects,
     boolean rollsAllBack,
     Conditions conditions,
@@ -25,12 +27,15 @@ record Setup(
     SplittableRandom random = world.random();
     int nodes = world.pick(List.of(1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7));
     boolean largeObjects = world.chance(0.4);
+    boolean rushes = world.chance(0.15);
     return new Setup(
         nodes,
         random.nextInt(1, 5),
         Math.min(nodes, world.pick(List.of(1, 3, 3, 3, 3, 3, 5))),
-        random.nextInt(2, 6),
+        rushes ? random.nextInt(4, 9) : random.nextInt(2, 6),
+        world.chance(0.2) ? 2 : 0,
         world.spread(SECONDS, 16 * SECONDS),
+        rushes ? world.spread(SECONDS, 3 * SECONDS) : 0,
         largeObjects,
         world.chance(0.08),
         new Conditions(

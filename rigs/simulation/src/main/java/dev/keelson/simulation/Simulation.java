@@ -73,14 +73,22 @@ public final class Simulation {
     Seat founder = workload.newVisitor();
     audit.demand(founder, founder::populate);
     founder.workstation().crash();
-    for (int i = 0; i < setup.workstations(); i++) {
-      workload.addSeat();
+    if (setup.indexKeepers() > 0) {
+      Seat indexer = workload.newVisitor();
+      audit.demand(indexer, indexer::createIndex);
+      indexer.workstation().crash();
+    }
+    for (int i = 0; i < setup.workstations() + setup.indexKeepers(); i++) {
+      workload.addSeat(i >= setup.workstations());
     }
     Nemesis nemesis = new Nemesis(cluster, workload, setup.replication());
     if (setup.rollsAllBack()) {
       loseHistory(nemesis);
     }
     storm(nemesis, false);
+    world
+        .trace()
+        .count("runs with 50 changes a second", oracle.mostChangesInASecond() >= 50 ? 1 : 0);
     audit.checkReplicas();
     if (world.chance(0.2)) {
       audit.checkGarbage();
@@ -91,6 +99,8 @@ public final class Simulation {
   private void storm(Nemesis nemesis, boolean holdTransactionsOpen) {
     workload.resume();
     cluster.network().setConditions(setup.conditions());
+    // A rush takes a calm moment to get up to speed.
+    world.run(setup.rushMicros() / 2);
     nemesis.storm(setup.stormMicros());
     workload.startResting(holdTransactionsOpen);
     nemesis.heal();

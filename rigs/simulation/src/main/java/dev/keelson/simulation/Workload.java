@@ -30,9 +30,12 @@ final class Workload implements AutoCloseable {
   private final Catalogue catalogue;
   private final CacheFiles cacheFiles;
   private final Menu<Seat.Task> tasks;
+  private final Menu<Writer.Way> ways;
+  private final long rushMicros;
   private final long longestPauseMicros;
   private final List<Seat> seats = new ArrayList<>();
   private final ArrayDeque<Doubt> doubts = new ArrayDeque<>();
+  private long rushEndMicros;
   private boolean resting;
   private boolean holdsTransactionsOpen;
 
@@ -43,6 +46,8 @@ final class Workload implements AutoCloseable {
     this.catalogue = new Catalogue(world, setup.largeObjects());
     this.cacheFiles = new CacheFiles(world);
     this.tasks = new Menu<>(world, Seat.Task.values(), task -> task.weight);
+    this.ways = new Menu<>(world, Writer.Way.values(), _ -> 1);
+    this.rushMicros = setup.rushMicros();
     this.longestPauseMicros = setup.stormMicros() / world.spread(2, 20);
   }
 
@@ -65,17 +70,17 @@ final class Workload implements AutoCloseable {
   /** A client with the default patience, which does only what it is told. */
   Seat newVisitor() {
     Workstation workstation = cluster.addWorkstation();
-    return new Seat(this, workstation, options(workstation.toString()));
+    return new Seat(this, workstation, options(workstation.toString()), false);
   }
 
   /** Starts an application with a cache of any size, down to none. */
-  void addSeat() {
+  void addSeat(boolean keepsIndex) {
     ClientOptions options =
         options("seat" + seats.size())
             .withCacheBytes(world.chance(0.5) ? ROOMY_CACHE_BYTES : world.spread(64, 1 << 18))
             .withCacheFile(world.chance(0.3) ? cacheFiles.create() : null)
             .withTimeout(Duration.ofNanos(1000 * world.spread(300 * MILLIS, 20 * SECONDS)));
-    seats.add(start(options));
+    seats.add(start(options, keepsIndex));
   }
 
   /** Ends an application, abruptly or not, and starts it again. */
@@ -86,7 +91,8 @@ final class Workload implements AutoCloseable {
             Path file = seat.options().cacheFile();
             Path left = file == null ? null : cacheFiles.afterCrash(file);
             seat.crash();
-            seats.set(seats.indexOf(seat), start(seat.options().withCacheFile(left)));
+            seats.set(
+                seats.indexOf(seat), start(seat.options().withCacheFile(left), seat.keepsIndex()));
           }
         };
     if (crash) {
@@ -121,11 +127,17 @@ final class Workload implements AutoCloseable {
 
   void resume() {
     resting = false;
+    rushEndMicros = world.nowMicros() + rushMicros;
     doubts.clear();
   }
 
   boolean isResting() {
     return resting;
+  }
+
+  /** Whether all work on the few hottest objects just now, with hardly a pause. */
+  boolean isRushing() {
+    return world.nowMicros() < rushEndMicros;
   }
 
   boolean holdsTransactionsOpen() {
@@ -136,8 +148,12 @@ final class Workload implements AutoCloseable {
     return tasks.next();
   }
 
+  Writer.Way nextWay() {
+    return ways.next();
+  }
+
   long pauseMicros() {
-    return world.spread(MILLIS, longestPauseMicros);
+    return world.spread(MILLIS, isRushing() ? 40 * MILLIS : longestPauseMicros);
   }
 
   void addDoubt(Doubt doubt) {
@@ -156,11 +172,11 @@ final class Workload implements AutoCloseable {
     cacheFiles.close();
   }
 
-  private Seat start(ClientOptions like) {
+  private Seat start(ClientOptions like, boolean keepsIndex) {
     ClientOptions options =
         new ClientOptions(
             addresses(), like.name(), like.cacheBytes(), like.cacheFile(), like.timeout(), null);
-    Seat seat = new Seat(this, cluster.addWorkstation(), options);
+    Seat seat = new Seat(this, cluster.addWorkstation(), options, keepsIndex);
     seat.startThreads(world.random().nextInt(1, 4));
     return seat;
   }

@@ -20,27 +20,34 @@ final class Fates {
     private static final long ABORTED = 0;
 
     final TxId id;
+    final Request.Commit request;
     final Run run;
     final long sentAt;
+    final long sentMicros;
     long number = UNDECIDED;
 
-    private Fate(TxId id, Run run, long sentAt) {
-      this.id = id;
+    /** When a gateway first told what became of it. */
+    long answeredMicros;
+
+    private Fate(Request.Commit request, Run run, long sentAt, long sentMicros) {
+      this.id = request.id();
+      this.request = request;
       this.run = run;
       this.sentAt = sentAt;
+      this.sentMicros = sentMicros;
     }
   }
 
   private final Map<TxId, Fate> fates = new LinkedHashMap<>();
   private boolean historyWasLost;
 
-  void sent(TxId id, Run run, long tick) {
-    if (fates.put(id, new Fate(id, run, tick)) != null) {
-      throw new Violation("outcome", id + " is sent twice");
+  void sent(Request.Commit request, Run run, long tick, long micros) {
+    if (fates.put(request.id(), new Fate(request, run, tick, micros)) != null) {
+      throw new Violation("outcome", request.id() + " is sent twice");
     }
   }
 
-  void answered(Request request, Reply reply) {
+  void answered(Request request, Reply reply, long micros) {
     Fate fate =
         switch (request) {
           case Request.Commit commit -> fates.get(commit.id());
@@ -67,6 +74,9 @@ final class Fates {
       throw new Violation(
           "outcome",
           "%s had the number %d (0 is none), and now %s".formatted(fate.id, fate.number, reply));
+    }
+    if (fate.number == Fate.UNDECIDED) {
+      fate.answeredMicros = micros;
     }
     fate.number = number;
   }

@@ -13,22 +13,29 @@ import dev.keelson.simulation.world.Tap;
 import dev.keelson.simulation.world.Violation;
 import dev.keelson.simulation.world.Workstation;
 import dev.keelson.simulation.world.World;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Records what clients do, and holds it against the promises. */
 public final class Oracle implements Tap {
-  /** A lock that was granted by one tick, and was found to be standing by a call at another. */
+  /**
+   * A lock or claim that was granted by one tick, and was found to be standing by a call at
+   * another.
+   */
   private record Holding(Workstation holder, long[] ids, long from, long to) {}
 
   private final World world;
@@ -61,6 +68,13 @@ public final class Oracle implements Tap {
     return operations.getLast();
   }
 
+  /** A run of an edit's body. It is checked only as part of a save. */
+  public Run newEdit(Workstation workstation) {
+    return new Operation(this, Operation.Kind.OFFLINE, workstation, world.nowMicros())
+        .newRun()
+        .asEdit();
+  }
+
   public void held(Workstation holder, long[] ids, long fromTick, long toTick) {
     holdings.add(new Holding(holder, ids, fromTick, toTick));
   }
@@ -73,34 +87,51 @@ public final class Oracle implements Tap {
   @Override
   public void onRequest(Connection connection, Request request) {
     if (request instanceof Request.Commit commit) {
-      Write tagged =
-          commit.writes().stream()
-              .filter(w -> w.kind() != Write.Kind.DELETE && Ids.page(w.id()) != Ids.ROOT_PAGE)
-              .findFirst()
-              .orElseThrow();
-      boolean isDelta = commit.bases().stream().anyMatch(base -> base.id() == tagged.id());
       fates.sent(
-          commit.id(),
-          isDelta ? writerOfDelta(tagged) : runs.get(Run.writerOf(tagged.value())),
-          tick());
+          commit, senderOf(commit, connection.workstation()).committer, tick(), world.nowMicros());
     }
   }
 
-  /** A delta changes nothing in the value that it was made for. */
-  private Run writerOfDelta(Write write) {
+  /** Recognises a run by its message, or else by a value. */
+  private Run senderOf(Request.Commit commit, Workstation workstation) {
+    String message = commit.message();
+    if (message.startsWith(Run.SIGNATURE)) {
+      return runs.get(Integer.parseInt(message.substring(Run.SIGNATURE.length())));
+    } else if (message.startsWith(Run.UNDO)) {
+      return lastRun(workstation, run -> run.message.equals(message));
+    }
+    Write tagged =
+        commit.writes().stream()
+            .filter(w -> w.kind() != Write.Kind.DELETE && Ids.page(w.id()) != Ids.ROOT_PAGE)
+            .findFirst()
+            .orElseThrow();
+    return baseOf(tagged, commit).isPresent()
+        ? lastRun(workstation, run -> wrote(run, tagged))
+        : runs.get(Run.writerOf(tagged.value()));
+  }
+
+  private Run lastRun(Workstation workstation, Predicate<Run> test) {
     return runs.reversed().stream()
-        .filter(
-            run ->
-                run.writes.get(write.id()) instanceof byte[] value
-                    && value.length == Delta.lengthOf(write.value())
-                    && Arrays.equals(value, Delta.apply(value, write.value())))
+        .filter(run -> run.operation.workstation.equals(workstation) && test.test(run))
         .findFirst()
         .orElseThrow();
   }
 
+  /** A delta changes nothing in the value that it was made for. */
+  private static boolean wrote(Run run, Write delta) {
+    return run.writes.get(delta.id()) instanceof byte[] value
+        && value.length == Delta.lengthOf(delta.value())
+        && Arrays.equals(value, Delta.apply(value, delta.value()));
+  }
+
+  /** The version that a write is a delta from, if it is one. */
+  private static Optional<Request.Held> baseOf(Write write, Request.Commit commit) {
+    return commit.bases().stream().filter(base -> base.id() == write.id()).findFirst();
+  }
+
   @Override
   public void onAnswer(Connection connection, Request request, Answer answer) {
-    fates.answered(request, answer.reply());
+    fates.answered(request, answer.reply(), world.nowMicros());
   }
 
   /** The commit requests that must be resolved before {@link #check}. */
@@ -116,6 +147,21 @@ public final class Oracle implements Tap {
   /** What the commit with this number said of itself, as of the last check. */
   public String messageOf(long number) {
     return commits.get((int) number - 1).run.message;
+  }
+
+  /** The most changes that any one object has had within a second, as of the last check. */
+  public int mostChangesInASecond() {
+    Map<Long, ArrayDeque<Long>> recent = new HashMap<>();
+    int most = 0;
+    for (Fate fate : commits) {
+      for (long id : fate.run.writes.keySet()) {
+        ArrayDeque<Long> times = recent.computeIfAbsent(id, _ -> new ArrayDeque<>());
+        times.add(fate.answeredMicros);
+        times.removeIf(micros -> micros <= fate.answeredMicros - World.SECONDS);
+        most = Math.max(most, times.size());
+      }
+    }
+    return most;
   }
 
   public boolean wasRewound() {
@@ -135,9 +181,13 @@ public final class Oracle implements Tap {
     operations.sort(Comparator.comparingLong(operation -> operation.endedAt));
     for (Operation operation : operations) {
       List<Fate> own = committed.getOrDefault(operation, List.of());
+      if (operation.ending == Ending.RETURNED) {
+        completeUndo(operation.runs.getLast());
+        operation.runs.getLast().checkSense();
+      }
       checkOutcome(operation, own);
       if (rewoundAt == 0) {
-        operation.runs.forEach(this::checkSnapshot);
+        operation.runs.stream().filter(run -> !run.saves).forEach(this::checkSnapshot);
       }
       checkRealTime(operation, own);
     }
@@ -189,14 +239,41 @@ public final class Oracle implements Tap {
             "%s has the number %d, but the one before it has %d"
                 .formatted(fate.id, fate.number, history.last()));
       }
+      completeUndo(fate.run);
+      if (fate.run.writesThroughLibrary) {
+        learnWrites(fate);
+      }
       checkSerial(fate.run);
       history.append(fate.run.writes);
       commits.add(fate);
     }
   }
 
+  private void completeUndo(Run run) {
+    if (run.undoes > history.last()) {
+      throw new Violation("outcome", run + " undoes " + run.undoes + ", which had not happened");
+    } else if (run.undoes != 0) {
+      run.reverse(commits.get((int) run.undoes - 1).run, history);
+    }
+  }
+
+  /** Takes an index's nodes from the request. Its keys are what shows whether they are right. */
+  private void learnWrites(Fate fate) {
+    for (Write write : fate.request.writes()) {
+      if (Ids.page(write.id()) != Ids.ROOT_PAGE) {
+        byte[] value =
+            baseOf(write, fate.request)
+                .map(base -> history.at(base.id(), base.number()))
+                .map(base -> Delta.apply(Objects.requireNonNull(base.value()), write.value()))
+                .orElse(write.value());
+        fate.run.writes.put(write.id(), write.kind() == Write.Kind.DELETE ? null : value);
+      }
+    }
+  }
+
   /** The run could have taken place alone, on the history so far. */
   private void checkSerial(Run run) {
+    run.checkSense();
     long before = history.last();
     if (!run.snapshots(history).get((int) before)) {
       throw new Violation(
@@ -223,7 +300,7 @@ public final class Oracle implements Tap {
           case FAILED, THREW -> own.isEmpty();
           case RETURNED ->
               operation.runs.getLast().writes.isEmpty()
-                  ? own.isEmpty()
+                  ? own.isEmpty() && operation.toldNumber == 0
                   : lastRunCommitted
                       && (operation.toldNumber == 0
                           || operation.toldNumber == own.getFirst().number);

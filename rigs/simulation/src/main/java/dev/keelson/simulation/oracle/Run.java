@@ -16,7 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a transaction's body: what it saw and what it wrote. */
 public final class Run {
-  private record Sight(long id, String what, Predicate<History.State> test) {}
+  private record Sight(long id, String what, boolean ofVersion, Predicate<History.State> test) {}
+
+  /** How a message that names its run begins. */
+  static final String SIGNATURE = "run ";
+
+  /** How the message of an undo begins. */
+  static final String UNDO = "Undo commit ";
 
   final Operation operation;
   final Map<Long, byte @Nullable []> writes = new TreeMap<>();
@@ -27,9 +33,28 @@ public final class Run {
 
   String message = "";
 
+  /** The run whose commit carries this one's writes: itself, or for an edit the latest save. */
+  Run committer = this;
+
+  /** Whether it is a save, whose edits may have seen different snapshots until it succeeds. */
+  boolean saves;
+
+  /** The commit that it reverses, or 0. */
+  long undoes;
+
+  /** Whether a library writes objects for it, which only its commit request shows. */
+  boolean writesThroughLibrary;
+
   private final int number;
   private final List<Sight> sights = new ArrayList<>();
   private final Set<Long> overwritten = new TreeSet<>();
+
+  /** What an editing session's display lays over the database. */
+  private final Map<Long, byte @Nullable []> unsaved = new TreeMap<>();
+
+  private boolean isEdit;
+  private boolean reversed;
+  private @Nullable String fault;
   private long claimedNumber = -1;
   private boolean sawEverything;
 
@@ -54,19 +79,22 @@ public final class Run {
 
   /** Chooses what its commit says of itself. Most say nothing. */
   public String newMessage() {
-    message = number % 4 == 0 ? "run " + number : "";
+    message = number % 4 == 0 ? sign() : "";
+    return message;
+  }
+
+  /** Chooses a message by which its commit is recognised, whatever it writes. */
+  public String sign() {
+    message = SIGNATURE + number;
     return message;
   }
 
   public void read(long id, byte @Nullable [] value) {
-    String what = value == null ? "absent" : id < 0 ? "a root" : "of run " + writerOf(value);
-    see(id, what, state -> Arrays.equals(state.value(), value));
+    see(id, describe(id, value), state -> Arrays.equals(state.value(), value));
   }
 
   public void readVersion(long id, long version) {
-    if (!writes.containsKey(id)) {
-      see(id, "at version " + version, state -> state.number() == version);
-    }
+    see(new Sight(id, "at version " + version, true, state -> state.number() == version));
   }
 
   /** The view says that its store snapshot is of this commit. */
@@ -97,9 +125,88 @@ public final class Run {
     writes.put(id, value);
   }
 
-  /** Roots are kept as objects with negative ids. */
-  public void setRoot(long id, byte @Nullable [] value) {
+  /** Roots and the keys of an index are kept as objects with negative ids. */
+  public void setEntry(long id, byte @Nullable [] value) {
     writes.put(id, value);
+  }
+
+  public void writeThroughLibrary() {
+    writesThroughLibrary = true;
+  }
+
+  public boolean isEdit() {
+    return isEdit;
+  }
+
+  Run asEdit() {
+    isEdit = true;
+    return this;
+  }
+
+  /**
+   * It has seen what no database ever held. An edit may, when it is laid over one that clashes, but
+   * must then never be saved.
+   */
+  public void sawNonsense(String what) {
+    fault = what;
+    if (!isEdit && !saves) {
+      checkSense();
+    }
+  }
+
+  void checkSense() {
+    if (fault != null) {
+      throw new Violation("sense", this + " " + fault);
+    }
+  }
+
+  /** As a save, sees and writes what an edit did. */
+  public void repeat(Run edit) {
+    saves = true;
+    edit.committer = this;
+    fault = edit.fault == null ? fault : edit.fault;
+    edit.sights.forEach(this::see);
+    edit.overwritten.stream().filter(id -> !writes.containsKey(id)).forEach(overwritten::add);
+    created.addAll(edit.created);
+    writes.putAll(edit.writes);
+    writesThroughLibrary |= edit.writesThroughLibrary;
+    message = edit.message.isEmpty() ? message : edit.message;
+  }
+
+  /** As a display, must see an edit's writes in place of what is committed. */
+  public void show(Run edit) {
+    unsaved.putAll(edit.writes);
+  }
+
+  /** It is an undo. What it must see and write is worked out once that commit is replayed. */
+  public void undo(long commit) {
+    undoes = commit;
+    message = UNDO + commit;
+  }
+
+  /** An undo was refused, since an object is no longer as this commit left it. */
+  public void sawChangedSince(long id, long commit) {
+    History history = operation.oracle.history();
+    see(
+        id,
+        "changed since " + commit,
+        state -> !Arrays.equals(state.value(), history.at(id, commit).value()));
+  }
+
+  /** As an undo, finds each object as the commit left it, and puts back what it had been. */
+  void reverse(Run undone, History history) {
+    if (reversed) {
+      return;
+    }
+    reversed = true;
+    undone.writes.forEach(
+        (id, after) -> {
+          byte[] before = history.at(id, undoes - 1).value();
+          if (!Arrays.equals(before, after)) {
+            read(id, after);
+            writes.put(id, before);
+          }
+        });
   }
 
   /** Whether its commit would carry no value by which to recognise it. */
@@ -152,11 +259,23 @@ public final class Run {
     return "run " + number + " of " + operation;
   }
 
+  private static String describe(long id, byte @Nullable [] value) {
+    if (value == null) {
+      return "absent";
+    }
+    return id < 0 || value.length < Integer.BYTES ? "set" : "of run " + writerOf(value);
+  }
+
   private void see(long id, String what, Predicate<History.State> test) {
-    if (!writes.containsKey(id)) {
-      sights.add(new Sight(id, what, test));
-    } else if (!test.test(new History.State(0, writes.get(id)))) {
-      throw new Violation("own writes", this + " wrote " + id + " and then saw it " + what);
+    see(new Sight(id, what, false, test));
+  }
+
+  private void see(Sight sight) {
+    Map<Long, byte @Nullable []> own = writes.containsKey(sight.id) ? writes : unsaved;
+    if (!own.containsKey(sight.id)) {
+      sights.add(sight);
+    } else if (!sight.ofVersion && !sight.test.test(new History.State(0, own.get(sight.id)))) {
+      sawNonsense("wrote " + sight.id + " and then saw it " + sight.what);
     }
   }
 }

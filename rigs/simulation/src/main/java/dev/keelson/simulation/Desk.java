@@ -1,0 +1,160 @@
+package dev.keelson.simulation;
+
+import static dev.keelson.simulation.world.World.MILLIS;
+import static dev.keelson.simulation.world.World.SECONDS;
+
+import dev.keelson.client.ConflictException;
+import dev.keelson.client.EditingSession.Edit;
+import dev.keelson.client.InDoubtException;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.simulation.oracle.Operation;
+import dev.keelson.simulation.oracle.Operation.Kind;
+import dev.keelson.simulation.oracle.Run;
+import dev.keelson.simulation.world.World;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * One editing session, from its first edit to its save. To the oracle a save is one transaction
+ * that does what the edits that are left did, one after another. So it also checks that {@code
+ * discard} and {@code redo} leave no edit that rests on what they took away.
+ */
+final class Desk {
+  private final World world;
+  private final Workload workload;
+  private final Seat seat;
+  private final Work.Session session;
+
+  /** By label, the last run of each edit's body, and the one that the session holds. */
+  private final Map<String, Run> lastRuns = new HashMap<>();
+
+  private final Map<String, Run> heldRuns = new HashMap<>();
+
+  Desk(Workload workload, Seat seat, Work work) {
+    this.world = workload.world();
+    this.workload = workload;
+    this.seat = seat;
+    this.session = work.openSession();
+  }
+
+  void work() {
+    int edits = workload.isRushing() && world.chance(0.8) ? 1 : world.random().nextInt(1, 5);
+    for (int i = 0; i < edits; i++) {
+      String label = "edit " + i;
+      attempt(() -> edit(label));
+      if (edits > 1) {
+        ponder();
+      }
+    }
+    if (!workload.isRushing() && world.chance(0.1)) {
+      seat.linger();
+    }
+    for (int tries = 0; tries < 3 && clashesOnSave(); tries++) {
+      attempt(this::redo);
+    }
+  }
+
+  private void edit(String label) {
+    session.edit(
+        label,
+        () -> {
+          Run run = workload.oracle().newEdit(seat.workstation());
+          lastRuns.put(label, run);
+          return run;
+        });
+    hold(label);
+  }
+
+  private void ponder() {
+    seat.workstation()
+        .sleep(world.spread(MILLIS, workload.isRushing() ? 20 * MILLIS : SECONDS / 2));
+    List<Edit> edits = session.raw().edits();
+    switch (world.random().nextInt(8)) {
+      case 0 -> attempt(this::redo);
+      case 1 -> {
+        if (!edits.isEmpty()) {
+          attempt(() -> session.raw().discard(world.pick(edits)));
+        }
+      }
+      case 2, 3, 4, 5 -> seat.transact(Kind.READ, this::display);
+      default -> {}
+    }
+  }
+
+  private void redo() {
+    for (Edit edit : session.raw().redo()) {
+      hold(edit.label());
+      world.trace().count("edits redone", 1);
+    }
+  }
+
+  private long display(Operation operation) {
+    session.display(
+        () -> {
+          Run run = operation.newRun();
+          held().forEach(run::show);
+          return run;
+        });
+    world.trace().count("sessions displayed", 1);
+    return 0;
+  }
+
+  private boolean clashesOnSave() {
+    return seat.transact(Kind.UPDATE, this::save).orElse(null) instanceof ConflictException;
+  }
+
+  /** A save that is in doubt may be repeated, and must then take effect once. */
+  private long save(Operation operation) {
+    try {
+      return saveOnce(operation);
+    } catch (InDoubtException e) {
+      if (world.chance(0.5)) {
+        throw e;
+      }
+      return saveAgain(operation, e);
+    }
+  }
+
+  private long saveAgain(Operation operation, InDoubtException doubt) {
+    try {
+      return session.raw().save(_ -> gather(operation).end());
+    } catch (InDoubtException e) {
+      throw e;
+    } catch (KeelsonException e) {
+      throw doubt;
+    }
+  }
+
+  private long saveOnce(Operation operation) {
+    long number = session.save(() -> gather(operation));
+    world.trace().count("sessions saved", 1);
+    return number;
+  }
+
+  private Run gather(Operation operation) {
+    Run run = operation.newRun();
+    held().forEach(run::repeat);
+    return run;
+  }
+
+  private void hold(String label) {
+    heldRuns.put(label, Objects.requireNonNull(lastRuns.get(label)));
+  }
+
+  private List<Run> held() {
+    return session.raw().edits().stream()
+        .map(edit -> Objects.requireNonNull(heldRuns.get(edit.label())))
+        .toList();
+  }
+
+  /** Whatever is thrown, the session stays as it was. */
+  private void attempt(Runnable step) {
+    try {
+      seat.tolerate(step);
+    } catch (Body.GaveUp e) {
+      world.trace().count("edits given up", 1);
+    }
+  }
+}
