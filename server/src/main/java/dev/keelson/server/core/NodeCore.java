@@ -327,7 +327,11 @@ public final class NodeCore implements NodeLogic {
         context.send(
             raft.leader(),
             new PeerMessage.Report(
-                feed.identity(), context.host().diskIsFull(), shards.isBusy(), shards.reports()));
+                feed.identity(),
+                context.host().diskIsFull(),
+                context.host().diskSpace().spareBytes(),
+                shards.isBusy(),
+                shards.reports()));
       }
     }
   }

@@ -4,11 +4,13 @@ package dev.keelson.server.host;
  * Whether a node has room for new writes. What its history and its store's waste take counts as
  * room, so a disk is never full merely because they have yet to be cleared.
  *
- * @param overdrawn whether writes have outrun the clearing, and must wait for it
+ * @param headroomBytes what may be stored before writes must wait for the clearing. It is negative
+ *     if they have outrun it, and 0 on a full disk
+ * @param spareBytes how much more data would fit once all is cleared
  */
-public record DiskSpace(State state, boolean overdrawn) {
+public record DiskSpace(State state, long headroomBytes, long spareBytes) {
   public static final DiskSpace ENOUGH = new DiskSpace(State.ENOUGH, false);
-  public static final DiskSpace FULL = new DiskSpace(State.FULL, false);
+  public static final DiskSpace FULL = new DiskSpace(State.FULL, 0, 0);
 
   public enum State {
     ENOUGH,
@@ -18,6 +20,26 @@ public record DiskSpace(State state, boolean overdrawn) {
     HELD_BY_HISTORY,
     /** The data would not fit even without any history. New writes are refused. */
     FULL
+  }
+
+  /** For a disk that has no size, as a simulated one. */
+  public DiskSpace(State state, boolean overdrawn) {
+    this(state, overdrawn ? -1 : Long.MAX_VALUE, Long.MAX_VALUE);
+  }
+
+  /** Whether writes have outrun the clearing, and must wait for it. */
+  public boolean overdrawn() {
+    return headroomBytes < 0;
+  }
+
+  /** Whether more may be taken in, beside so many bytes that are on their way to the store. */
+  public boolean hasRoomBeside(long unstoredBytes) {
+    return !isFull() && unstoredBytes <= headroomBytes;
+  }
+
+  /** Whether so many more bytes fit, at once or after the clearing. */
+  public boolean couldHold(long bytes) {
+    return !isFull() && bytes <= Math.max(headroomBytes, spareBytes);
   }
 
   public boolean isShort() {

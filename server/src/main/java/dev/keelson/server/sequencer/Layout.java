@@ -22,13 +22,14 @@ public final class Layout {
   private final List<Node> usable;
 
   /** Replicas by node, as they will be once the moves under way are done. */
-  private final Map<Integer, Integer> load = new HashMap<>();
+  private final Map<Integer, Integer> load;
 
   /** A copy of a shard to one node, in place of another or, if that is 0, in addition. */
   record Move(int from, int to) {}
 
   public Layout(Topology topology, IntPredicate isUsable) {
     this.topology = topology;
+    this.load = new HashMap<>();
     this.usable =
         topology.nodes().stream()
             .filter(node -> !node.draining() && isUsable.test(node.id()))
@@ -38,6 +39,17 @@ public final class Layout {
           .filter(node -> node != placement.leaving())
           .forEach(node -> load.merge(node, 1, Integer::sum));
     }
+  }
+
+  private Layout(Layout all, IntPredicate isUsable) {
+    topology = all.topology;
+    usable = all.usable.stream().filter(node -> isUsable.test(node.id())).toList();
+    load = all.load;
+  }
+
+  /** The same layout, in which only some of the usable nodes may be given something. */
+  Layout among(IntPredicate isUsable) {
+    return new Layout(this, isUsable);
   }
 
   /** Two shards a node let replicas be shared out to within a fifth. */

@@ -12,6 +12,7 @@ import dev.keelson.server.replication.Raft;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.ReplicaReport;
 import dev.keelson.server.wire.PeerMessage.Report;
 import dev.keelson.server.wire.Topology;
@@ -23,10 +24,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks after the cluster's shape from the nodes' reports: hands out pages, opens shards, moves
- * replicas and votes off dead, draining or crowded nodes, and raises each shard's floor.
+ * replicas and votes off dead, draining, full or crowded nodes, and raises each shard's floor.
  */
 final class Placer {
   private static final int MAX_OPENED_AT_ONCE = 64;
@@ -133,10 +135,11 @@ final class Placer {
         .forEach(
             node ->
                 heard.putIfAbsent(
-                    node.id(), new Heard(new Report(0, true, true, List.of()), context.now())));
+                    node.id(), new Heard(new Report(0, true, 0, true, List.of()), context.now())));
     raiseFloors();
     for (int shard = 0; shard < shardCount(); shard++) {
       advanceMove(shard);
+      keepMajorityFed(shard);
     }
     if (!startMove(true)) {
       startMove(false);
@@ -167,6 +170,22 @@ final class Placer {
     return numbers.length < majority ? -1 : numbers[numbers.length - majority];
   }
 
+  /**
+   * Only a minority of a shard's replicas may starve. Otherwise the floor would stand still, and
+   * they would never reach a deletion. Those that are furthest on lack only a few writes that
+   * crossed while the disks filled up.
+   */
+  private void keepMajorityFed(int shard) {
+    Placement placement = placement(shard);
+    placement.replicas().stream()
+        .filter(node -> report(node, shard).anyMatch(ReplicaReport::starved))
+        .sorted(
+            Comparator.comparingLong(
+                node -> report(node, shard).mapToLong(ReplicaReport::checkpointed).sum()))
+        .skip(placement.replicas().size() - placement.majority())
+        .forEach(node -> context.send(node, new PeerMessage.UseReserve(ledger.identity(), shard)));
+  }
+
   private void advanceMove(int shard) {
     Placement now = placement(shard);
     if (now.joining() == 0) {
@@ -176,6 +195,7 @@ final class Placer {
         place(shard, new Placement(now.version(), now.replicas(), 0, 0, now.changedAt()));
       }
     } else if (isDraining(now.joining())
+        || isFull(now.joining())
         || silenceOf(now.joining()) > SequencerLimits.ABANDON_MOVE_MICROS) {
       place(shard, new Placement(now.version(), now.replicas(), 0, 0, now.changedAt()));
     } else if (report(now.joining(), shard).anyMatch(ReplicaReport::ready)) {
@@ -201,12 +221,8 @@ final class Placer {
     for (int shard = 0; shard < shardCount(); shard++) {
       Placement now = placement(shard);
       Layout.Move move =
-          now.joining() != 0 || now.leaving() != 0
-              ? null
-              : mending ? layout.mend(now, this::isLost) : layout.balance(now);
-      if (move == null
-          || reports(shard).filter(ReplicaReport::ready).count()
-              < (mending ? now.majority() : now.replicas().size())) {
+          now.joining() != 0 || now.leaving() != 0 ? null : chooseMove(shard, layout, mending);
+      if (move == null) {
         continue;
       }
       calledFor = true;
@@ -218,6 +234,47 @@ final class Placer {
       }
     }
     return calledFor;
+  }
+
+  /** A move to a node that has room for the shard, or null if none is called for or safe. */
+  private Layout.@Nullable Move chooseMove(int shard, Layout layout, boolean mending) {
+    Placement now = placement(shard);
+    long[] sizes =
+        reports(shard)
+            .filter(ReplicaReport::ready)
+            .mapToLong(ReplicaReport::bytes)
+            .sorted()
+            .toArray();
+    if (sizes.length == 0) {
+      return null;
+    } else if (!mending) {
+      // With room for it to grow, or it would soon have to leave again.
+      return sizes.length < now.replicas().size()
+          ? null
+          : layout.among(node -> spareBytes(node) / 2 >= sizes[0]).balance(now);
+    } else if (reports(shard).filter(one -> one.ready() || one.starved()).count()
+        < now.majority()) {
+      return null;
+    }
+    Layout roomy = layout.among(node -> spareBytes(node) >= sizes[0]);
+    Layout.Move move = roomy.mend(now, this::isLost);
+    return move != null ? move : roomy.mend(now, this::needsRelief);
+  }
+
+  /** A full node gives up one replica at a time, since that may be enough. */
+  private boolean needsRelief(int node) {
+    return isFull(node)
+        && ledger.topology().shards().stream().noneMatch(shard -> shard.leaving() == node);
+  }
+
+  private boolean isFull(int node) {
+    return heard.get(node) instanceof Heard last
+        && last.report.identity() != 0
+        && last.report.diskIsFull();
+  }
+
+  private long spareBytes(int node) {
+    return heard.get(node) instanceof Heard last ? last.report.spareBytes() : 0;
   }
 
   private void openShardIfNeeded() {

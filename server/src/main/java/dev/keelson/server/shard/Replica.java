@@ -19,9 +19,11 @@ import dev.keelson.server.wire.Staged;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,11 @@ import org.jspecify.annotations.Nullable;
  * <p>A copy needs no pinned snapshot and no second pass. The replica jumps to the shard's floor and
  * follows the feed from there, and between decisions it copies the next range of objects as of the
  * very number that it has applied.
+ *
+ * <p>Nothing is fetched unless the disk has room. A replica that lacks writes on a full disk is
+ * <em>starved</em>. It waits until the floor has passed it, which proves that a majority can do
+ * without it, and is then COPYING. There it skips what it lacks, since the copy will bring that,
+ * and copies only {@link Shrinkage} until there is room for the rest.
  */
 final class Replica {
   /** A stage and its decision travel apart, so the stage may only be a little late. */
@@ -46,6 +53,10 @@ final class Replica {
   /** Bulk writes may also be behind a window of others. */
   private static final long BULK_PATIENCE_MICROS = 500_000;
 
+  /** A starved replica looks for shrinkage this often. Leave to use the reserve lasts as long. */
+  private static final long STARVED_PERIOD_MICROS = 1_000_000;
+
+  private static final long NOT_STARVED = -1;
   private static final int REPAIR_IDS = 2048;
   private static final long WHOLE = -1;
   private static final long ALL = Long.MAX_VALUE;
@@ -91,6 +102,8 @@ final class Replica {
   private final History history;
   private final Staging staging;
   private final ShardReader peers;
+  private final BooleanSupplier mayFetch;
+  private final Shrinkage shrinkage;
   private final ArrayDeque<Pending> queue = new ArrayDeque<>();
   private long queuedIds;
   private State state = State.CATCHING_UP;
@@ -99,6 +112,11 @@ final class Replica {
   private long copySince;
 
   private long copyFromId;
+
+  /** It is starved until it is READY and has applied this number. */
+  private long starvedThrough = NOT_STARVED;
+
+  private long reserveUntilMicros = Long.MIN_VALUE;
 
   /** The end of the last gap that a repair left. */
   private long readableFrom;
@@ -119,13 +137,16 @@ final class Replica {
       Feed feed,
       History history,
       Staging staging,
-      ShardReader peers) {
+      ShardReader peers,
+      BooleanSupplier mayFetch) {
     this.shard = image.shard();
     this.context = context;
     this.feed = feed;
     this.history = history;
     this.staging = staging;
     this.peers = peers;
+    this.mayFetch = mayFetch;
+    this.shrinkage = new Shrinkage(shard);
     this.copySince = image.wholeThrough() == image.applied() ? WHOLE : image.wholeThrough();
     this.readableFrom = image.readableFrom();
     this.checkpointed = image.wholeThrough();
@@ -143,6 +164,23 @@ final class Replica {
 
   boolean isReady() {
     return state == State.READY;
+  }
+
+  boolean isStarved() {
+    return starvedThrough != NOT_STARVED;
+  }
+
+  /**
+   * Whether its copy of staged writes counts towards their majority. A starved replica counts only
+   * for those that make room, or it could leave another behind that has even less.
+   */
+  boolean countsFor(boolean makesRoom) {
+    return isStarved() ? makesRoom : isReady();
+  }
+
+  /** For a while it may fetch the writes that it lacks, whether or not there is room. */
+  void useReserve() {
+    reserveUntilMicros = context.now() + STARVED_PERIOD_MICROS;
   }
 
   /** Whether it has applied every write that a snapshot at this number could read. */
@@ -196,13 +234,19 @@ final class Replica {
   }
 
   /**
-   * Gives up on a backlog that has grown past the bounds, if the others have settled part of it.
+   * Gives up on a backlog that has grown past the bounds or has no room on the disk, if the others
+   * have settled part of it.
    *
    * @param nodeIds the ids in the backlogs of all this node's replicas
    */
   void boundBacklog(long nodeIds) {
     long remembered = context.tuning().rememberedChanges();
-    if ((queue.size() > remembered / 8 || nodeIds > remembered * 4)
+    if ((queue.size() > remembered / 8
+            || nodeIds > remembered * 4
+            || (isStarved()
+                && state != State.COPYING
+                && queue.peek() instanceof Pending first
+                && !fitsDisk(first)))
         && applied() < feed.ledger().shard(shard).floor()) {
       finishDecision();
       resumeAfter(applied());
@@ -233,10 +277,15 @@ final class Replica {
           break;
         }
         staging.take(shard, next.staged.key());
-      } else if (next.repaired != null && next.repaired.size() == next.repairsNeeded) {
+      } else if (next.repaired != null
+          && next.repaired.size() == next.repairsNeeded
+          && mayRepair(next)) {
         next.repaired.forEach(this::addBorrowed);
         context.count(Counter.VERSIONS_APPLIED, next.repairsNeeded);
         bytes += next.weight();
+      } else if (state == State.COPYING && !fitsDisk(next)) {
+        skip(next.decision);
+        bytes += (long) Pieces.WRITE_BYTES * next.decision.size();
       } else {
         repair(next);
         break;
@@ -267,6 +316,9 @@ final class Replica {
         state = borrowed ? State.SAVING : State.READY;
       }
     }
+    if (isReady() && applied() >= starvedThrough) {
+      starvedThrough = NOT_STARVED;
+    }
   }
 
   /** Asks for the next range of a copy, if this is a moment for it. */
@@ -274,8 +326,16 @@ final class Replica {
     if (state != State.COPYING || copyingRange || !queue.isEmpty() || context.now() < retryMicros) {
       return;
     }
-    copyingRange = true;
-    ask(new RangeAt(applied(), copyFromId, copySince), this::onRange);
+    if (mayFetch.getAsBoolean()) {
+      copyingRange = true;
+      ask(new RangeAt(applied(), copyFromId, copySince), this::onRange);
+    } else if (context.host().diskIsFull()) {
+      starve();
+      if (shrinkage.nextRange(applied()) instanceof RangeAt range) {
+        copyingRange = true;
+        ask(range, this::onRangeToShrinkBy);
+      }
+    }
   }
 
   ShardsImage.ReplicaImage image() {
@@ -324,6 +384,7 @@ final class Replica {
     if (copySince != WHOLE) {
       state = State.COPYING;
       copyFromId = Ids.firstOf(shard);
+      shrinkage.restart(copySince);
     } else if (state == State.SAVING) {
       state = State.CATCHING_UP;
     }
@@ -339,8 +400,14 @@ final class Replica {
   private void onRange(ReadResult result) {
     copyingRange = false;
     if (result.status() == Status.OK) {
-      result.versions().forEach(this::addBorrowed);
-      context.count(Counter.VERSIONS_COPIED, result.versions().size());
+      for (Version version : result.versions()) {
+        if (!mayFetch.getAsBoolean()) {
+          copyFromId = version.id();
+          return;
+        }
+        addBorrowed(version);
+        context.count(Counter.VERSIONS_COPIED);
+      }
       copyFromId = result.nextId();
       if (copyFromId == 0) {
         history.onCopied(shard, copySince);
@@ -352,12 +419,61 @@ final class Replica {
     }
   }
 
+  private void onRangeToShrinkBy(ReadResult result) {
+    if (result.status() != Status.OK) {
+      copyingRange = false;
+      return;
+    }
+    int restartsThen = restarts;
+    History.ReadView held = history.newest();
+    context
+        .host()
+        .read(
+            () -> Shrinkage.among(result.versions(), held),
+            smaller -> {
+              held.close();
+              if (restarts == restartsThen) {
+                copyingRange = false;
+                smaller.forEach(this::addBorrowed);
+                context.count(Counter.VERSIONS_COPIED, smaller.size());
+                shrinkage.onRange(result.nextId());
+                if (result.nextId() == 0) {
+                  retryMicros = context.now() + STARVED_PERIOD_MICROS;
+                }
+              }
+            });
+  }
+
+  /** Leaves a decision to the copy, which goes back to the first object that it wrote. */
+  private void skip(Decision decision) {
+    copyFromId = Arrays.stream(decision.idsOn(shard)).reduce(copyFromId, Math::min);
+    shrinkage.onSkipped();
+  }
+
+  private boolean mayRepair(Pending pending) {
+    return (mayFetch.getAsBoolean() && fitsDisk(pending)) || context.now() < reserveUntilMicros;
+  }
+
+  /** A decision is applied whole. A copy goes in small ranges, and so can fill the rest. */
+  private boolean fitsDisk(Pending pending) {
+    return context.host().diskSpace().couldHold(pending.weight());
+  }
+
+  private void starve() {
+    starvedThrough = feed.ledger().commitNumber();
+  }
+
   private void repair(Pending first) {
     long patience =
         first.isBulk()
             ? BULK_PATIENCE_MICROS + Staged.transferMicros(first.weight())
             : PATIENCE_MICROS;
     if (repairing || context.now() < Math.max(retryMicros, first.arrivedMicros + patience)) {
+      return;
+    } else if (!mayRepair(first)) {
+      if (!fitsDisk(first)) {
+        starve();
+      }
       return;
     }
     LongArrayList ids = new LongArrayList();

@@ -3,6 +3,7 @@ package dev.keelson.server.shard;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
@@ -79,6 +80,10 @@ public final class Shards implements LedgerView.Listener {
   private LocalReplicas lent = LocalReplicas.NONE;
   private boolean hasSeenPresent;
   private long cutMicros;
+
+  /** The size of the checkpoint under way, or 0. */
+  private long storingBytes;
+
   private long commitLogCheckpointed;
 
   /** Picks up from a checkpoint and the writes staged after it. The feed must be restored. */
@@ -104,7 +109,13 @@ public final class Shards implements LedgerView.Listener {
     this.credits = new StageCredits(context, staging::dropPieces);
     this.stageRequests =
         new StageRequests(
-            context, feed, staging, credits, shard -> replicas.get(shard), this::isBehind);
+            context,
+            feed,
+            staging,
+            credits,
+            shard -> replicas.get(shard),
+            this::isBehind,
+            this::outrunsDisk);
     this.pins = new Pins(context, feed);
     this.reads = new Reads(context, feed, history, shard -> replicas.get(shard));
     this.repairs = new PageRepairs(context, feed, history, peers, shard -> replicas.get(shard));
@@ -199,6 +210,11 @@ public final class Shards implements LedgerView.Listener {
       case PeerMessage.StageCredit request -> credits.onRequest(from, request);
       case PeerMessage.Piece piece -> stageRequests.onPiece(from, piece);
       case PeerMessage.Unstage unstage -> stageRequests.onUnstage(unstage);
+      case PeerMessage.UseReserve(long identity, int shard) -> {
+        if (identity == feed.identity() && replicas.get(shard) instanceof Replica replica) {
+          replica.useReserve();
+        }
+      }
       case PeerMessage.Pins wanted -> pins.renew(wanted);
       case PeerMessage.Read read when read.query() instanceof PeerMessage.Past past ->
           historyReads.onRead(from, read, past);
@@ -226,7 +242,7 @@ public final class Shards implements LedgerView.Listener {
     reads.step();
     credits.step(
         history.unsavedBytes() + staging.bytes() < context.tuning().checkpointBytes() * 3 / 2
-            && !context.host().diskSpace().overdrawn());
+            && !outrunsDisk());
   }
 
   public void tick() {
@@ -253,7 +269,25 @@ public final class Shards implements LedgerView.Listener {
 
   /** Whether so much waits for a decision or for the disk that no more writes should come. */
   public boolean isBusy() {
-    return isBehind() || context.host().diskSpace().overdrawn();
+    return isBehind() || outrunsDisk();
+  }
+
+  /**
+   * Whether new writes must wait until those taken in are stored, and the disk is measured again. A
+   * full disk refuses them instead.
+   */
+  private boolean outrunsDisk() {
+    DiskSpace space = context.host().diskSpace();
+    return !space.isFull() && !space.hasRoomBeside(unstoredBytes() + staging.bytes());
+  }
+
+  /** Staged writes are left out, since they may be waiting for the very versions to be fetched. */
+  private boolean mayFetch() {
+    return context.host().diskSpace().hasRoomBeside(unstoredBytes());
+  }
+
+  private long unstoredBytes() {
+    return history.unsavedBytes() + storingBytes;
   }
 
   private boolean isBehind() {
@@ -276,7 +310,7 @@ public final class Shards implements LedgerView.Listener {
       return true;
     } else if ((history.unsavedBytes() > 0 || !history.replaced.isEmpty())
         && context.now() - cutMicros > FULL_DISK_CHECKPOINT_MICROS
-        && context.host().diskSpace().isShort()) {
+        && (context.host().diskSpace().isShort() || outrunsDisk())) {
       return true;
     }
     for (Replica replica : replicas.values()) {
@@ -309,6 +343,7 @@ public final class Shards implements LedgerView.Listener {
   public Cut cut() {
     replicas.values().forEach(Replica::finishDecision);
     cutMicros = context.now();
+    storingBytes = history.unsavedBytes();
     repairs.onCut();
     List<ReplicaImage> images = replicas.values().stream().map(Replica::image).toList();
     List<Runnable> afterwards = replicas.values().stream().map(Replica::afterCheckpoint).toList();
@@ -333,6 +368,7 @@ public final class Shards implements LedgerView.Listener {
         visitor -> cut.generation.forEachNewest(applied::containsKey, visitor),
         stored -> {
           cut.onStored(stored);
+          storingBytes = 0;
           commitLogCheckpointed = commitNumber;
           patchesSaved.run();
           afterwards.forEach(Runnable::run);
@@ -351,6 +387,7 @@ public final class Shards implements LedgerView.Listener {
                 new ReplicaReport(
                     replica.shard(),
                     replica.isReady(),
+                    replica.isStarved(),
                     replica.checkpointed(),
                     context.host().storedBytes(replica.shard()),
                     backfill.isFetching(replica.shard())))
@@ -360,12 +397,15 @@ public final class Shards implements LedgerView.Listener {
   /** What each replica that does not count yet is waiting for. */
   public List<String> waiting() {
     return replicas.values().stream()
-        .filter(replica -> !replica.isReady())
+        .filter(replica -> !replica.isReady() || replica.isStarved())
         .map(
             replica ->
                 "shard "
                     + replica.shard()
                     + switch (replica.state()) {
+                      case Replica.State _
+                          when replica.isStarved() && context.host().diskIsFull() ->
+                          " lacks writes, and waits for disk space";
                       case COPYING -> " is being copied from another replica";
                       case SAVING -> " is saving what it got from other replicas";
                       default ->
@@ -419,7 +459,8 @@ public final class Shards implements LedgerView.Listener {
   }
 
   private void open(ReplicaImage image) {
-    replicas.put(image.shard(), new Replica(image, context, feed, history, staging, peers));
+    replicas.put(
+        image.shard(), new Replica(image, context, feed, history, staging, peers, this::mayFetch));
     leaving.remove(image.shard());
     abandoned.remove(image.shard());
   }

@@ -2,7 +2,7 @@ package dev.keelson.server.shard;
 
 import dev.keelson.server.flow.Credits;
 import dev.keelson.server.flow.Credits.Claim;
-import dev.keelson.server.support.AgentContext;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.PeerMessage.CreditResult;
 import dev.keelson.server.wire.PeerMessage.StageCredit;
 import java.util.HashMap;
@@ -26,14 +26,17 @@ final class StageCredits {
 
   private static final class Lease {
     final Claim claim;
+    final long bytes;
     long renewedMicros;
+    boolean fits;
 
-    Lease(Claim claim) {
+    Lease(Claim claim, long bytes) {
       this.claim = claim;
+      this.bytes = bytes;
     }
   }
 
-  private final AgentContext context;
+  private final CoreContext context;
   private final LongConsumer onEnded;
   private final Credits credits = new Credits(LIMIT, LIMIT);
   private final Map<Integer, Credits.Account> accounts = new HashMap<>();
@@ -45,7 +48,7 @@ final class StageCredits {
   private long overdraftBytes;
 
   /** {@code onEnded} is given the stage key of each commit of which no more pieces will come. */
-  StageCredits(AgentContext context, LongConsumer onEnded) {
+  StageCredits(CoreContext context, LongConsumer onEnded) {
     this.context = context;
     this.onEnded = onEnded;
     roomMicros = context.now();
@@ -61,6 +64,18 @@ final class StageCredits {
     return leases.containsKey(key);
   }
 
+  /**
+   * Whether the disk has room for all of a commit, which its log and its store both hold for a
+   * while. Once it has, it is not asked again, since the commit's own pieces take that room.
+   */
+  boolean fitsDisk(long key) {
+    Lease lease = leases.get(key);
+    if (lease != null && !lease.fits) {
+      lease.fits = context.host().diskSpace().couldHold(2 * lease.bytes);
+    }
+    return lease == null || lease.fits;
+  }
+
   void onRequest(int from, StageCredit request) {
     if (request.bytes() == 0) {
       end(request.key());
@@ -70,7 +85,7 @@ final class StageCredits {
     if (lease == null) {
       Runnable onGranted = () -> context.send(from, new CreditResult(request.call(), true));
       Credits.Account account = accounts.computeIfAbsent(from, _ -> credits.newAccount());
-      lease = new Lease(account.await(request.bytes(), onGranted));
+      lease = new Lease(account.await(request.bytes(), onGranted), request.bytes());
       leases.put(request.key(), lease);
     }
     lease.renewedMicros = context.now();

@@ -26,38 +26,51 @@ final class StageRequests {
   /** Whether too much already waits for a decision or for the disk. */
   private final BooleanSupplier isBehind;
 
+  /** Whether what is on its way to the store would take all the room that the disk has now. */
+  private final BooleanSupplier outrunsDisk;
+
   StageRequests(
       CoreContext context,
       LedgerView feed,
       Staging staging,
       StageCredits credits,
       IntFunction<@Nullable Replica> replicas,
-      BooleanSupplier isBehind) {
+      BooleanSupplier isBehind,
+      BooleanSupplier outrunsDisk) {
     this.context = context;
     this.feed = feed;
     this.staging = staging;
     this.credits = credits;
     this.replicas = replicas;
     this.isBehind = isBehind;
+    this.outrunsDisk = outrunsDisk;
   }
 
   void onStage(int from, PeerMessage.Stage stage) {
-    Status status = admit(stage.identity(), stage.staged(), stage.makesRoom());
+    boolean makesRoom = stage.makesRoom() || onlyDeletes(stage.staged());
+    Status status = admit(stage.identity(), stage.staged(), makesRoom);
+    // Bulk writes have waited for this already, with their credit.
+    if (status == Status.OK && !makesRoom && outrunsDisk.getAsBoolean()) {
+      status = Status.BUSY;
+    }
     if (status == Status.OK) {
       staging.write(stage.staged());
     }
-    answer(from, stage.staged(), status);
+    answer(from, stage.staged(), makesRoom, status);
   }
 
   void onPiece(int from, PeerMessage.Piece message) {
     StagePiece piece = message.piece();
     Staged staged = piece.staged();
-    Status status = admit(message.identity(), staged, message.makesRoom());
-    if (status == Status.OK && !(credits.isLeased(staged.key()) && staging.write(piece))) {
+    boolean makesRoom = message.makesRoom() || onlyDeletes(staged);
+    Status status = admit(message.identity(), staged, makesRoom);
+    if (status == Status.OK && !makesRoom && !credits.fitsDisk(staged.key())) {
+      status = Status.DISK_FULL;
+    } else if (status == Status.OK && !(credits.isLeased(staged.key()) && staging.write(piece))) {
       status = Status.NOT_READY;
     }
     if (status != Status.OK || piece.isLast()) {
-      answer(from, staged, status);
+      answer(from, staged, makesRoom, status);
     }
     PeerMessage result = new PeerMessage.PieceResult(message.call(), staged.weight());
     context.whenDurable(() -> context.send(from, result));
@@ -74,15 +87,16 @@ final class StageRequests {
       return Status.NOT_READY;
     }
     DiskSpace space = context.host().diskSpace();
-    if ((space.isFull() || space.overdrawn()) && !makesRoom && !onlyDeletes(staged)) {
+    if ((space.isFull() || space.overdrawn()) && !makesRoom) {
       return space.isFull() ? Status.DISK_FULL : Status.BUSY;
     }
     return isBehind.getAsBoolean() ? Status.BUSY : Status.OK;
   }
 
   /** A replica that does not count yet still keeps the writes, which saves fetching them. */
-  private void answer(int from, Staged staged, Status kept) {
-    boolean counts = replicas.apply(staged.shard()) instanceof Replica replica && replica.isReady();
+  private void answer(int from, Staged staged, boolean makesRoom, Status kept) {
+    boolean counts =
+        replicas.apply(staged.shard()) instanceof Replica replica && replica.countsFor(makesRoom);
     Status status = kept == Status.OK && !counts ? Status.NOT_READY : kept;
     StageResult result = new StageResult(staged.key(), staged.shard(), status);
     if (status == Status.OK) {

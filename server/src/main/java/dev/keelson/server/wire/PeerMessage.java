@@ -229,9 +229,18 @@ public sealed interface PeerMessage {
   @Tag(13)
   record Release(String name, long reservation) implements ToSequencer {}
 
-  /** A node's periodic word on its replicas, which are busy if they would decline to stage. */
+  /**
+   * A node's periodic word on its replicas, which are busy if they would decline to stage.
+   *
+   * @param spareBytes how much more data its disk would hold
+   */
   @Tag(14)
-  record Report(long identity, boolean diskIsFull, boolean busy, List<ReplicaReport> replicas)
+  record Report(
+      long identity,
+      boolean diskIsFull,
+      long spareBytes,
+      boolean busy,
+      List<ReplicaReport> replicas)
       implements ToSequencer {}
 
   /** How many sessions a gateway has. Only one that is ready for more says. */
@@ -244,9 +253,18 @@ public sealed interface PeerMessage {
   @Tag(16)
   record Shed(int toNode, int sessions) implements PeerMessage {}
 
-  /** One replica: whether it has caught up, and up to what number it has checkpointed. */
+  /**
+   * One replica: whether it has caught up, and up to what number it has checkpointed.
+   *
+   * @param starved whether it lacks writes because its disk had no room for them
+   */
   record ReplicaReport(
-      int shard, boolean ready, long checkpointed, long bytes, boolean fetchingHistory) {}
+      int shard,
+      boolean ready,
+      boolean starved,
+      long checkpointed,
+      long bytes,
+      boolean fetchingHistory) {}
 
   /** For a node's shard replicas. Nothing is done for a node of another database. */
   sealed interface ToShards extends PeerMessage {}
@@ -286,6 +304,10 @@ public sealed interface PeerMessage {
    */
   @Tag(21)
   record Unstage(long identity, long key, int shard, boolean bulk) implements ToShards {}
+
+  /** Tells a starved replica to fetch what it lacks even so, since a majority needs it. */
+  @Tag(27)
+  record UseReserve(long identity, int shard) implements ToShards {}
 
   /**
    * The snapshots that a node's clients are using.

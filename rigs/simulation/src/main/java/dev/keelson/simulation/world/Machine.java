@@ -2,6 +2,7 @@ package dev.keelson.simulation.world;
 
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Request;
+import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.wire.PeerMessage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Objects;
@@ -178,6 +179,16 @@ public final class Machine {
 
   boolean diskIsFull() {
     return diskIsFull || isOverCapacity();
+  }
+
+  DiskSpace diskSpace() {
+    if (diskIsFull()) {
+      return DiskSpace.FULL;
+    } else if (capacityBytes == Long.MAX_VALUE) {
+      return DiskSpace.ENOUGH;
+    }
+    long room = capacityBytes - disk.liveBytes() - disk.logBytes();
+    return new DiskSpace(DiskSpace.State.ENOUGH, room + RESERVE_BYTES / 2, room);
   }
 
   boolean diskTakesCheckpoints() {

@@ -7,6 +7,7 @@ import dev.keelson.server.core.NodeCore;
 import dev.keelson.server.host.Batching;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.ClientLink;
+import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Host;
 import dev.keelson.server.host.Mailbox;
@@ -259,6 +260,11 @@ final class SimulatedHost implements Host {
   @Override
   public boolean diskIsFull() {
     return machine.diskIsFull();
+  }
+
+  @Override
+  public DiskSpace diskSpace() {
+    return machine.diskSpace();
   }
 
   @Override

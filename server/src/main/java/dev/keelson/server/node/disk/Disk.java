@@ -262,6 +262,7 @@ public final class Disk implements Closeable {
       log.discardBefore(job.cut().get());
       checkpoints.incrementAndGet();
       checkpointNanos.addAndGet(System.nanoTime() - start);
+      space = review(); // The logic stops counting these bytes once it hears.
       job.done().accept(store.snapshot());
     }
   }
@@ -289,7 +290,7 @@ public final class Disk implements Closeable {
   }
 
   /** Measures the folder, and judges what that means for new writes and for the history. */
-  private Space review() throws IOException {
+  private synchronized Space review() throws IOException {
     // Before and after, so that no file which comes or goes meanwhile is taken for data.
     Space.Clearable before = clearable();
     Space now = measureSpace();

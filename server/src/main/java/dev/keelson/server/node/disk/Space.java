@@ -75,14 +75,17 @@ record Space(long usedBytes, long freeBytes, long roomBytes) {
    * @param totalBytes what the folder may take in all
    */
   DiskSpace judge(DiskSpace last, Clearable clearable, long totalBytes) {
+    long headroomBytes = roomBytes + leastReserve(totalBytes) / 2;
+    long spareBytes = roomBytes + clearable.bytes;
     if (!isShort()) {
-      return DiskSpace.ENOUGH;
-    } else if (roomBytes + clearable.bytes < 0 || (last.isFull() && !clearable.onlyHistory)) {
+      return new DiskSpace(DiskSpace.State.ENOUGH, headroomBytes, spareBytes);
+    } else if (spareBytes < 0 || (last.isFull() && !clearable.onlyHistory)) {
       return DiskSpace.FULL;
     }
     return new DiskSpace(
         clearable.onlyHistory ? DiskSpace.State.HELD_BY_HISTORY : DiskSpace.State.CLEARING,
-        -roomBytes > leastReserve(totalBytes) / 2);
+        headroomBytes,
+        spareBytes);
   }
 
   private static long leastReserve(long totalBytes) {

@@ -50,7 +50,7 @@ public record Health(
     HEALTHY,
     /** Everything is served, with less to spare than there should be. */
     DEGRADED,
-    /** The sequencer or a shard lacks a majority. */
+    /** The sequencer lacks a majority, or a shard lacks one that has room for writes. */
     UNAVAILABLE
   }
 
@@ -176,6 +176,22 @@ public record Health(
             .filter(shard -> !hasMajority(shard.replicas(), up))
             .map(NodeStatus.Shard::shard)
             .toList();
+    Set<Integer> withRoom =
+        nodes.stream()
+            .filter(node -> node.up && node.measures.getOrDefault("disk_full", 0L) == 0)
+            .map(Member::node)
+            .collect(Collectors.toSet());
+    List<Integer> full =
+        view.shards().stream()
+            .filter(shard -> hasMajority(shard.replicas(), up))
+            .filter(shard -> !hasMajority(shard.replicas(), withRoom))
+            .map(NodeStatus.Shard::shard)
+            .toList();
+    if (!full.isEmpty()) {
+      problems.addFirst(
+          "Too few replicas have disk space for %s, so only deletions pass there."
+              .formatted(some("shard", full)));
+    }
     if (!stranded.isEmpty()) {
       problems.addFirst(
           "Too few replicas answer for %s, so writes there wait."
@@ -188,7 +204,7 @@ public record Health(
               : "The sequencer has no leader, so nothing commits.");
     }
     State state =
-        !led || !stranded.isEmpty()
+        !led || !stranded.isEmpty() || !full.isEmpty()
             ? State.UNAVAILABLE
             : problems.isEmpty() ? State.HEALTHY : State.DEGRADED;
     return new Health(

@@ -539,14 +539,16 @@ class ObjectStoreTest {
       store.store(checkpoint("", List.of(), ship(round, 1, 1)), CUT);
       assertThat(judge(limit).isFull()).isFalse();
     }
-    assertThat(judge(limit)).isEqualTo(new DiskSpace(DiskSpace.State.CLEARING, true));
+    assertThat(judge(limit))
+        .returns(DiskSpace.State.CLEARING, DiskSpace::state)
+        .returns(true, DiskSpace::overdrawn);
     mergeWithin(limit);
     assertThat(judge(limit).state()).isEqualTo(DiskSpace.State.HELD_BY_HISTORY);
 
     history.forEach(StoreSnapshot::release);
     assertThat(judge(limit).state()).isEqualTo(DiskSpace.State.CLEARING);
     mergeWithin(limit);
-    assertThat(judge(limit)).isEqualTo(DiskSpace.ENOUGH);
+    assertThat(judge(limit).state()).isEqualTo(DiskSpace.State.ENOUGH);
   }
 
   @Test
@@ -557,7 +559,7 @@ class ObjectStoreTest {
     assertThat(judge(limit)).isEqualTo(DiskSpace.FULL);
     store.store(checkpoint("", List.of(), ship(2, 1, 1)), CUT);
     assertThat(judge(limit)).isEqualTo(DiskSpace.FULL);
-    assertThat(judge(store.bytes())).isEqualTo(DiskSpace.ENOUGH);
+    assertThat(judge(store.bytes()).state()).isEqualTo(DiskSpace.State.ENOUGH);
   }
 
   private DiskSpace judge(long limit) {
