@@ -8,9 +8,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.ZipException;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.input.ProxyInputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,8 +35,7 @@ final class ImportCommand extends Subcommand {
     }
     try (var job = new InterruptibleJob(progress());
         InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file);
-        InputStream text =
-            TransferOptions.isGzip(file) ? new GZIPInputStream(input, 1 << 16) : input;
+        InputStream text = TransferOptions.isGzip(file) ? gunzip(input) : input;
         Database database =
             Database.connect(connection.clientOptions().withCacheBytes(Importer.CACHE_BYTES))) {
       for (ImportJournal other : ImportJournal.all(database)) {
@@ -52,14 +50,35 @@ final class ImportCommand extends Subcommand {
       if (result.roots() == 0 && result.objects() > 0) {
         out().println("The file names no root, so only an export will find these objects.");
       }
-    } catch (ZipException | EOFException e) {
-      if (!TransferOptions.isGzip(file)) {
-        throw e;
-      }
-      throw new CommandException(
-          "%s is not a whole gzip file (%s). Nothing was imported."
-              .formatted(file, Objects.requireNonNullElse(e.getMessage(), "it ends early")));
     }
     return 0;
+  }
+
+  /** The JDK's stream takes a damaged header of a later member for the end of the file. */
+  private InputStream gunzip(InputStream input) throws IOException {
+    try {
+      var gzip =
+          GzipCompressorInputStream.builder()
+              .setInputStream(input)
+              .setDecompressConcatenated(true)
+              .get();
+      return new ProxyInputStream(gzip) {
+        @Override
+        protected void handleIOException(IOException e) {
+          throw notWhole(e);
+        }
+      };
+    } catch (IOException e) {
+      throw notWhole(e);
+    }
+  }
+
+  private CommandException notWhole(IOException cause) {
+    String damage = cause instanceof EOFException ? "it ends early" : "it is damaged or unreadable";
+    var error =
+        new CommandException(
+            "%s is not a whole gzip file (%s). Nothing was imported.".formatted(file, damage));
+    error.initCause(cause);
+    return error;
   }
 }

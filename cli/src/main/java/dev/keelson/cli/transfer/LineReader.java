@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.fasterxml.jackson.core.io.NumberInput;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -35,8 +36,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses a file into {@link Line}s, and refuses whatever it would have to guess at. */
 final class LineReader implements Closeable {
-  /** A number has 2.41 digits for each byte that stores it. */
-  private static final int MAX_TOKEN_CHARS = 3 * Limits.OBJECT_BYTES;
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  /**
+   * A number has 2.41 digits for each byte that stores it. The parser copies a token several times
+   * before it can be weighed, so a small heap lowers the limit.
+   */
+  private static final int MAX_TOKEN_CHARS =
+      (int) Math.min(3 * Limits.OBJECT_BYTES, HEAP_BYTES / 16);
+
+  /** About what a token takes in a line's tree, apart from its text. */
+  private static final int VALUE_HEAP_BYTES = 32;
+
+  private static final int CONTAINER_HEAP_BYTES = 128;
+
+  /** Only a double has one. */
+  private static final JsonNode NEGATIVE_ZERO = DoubleNode.valueOf(-0.0);
 
   private static final JsonFactory JSON =
       JsonFactory.builder()
@@ -59,8 +74,11 @@ final class LineReader implements Closeable {
   private final ToLongFunction<String> references;
   private long lineNumber = 1;
 
-  /** A lower bound on the stored size of the current line, which bounds its memory. */
+  /** A lower bound on the stored size of the current line. */
   private long weight;
+
+  /** About what the current line takes in memory, which may be a hundred times that. */
+  private long heapBytes;
 
   /** The function gives the number to put in a reference to each id. */
   LineReader(InputStream input, ToLongFunction<String> references) throws IOException {
@@ -92,6 +110,7 @@ final class LineReader implements Closeable {
       begun = true;
       lineNumber = in.currentTokenLocation().getLineNr();
       weight = 0;
+      heapBytes = 0;
       if (token != JsonToken.START_OBJECT) {
         throw error("expected one JSON object a line, with no array around them");
       }
@@ -100,6 +119,10 @@ final class LineReader implements Closeable {
       throw error("the file ends in the middle of this line");
     } catch (JsonProcessingException e) {
       long at = in.currentLocation().getLineNr();
+      if (e instanceof StreamConstraintsException
+          && String.valueOf(e.getMessage()).contains(" length ")) {
+        throw MAX_TOKEN_CHARS < 3 * Limits.OBJECT_BYTES ? tooLargeForHeap(at) : tooLarge(at);
+      }
       String problem = explain(e);
       throw begun && at != lineNumber
           ? error(problem + " (seen on line " + at + ")")
@@ -186,7 +209,9 @@ final class LineReader implements Closeable {
   }
 
   private JsonNode read(JsonToken token) throws IOException {
-    weigh(token == JsonToken.VALUE_STRING ? in.getTextLength() / 2 : 1);
+    weigh(
+        token == JsonToken.VALUE_STRING ? in.getTextLength() / 2 : 1,
+        token.isStructStart() ? CONTAINER_HEAP_BYTES : VALUE_HEAP_BYTES + 2L * in.getTextLength());
     return switch (token) {
       case START_OBJECT -> readObject();
       case START_ARRAY -> {
@@ -197,14 +222,20 @@ final class LineReader implements Closeable {
         yield array;
       }
       case VALUE_STRING -> TextNode.valueOf(in.getText());
-      case VALUE_NUMBER_INT ->
-          in.getNumberType() == JsonParser.NumberType.BIG_INTEGER
-              ? BigIntegerNode.valueOf(in.getBigIntegerValue())
-              : LongNode.valueOf(in.getLongValue());
+      case VALUE_NUMBER_INT -> wholeNumber();
       case VALUE_NUMBER_FLOAT -> fraction(in.getText());
       case VALUE_TRUE, VALUE_FALSE -> BooleanNode.valueOf(token == JsonToken.VALUE_TRUE);
       default -> NullNode.getInstance();
     };
+  }
+
+  private JsonNode wholeNumber() throws IOException {
+    if (in.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
+      return BigIntegerNode.valueOf(in.getBigIntegerValue());
+    }
+    return in.getLongValue() == 0 && in.getText().startsWith("-")
+        ? NEGATIVE_ZERO
+        : LongNode.valueOf(in.getLongValue());
   }
 
   /** A double if that prints as these very digits, and otherwise an exact decimal. */
@@ -217,6 +248,9 @@ final class LineReader implements Closeable {
     int mark = Math.max(digits.indexOf('e'), digits.indexOf('E'));
     BigDecimal mantissa =
         NumberInput.parseBigDecimal(mark < 0 ? digits : digits.substring(0, mark), true);
+    if (mantissa.signum() == 0 && digits.startsWith("-")) {
+      return NEGATIVE_ZERO;
+    }
     try {
       long exponent = mark < 0 ? 0 : Long.parseLong(digits.substring(mark + 1));
       int scale = Math.toIntExact(mantissa.scale() - exponent);
@@ -231,7 +265,7 @@ final class LineReader implements Closeable {
     String marker = null;
     while (in.nextToken() == JsonToken.FIELD_NAME) {
       String key = in.currentName();
-      weigh(key.length() / 2);
+      weigh(key.length() / 2, CONTAINER_HEAP_BYTES + 2L * key.length());
       if (key.startsWith("$$")) {
         key = key.substring(1);
       } else if (key.startsWith("$")) {
@@ -262,11 +296,22 @@ final class LineReader implements Closeable {
             .formatted(marker));
   }
 
-  private void weigh(int bytes) {
-    weight += bytes;
+  private void weigh(int storedBytes, long bytesOnHeap) {
+    weight += storedBytes;
+    heapBytes += bytesOnHeap;
     if (weight > Limits.OBJECT_BYTES) {
       throw tooLarge(lineNumber);
+    } else if (heapBytes > HEAP_BYTES / 4) {
+      throw tooLargeForHeap(lineNumber);
     }
+  }
+
+  private static CommandException tooLargeForHeap(long lineNumber) {
+    return error(
+        lineNumber,
+        ("the object is larger than a heap of %d MiB can import. If it is within the limit of %d MiB,"
+                + " give more memory with KEELSON_JAVA_OPTS=-Xmx...")
+            .formatted(HEAP_BYTES >> 20, Limits.OBJECT_BYTES >> 20));
   }
 
   static CommandException tooLarge(long lineNumber) {
