@@ -163,8 +163,22 @@ public final class BackupWriter implements AutoCloseable {
   }
 
   private static FileChannel claim(Path partial) throws IOException {
+    if (Files.exists(partial, LinkOption.NOFOLLOW_LINKS) && !PrivateFiles.isPrivate(partial)) {
+      // A new mode would not do: others may have changed the file, or still hold it open.
+      try (var _ = lock(partial)) {
+        Files.delete(partial);
+      }
+    }
     if (!Files.exists(partial, LinkOption.NOFOLLOW_LINKS)) {
       PrivateFiles.newFile(partial).close();
+    }
+    return lock(partial);
+  }
+
+  /** Opens a file that is the beginning of a backup, and that no other run is writing. */
+  private static FileChannel lock(Path partial) throws IOException {
+    if (!Files.isRegularFile(partial, LinkOption.NOFOLLOW_LINKS)) {
+      throw inTheWay(partial);
     }
     FileChannel channel =
         FileChannel.open(
@@ -175,7 +189,7 @@ public final class BackupWriter implements AutoCloseable {
         throw new OverlappingFileLockException();
       } else if (channel.read(start) > 0
           && !start.flip().equals(ByteBuffer.wrap(MAGIC, 0, start.limit()))) {
-        throw new IOException(partial + " is in the way, and is not part of a backup");
+        throw inTheWay(partial);
       }
       return channel;
     } catch (IOException e) {
@@ -185,6 +199,10 @@ public final class BackupWriter implements AutoCloseable {
       channel.close();
       throw new IOException("Another backup is writing " + partial, e);
     }
+  }
+
+  private static IOException inTheWay(Path partial) {
+    return new IOException(partial + " is in the way, and is not part of a backup");
   }
 
   private void flush() {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.AclEntry;
@@ -16,7 +17,9 @@ import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 
 /**
  * Creates files and folders that only their owner can read, before anything is put in them: by
@@ -52,6 +55,31 @@ public final class PrivateFiles {
     }
   }
 
+  /**
+   * Whether a file has the owner and the access of one that {@link #newFile} makes beside it. That
+   * is also the best to be had on a mount that sets them itself.
+   */
+  public static boolean isPrivate(Path file) throws IOException {
+    Path model = file.resolveSibling("." + UUID.randomUUID());
+    newFile(model).close();
+    try {
+      return accessTo(file).equals(accessTo(model));
+    } finally {
+      Files.delete(model);
+    }
+  }
+
+  private static Map<String, Object> accessTo(Path file) throws IOException {
+    if (hasModes(file)) {
+      return Files.readAttributes(file, "posix:owner,permissions", LinkOption.NOFOLLOW_LINKS);
+    }
+    return hasAcl(file) ? Files.readAttributes(file, "acl:*", LinkOption.NOFOLLOW_LINKS) : Map.of();
+  }
+
+  private static boolean hasAcl(Path path) throws IOException {
+    return Files.getFileStore(path).supportsFileAttributeView("acl");
+  }
+
   private static FileAttribute<?>[] modes(Path path, String modes) {
     return hasModes(path)
         ? new FileAttribute<?>[] {
@@ -65,7 +93,7 @@ public final class PrivateFiles {
   }
 
   private static void restrictAcl(Path path, Set<AclEntryFlag> flags) throws IOException {
-    if (!hasModes(path) && Files.getFileStore(path).supportsFileAttributeView("acl")) {
+    if (!hasModes(path) && hasAcl(path)) {
       AclFileAttributeView view = Files.getFileAttributeView(path, AclFileAttributeView.class);
       view.setAcl(
           List.of(
