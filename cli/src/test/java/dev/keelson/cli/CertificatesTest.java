@@ -31,6 +31,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -39,6 +41,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Certificates that are revoked, expire and are renewed while a cluster runs. */
@@ -121,6 +125,27 @@ class CertificatesTest {
         cluster.folder().authority().issueNode(2, "127.0.0.1").writeTo(scratch.resolve("node-2"));
     copyCertificate(renewed, cluster.folder().config(2).credentials());
     try (RawClient client = new RawClient(cluster.address(2), cluster.credentials())) {
+      assertThat(client.nodeCertificate()).isEqualTo(Credentials.load(renewed).certificate());
+    }
+  }
+
+  @Test
+  @EnabledOnOs({OS.LINUX, OS.MAC})
+  void aRenewedKeyThatOthersCouldReadIsTakenOnceItIsPrivate() throws IOException {
+    Path renewed =
+        cluster.folder().authority().issueNode(3, "127.0.0.1").writeTo(scratch.resolve("node-3"));
+    Path folder = cluster.folder().config(3).credentials();
+    X509Certificate earlier = Credentials.load(folder).certificate();
+    Path key = folder.resolve("key.pem");
+    Files.setPosixFilePermissions(key, PosixFilePermissions.fromString("rw-r--r--"));
+    for (String name : List.of("key.pem", "cert.pem")) {
+      Files.write(folder.resolve(name), Files.readAllBytes(renewed.resolve(name)));
+    }
+    try (RawClient client = new RawClient(cluster.address(3), cluster.credentials())) {
+      assertThat(client.nodeCertificate()).isEqualTo(earlier);
+    }
+    Files.setPosixFilePermissions(key, PosixFilePermissions.fromString("rw-------"));
+    try (RawClient client = new RawClient(cluster.address(3), cluster.credentials())) {
       assertThat(client.nodeCertificate()).isEqualTo(Credentials.load(renewed).certificate());
     }
   }

@@ -19,6 +19,9 @@ public final class Renewable<T> {
   private List<ByteBuffer> files;
   private T loaded;
 
+  /** Why the files were last rejected, so that each reason is logged once. */
+  private String rejection = "";
+
   public Renewable(Path folder, Loader<T> loader) throws IOException {
     this.folder = folder;
     this.loader = loader;
@@ -26,17 +29,25 @@ public final class Renewable<T> {
     loaded = loader.load(folder);
   }
 
-  /** The newest that could be loaded. Files that are half replaced leave the last in use. */
+  /**
+   * The newest that could be loaded. Rejected files leave the last in use, and are tried again each
+   * time, since a new mode or a later date can mend them.
+   */
   public synchronized T get() {
     try {
       List<ByteBuffer> now = read(folder);
       if (!now.equals(files)) {
-        files = now;
         loaded = loader.load(folder);
+        files = now;
+        rejection = "";
       }
     } catch (IOException e) {
-      System.getLogger(Renewable.class.getName())
-          .log(System.Logger.Level.WARNING, "Keeping the earlier credentials: " + e.getMessage());
+      String why = String.valueOf(e.getMessage());
+      if (!why.equals(rejection)) {
+        rejection = why;
+        System.getLogger(Renewable.class.getName())
+            .log(System.Logger.Level.WARNING, "Keeping the earlier credentials: " + why);
+      }
     }
     return loaded;
   }
