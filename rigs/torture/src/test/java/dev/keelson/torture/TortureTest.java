@@ -33,6 +33,11 @@ class TortureTest {
     assertThat(report.get("faults_injected").asLong()).isPositive();
     assertThat(report.get("cross_shard_updates").asLong()).isPositive();
     assertThat(report.get("claims").asLong()).isPositive();
+    JsonNode coverage = report.get("coverage");
+    for (String way : List.of("update", "begin", "save", "blind update", "index update")) {
+      assertThat(coverage.path("ways").path(way).path("hot").asLong()).as(way).isPositive();
+      assertThat(coverage.path("ways").path(way).path("ordinary").asLong()).as(way).isPositive();
+    }
   }
 
   @Test

@@ -65,6 +65,7 @@ public final class Checker {
         longestLapse / 1000,
         history.events(Event.Claimed.class).size(),
         history.events(Event.Watched.class).size(),
+        Coverage.of(history, committed),
         byKind(pauses, availability.clusterPauses()),
         findings.counts,
         findings.examples);

@@ -31,6 +31,7 @@ public record Report(
     long longestLapseMs,
     long claims,
     long watches,
+    Coverage coverage,
     Map<String, Pauses> faults,
     Map<Anomaly, Long> anomalies,
     List<String> examples) {
@@ -55,6 +56,7 @@ public record Report(
               out.printf(
                   row, kind, p.count, p.measured, p.medianMs, p.longestMs, p.clusterMs, p.worst));
     }
+    coverage.print(out);
     examples.forEach(out::println);
     out.printf(
         "%,d transactions acknowledged (%,d updates, %,d across shards) in %,d runs%n",

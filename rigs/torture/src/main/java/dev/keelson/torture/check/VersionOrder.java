@@ -43,8 +43,8 @@ final class VersionOrder {
       HistoryFile.read(file, order::traceReads);
     }
     order.traceAbsences();
-    order.orderBlindWrites();
     order.linkSuccessors();
+    order.orderBlindWrites();
     order.findLostCommits();
   }
 
@@ -107,16 +107,39 @@ final class VersionOrder {
     }
   }
 
+  /** Each follows the last extension of the one before it. */
   private void orderBlindWrites() {
     Long2ObjectOpenHashMap<Version> newest = new Long2ObjectOpenHashMap<>();
     committed(Change.CREATE).forEach(creation -> newest.put(creation.key, creation));
     committed(Change.OVERWRITE)
-        .sorted(Comparator.comparingLong(version -> version.writer.number))
-        .forEachOrdered(version -> version.previous = newest.put(version.key, version));
+        .filter(version -> firstNumberFrom(version) != 0)
+        .sorted(Comparator.comparingLong(VersionOrder::firstNumberFrom))
+        .toList()
+        .forEach(
+            version -> {
+              Version last = newest.put(version.key, version);
+              while (last != null && last.next != null) {
+                last = last.next;
+              }
+              version.previous = last;
+              link(version);
+            });
+  }
+
+  /**
+   * A killed client's last commit has no number on record unless a reader asked for it. The next
+   * known one in its list places it as well. If there is none, this gives 0.
+   */
+  private static long firstNumberFrom(Version first) {
+    Version version = first;
+    while (version.writer.number == 0 && version.next != null) {
+      version = version.next;
+    }
+    return version.writer.number;
   }
 
   private void linkSuccessors() {
-    committed().forEach(this::link);
+    committed().filter(version -> version.change != Change.OVERWRITE).forEach(this::link);
   }
 
   private void link(Version version) {

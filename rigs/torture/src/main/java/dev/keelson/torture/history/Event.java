@@ -81,6 +81,10 @@ public sealed interface Event {
   @Tag(22)
   record ClaimSeen(long key, long claim, Span span) implements Event {}
 
+  /** A commit was acknowledged that wrote in this way, to a hot object or to ordinary ones. */
+  @Tag(30)
+  record Covered(String way, boolean hot) implements Event {}
+
   /** The moments before and after the calls that end a claim. */
   enum ClaimStep {
     RELEASING,

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * file outlives a kill -9 of its writer, though not a power cut of the writer's machine.
  */
 public final class HistoryFile implements AutoCloseable {
-  /** Format 1 lacks the events of claims, and is read in the same way. */
-  static final int FORMAT = 2;
+  /** Earlier formats lack some kinds of event, and are read in the same way. */
+  static final int FORMAT = 3;
 
   private static final String SUFFIX = ".history";
   static final Codec<Event> CODEC = Codec.of(Event.class);

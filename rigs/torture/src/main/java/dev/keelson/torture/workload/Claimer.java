@@ -40,7 +40,7 @@ final class Claimer {
 
   void round() throws InterruptedException {
     releaseAll();
-    long[] keys = transactions.pick(data.lockable(), 2);
+    long[] keys = transactions.toCheckOut();
     long called = history.now();
     Claim claim;
     try {
@@ -52,7 +52,7 @@ final class Claimer {
     Span span = new Span(history.now(), called + LIFE.minus(CLOCK_LAG).toNanos() / 1000);
     history.add(new Event.Claimed(claim.number(), claim.holder(), keys, span));
     for (int step = 0; step < 5; step++) {
-      append(keys[0]);
+      transactions.change(keys[0], "claim");
       intrude();
       Thread.sleep(100);
     }
@@ -79,7 +79,7 @@ final class Claimer {
       return; // A recording may be made with a writer's certificate.
     }
     note(claim, Event.ClaimStep.BROKEN);
-    append(key);
+    transactions.change(key, "");
   }
 
   /** Asks about, and tries to write, objects that others may have claimed. */
@@ -90,11 +90,7 @@ final class Claimer {
       long claim = recorder.database.claimOn(key).map(Claim::number).orElse(0L);
       history.add(new Event.ClaimSeen(key, claim, new Span(asked, history.now())));
     }
-    append(keys[0]);
-  }
-
-  private void append(long key) {
-    recorder.update((attempt, tx) -> attempt.append(tx, key));
+    transactions.change(keys[0], "");
   }
 
   private void note(Claim claim, Event.ClaimStep step) {

@@ -16,9 +16,9 @@ import java.util.stream.Stream;
  * @param hot a few lists that most updates fight over, some of them large
  * @param warm lists that updates meet on now and then, several to a page
  * @param cold more than a small cache holds, and rarely written
- * @param registers objects that are only written blindly
+ * @param registers lists that are often replaced blindly
  * @param parents lists that each refer to a child, which is deleted and created anew
- * @param lockable lists that clients check out
+ * @param lockable lists that clients check out, and sometimes replace blindly
  */
 public record Dataset(
     long[] hot, long[] warm, long[] cold, long[] registers, long[] parents, long[] lockable) {
@@ -63,6 +63,20 @@ public record Dataset(
         create.apply(new Group(16, 2, _ -> 0)),
         create.apply(new Group(64, 4, _ -> 0)),
         create.apply(new Group(32, 4, _ -> 100)));
+  }
+
+  /** The hottest objects: a large list, a smaller one, a register and one that is checked out. */
+  long[] plans() {
+    return new long[] {hot[0], hot[1], registers[0], lockable[0]};
+  }
+
+  boolean isPlan(long key) {
+    return Arrays.stream(plans()).anyMatch(plan -> plan == key);
+  }
+
+  /** The others are watched, and a watch is checked by the lengths of its lists. */
+  boolean mayOverwrite(long key) {
+    return Stream.of(registers, lockable).flatMapToLong(Arrays::stream).anyMatch(id -> id == key);
   }
 
   /** Every object but the children. */

@@ -1,5 +1,7 @@
 package dev.keelson.torture.workload;
 
+import static dev.keelson.torture.workload.Expectations.require;
+
 import dev.keelson.client.Commit;
 import dev.keelson.client.Database;
 import dev.keelson.client.History;
@@ -118,11 +120,5 @@ final class Historian {
     require(Arrays.equals(database.read(view -> view.get(id)), value), "Undo lost " + id);
     history.undo(undone);
     require(database.read(view -> view.get(id) == null), "Undo did not delete " + id);
-  }
-
-  private static void require(boolean holds, String failure) {
-    if (!holds) {
-      throw new IllegalStateException(failure);
-    }
   }
 }

@@ -20,12 +20,12 @@ final class Locker {
 
   void round() throws InterruptedException {
     HistoryFile history = recorder.history;
-    long[] keys = transactions.pick(data.lockable(), 2);
+    long[] keys = transactions.toCheckOut();
     try (Checkout checkout = recorder.database.lock(keys)) {
       long granted = history.now();
       long confirmed = granted;
       for (int step = 0; step < 5; step++) {
-        recorder.update((attempt, tx) -> attempt.append(tx, keys[0]));
+        transactions.change(keys[0], "lock");
         askAboutHolders();
         Thread.sleep(100);
         long asked = history.now();

@@ -1,6 +1,7 @@
 package dev.keelson.torture.workload;
 
 import dev.keelson.client.Database;
+import dev.keelson.client.EditingSession;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LockedException;
@@ -16,6 +17,8 @@ import dev.keelson.torture.history.HistoryFile;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.security.SecureRandom;
+import java.util.Locale;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -81,6 +84,32 @@ final class Recorder {
             return tx.commit();
           }
         });
+  }
+
+  boolean write(Way way, BiConsumer<Attempt, Transaction> body) {
+    return switch (way) {
+      case UPDATE -> update(body);
+      case BEGIN -> explicit(body);
+      case SAVE -> assembled((run, record) -> save(new Attempt(run), body, record));
+    };
+  }
+
+  private long save(
+      Attempt attempt, BiConsumer<Attempt, Transaction> body, Consumer<Event.Ran> record) {
+    EditingSession session = database.edit();
+    session.write("edit", tx -> body.accept(attempt, tx));
+    AtomicBoolean recorded = new AtomicBoolean();
+    return session.save(
+        _ -> {
+          if (!recorded.getAndSet(true)) {
+            record.accept(attempt.record());
+          }
+        });
+  }
+
+  /** Counts a commit under what was drawn for it, so that the report shows what a run covered. */
+  void covered(String what, boolean hot) {
+    history.add(new Event.Covered(what.toLowerCase(Locale.ROOT), hot));
   }
 
   /** Makes a run of several parts, which records itself before its commit can be sent. */

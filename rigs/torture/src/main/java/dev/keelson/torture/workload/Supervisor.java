@@ -7,6 +7,7 @@ import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Outcome;
+import dev.keelson.objects.Keelson;
 import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.Event.Result;
 import dev.keelson.torture.history.HistoryFile;
@@ -30,6 +31,7 @@ public final class Supervisor implements AutoCloseable {
   private final ExecutorService resolvers = Executors.newVirtualThreadPerTaskExecutor();
   private final Database database;
   private final Dataset data;
+  private final List<Catalogue> catalogues;
 
   /** Connects, and creates the dataset with this name unless it is there. */
   public Supervisor(ClientOptions options, String datasetName, HistoryFile history) {
@@ -39,6 +41,7 @@ public final class Supervisor implements AutoCloseable {
     this.database = Database.connect(this.options);
     Dataset.createIfAbsent(recorder(database), datasetName);
     this.data = Dataset.find(database, datasetName);
+    this.catalogues = Catalogue.find(database, datasetName);
   }
 
   void resolve(long run, String transactionId) {
@@ -96,7 +99,13 @@ public final class Supervisor implements AutoCloseable {
     try (Database fresh = Database.connect(optionsFor("auditor", addresses))) {
       transactions(fresh).audit();
       transactions(fresh).scan();
-    } catch (KeelsonException e) {
+      Keelson.of(fresh)
+          .read(
+              view -> {
+                catalogues.forEach(catalogue -> catalogue.check(view));
+                return true;
+              });
+    } catch (KeelsonException | IllegalStateException e) {
       history.add(new Event.Incident("The audit failed: " + e.getMessage()));
     }
   }

@@ -38,7 +38,8 @@ final class Transactions {
     long[] appends = acrossShards();
     int parent = random.nextInt(data.parents().length);
     if (dice < 100) {
-      workOnPlans();
+      workOnPlans(
+          pick(Arrays.copyOf(data.hot(), PLANS), random.nextInt(1, 3)), random.nextBoolean());
     } else if (dice < 300) {
       recorder.update((attempt, tx) -> update(attempt, tx, Arrays.copyOf(reads, 1), appends));
     } else if (dice < 330) {
@@ -71,11 +72,57 @@ final class Transactions {
     } else if (dice < 450) {
       long[] many = keys(60);
       recorder.read((attempt, view) -> attempt.readMany(view, many));
-    } else if (dice < 510) {
+    } else if (dice < 480) {
+      change(reads[0], "");
+    } else if (dice < 540) {
       recorder.read((attempt, view) -> readFamily(attempt, view, parent));
     } else {
       recorder.read((attempt, view) -> readEach(attempt, view, reads));
     }
+  }
+
+  /** Changes one of the hottest objects in any way, or holds it as a reader. One gets over half. */
+  void nextOnPlan() {
+    long plan = random.nextBoolean() ? data.hot()[1] : pick(data.plans());
+    if (random.nextInt(4) == 0) {
+      workOnPlans(new long[] {plan}, false);
+    } else {
+      change(plan, "");
+    }
+  }
+
+  /**
+   * Changes an object in a way that is drawn at random, half of the time with an ordinary list.
+   *
+   * @param holding what the caller has on the object, such as "lock", or empty
+   */
+  void change(long key, String holding) {
+    Way way = Way.draw(random);
+    boolean blind = data.mayOverwrite(key) && random.nextInt(3) == 0;
+    long other = random.nextBoolean() ? key : pick(data.warm());
+    boolean committed =
+        recorder.write(
+            way,
+            (attempt, tx) -> {
+              if (blind) {
+                attempt.overwrite(tx, key);
+              } else {
+                attempt.append(tx, key, attempt.requireValue(tx, key));
+              }
+              if (other != key) {
+                attempt.append(tx, other);
+              }
+            });
+    if (committed) {
+      String what = (blind ? "blind " : "") + way;
+      recorder.covered(holding.isEmpty() ? what : what + " under " + holding, data.isPlan(key));
+    }
+  }
+
+  /** Two objects to check out. Now and then the first is hot. */
+  long[] toCheckOut() {
+    long first = random.nextInt(8) == 0 ? data.lockable()[0] : pick(data.lockable());
+    return LongStream.of(first, pick(data.lockable())).distinct().toArray();
   }
 
   /** Reads every object of the dataset in one transaction. */
@@ -112,10 +159,8 @@ final class Transactions {
   }
 
   /** Changes the hottest lists, or reads one for a while. So some changes are deferred. */
-  private void workOnPlans() {
-    long[] plans = pick(Arrays.copyOf(data.hot(), PLANS), random.nextInt(1, 3));
+  private void workOnPlans(long[] plans, boolean changes) {
     long other = pick(data.warm());
-    boolean changes = random.nextBoolean();
     recorder.update(
         (attempt, tx) -> {
           Value read = attempt.requireValue(tx, other);

@@ -26,6 +26,8 @@ public final class Workstation {
   static final String COMMITTING = "committing";
   static final String DOUBT = "doubt";
   private static final long REPORT_MILLIS = 100;
+  private static final int PLANNERS = 3;
+  private static final long PLANNER_PAUSE_MILLIS = 5;
 
   /** What a workstation is told, as its one argument in JSON. */
   public record Settings(
@@ -79,6 +81,18 @@ public final class Workstation {
         () -> new Transactions(recorder, data, settings.dataset, seeds.split());
     for (int i = 0; i < settings.threads; i++) {
       repeat("worker-" + i, mix.get()::next);
+    }
+    for (int i = 0; i < PLANNERS; i++) {
+      Transactions planner = mix.get();
+      repeat(
+          "planner-" + i,
+          () -> {
+            planner.nextOnPlan();
+            Thread.sleep(PLANNER_PAUSE_MILLIS);
+          });
+    }
+    for (Catalogue catalogue : persist(() -> Catalogue.find(recorder.database, settings.dataset))) {
+      repeat("clerk", new Clerk(recorder, catalogue, settings.name, seeds.split())::round);
     }
     repeat("locker", new Locker(recorder, data, mix.get())::round);
     Transactions forWatcher = mix.get();

@@ -322,6 +322,17 @@ class CheckerTest {
   }
 
   @Test
+  void ordersBlindWritesAmongAppends() {
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 10, 20);
+    new Tx(3).writes(X, Change.OVERWRITE).ends(COMMITTED, 30, 40);
+    new Tx(4).appends(X, 3).ends(COMMITTED, 50, 60);
+    new Tx(6).writes(X, Change.OVERWRITE).ends(COMMITTED, 70, 80);
+    assertThat(audit(6, SETUP).violations()).isZero();
+    new Tx(5).appends(X, 2).ends(COMMITTED, 50, 60);
+    assertThat(check(Duration.ZERO).anomalies()).containsKey(Anomaly.WRONG_NUMBER);
+  }
+
+  @Test
   void excusesErrorsOnlyInOutagesOrForTheClientStruck() {
     add("bob", new Event.Supervised());
     add("bob", new Event.Fault("kill", "", new Span(10, 20), true, ""));
