@@ -4,10 +4,15 @@ import static dev.keelson.cli.Run.keelson;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.keelson.cli.SampleShip.Deck;
 import dev.keelson.cli.SampleShip.Pipe;
+import dev.keelson.client.Claim;
 import dev.keelson.client.ClientOptions;
+import dev.keelson.client.History;
+import dev.keelson.client.LockedException;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectView;
 import dev.keelson.objects.Ref;
@@ -30,20 +35,39 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** What the first release stored opens whole. The README beside the samples describes them. */
+/** What each release stored opens whole. The README beside the samples describes them. */
 class ReleaseSamplesTest {
-  private static final Path SAMPLES = Path.of("src/test/resources/release-0.1.0");
+  @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+  enum Release {
+    FIRST("0.1.0", "ship.backup"),
+    SECOND("0.2.0", "ship.backup", "later.backup");
+
+    private final String version;
+    private final List<String> backups;
+
+    Release(String version, String... backups) {
+      this.version = version;
+      this.backups = List.of(backups);
+    }
+
+    Path sample(String name) {
+      return Path.of("src/test/resources/release-" + version, name);
+    }
+  }
 
   @TempDir Path folder;
 
-  @Test
-  void dataFoldersOfAKilledClusterKeepEveryCommitAndLock() throws IOException {
-    unpackCluster();
+  @ParameterizedTest
+  @EnumSource
+  void dataFoldersOfAKilledClusterKeepEveryCommitAndLock(Release release) throws IOException {
+    unpackCluster(release);
     runCluster(
         options -> {
           try (Keelson db = Keelson.connect(options)) {
-            List<Ref<Pipe>> pipes = db.read(tx -> tx.get(tx.root(SampleShip.DECK)).pipes());
+            List<Ref<Pipe>> pipes = pipes(db);
             assertThat(db.lockHolder(pipes.get(0))).contains(SampleShip.LOCK_HOLDER);
             assertThat(db.lockHolder(pipes.get(1))).contains(SampleShip.LOCK_HOLDER);
             assertThat(db.lockHolder(pipes.get(2))).isEmpty();
@@ -60,9 +84,25 @@ class ReleaseSamplesTest {
   }
 
   @Test
-  void cacheFileHoldsAllThatWasRead() throws IOException {
-    unpackCluster();
-    Path cache = Files.copy(SAMPLES.resolve("ship.cache"), folder.resolve("ship.cache"));
+  void dataFoldersKeepTheHistoryTheClaimsAndADeferredCommit() throws IOException {
+    unpackCluster(Release.SECOND);
+    for (int start = 0; start < 2; start++) {
+      runCluster(
+          options -> {
+            try (Keelson db = Keelson.connect(options.withName("dan"))) {
+              assertHistory(db);
+              assertClaims(db);
+              assertWholeAndWritable(db);
+            }
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void cacheFileHoldsAllThatWasRead(Release release) throws IOException {
+    unpackCluster(release);
+    Path cache = Files.copy(release.sample("ship.cache"), folder.resolve("ship.cache"));
     runCluster(
         options -> {
           try (Keelson db = Keelson.connect(options.withCacheFile(cache))) {
@@ -72,23 +112,79 @@ class ReleaseSamplesTest {
         });
   }
 
-  @Test
-  void backupIsRestoredWhole() {
-    keelson("backup", "verify", SAMPLES.resolve("ship.backup")).succeeds();
-    assertLoadedWhole("restore", "ship.backup");
+  @ParameterizedTest
+  @EnumSource
+  void backupsAreRestoredWhole(Release release) {
+    List<Path> chain = release.backups.stream().map(release::sample).toList();
+    chain.forEach(backup -> keelson("backup", "verify", backup).succeeds());
+    assertLoadedWhole(List.of("restore"), chain);
   }
 
-  @Test
-  void exportIsImportedWhole() {
-    assertLoadedWhole("import", "ship.jsonl");
+  @ParameterizedTest
+  @EnumSource
+  void exportIsImportedWhole(Release release) {
+    assertLoadedWhole(List.of("import"), List.of(release.sample("ship.jsonl")));
   }
 
-  private static void assertLoadedWhole(String command, String sample) {
+  private static void assertLoadedWhole(List<String> command, List<Path> samples) {
     try (TestDatabase target = TestDatabase.start()) {
-      keelson(command, "--cluster=" + target.addresses().getFirst(), SAMPLES.resolve(sample))
-          .succeeds();
+      keelson(command, "--cluster=" + target.addresses().getFirst(), samples).succeeds();
       assertWholeAndWritable(Keelson.of(target.connect()));
     }
+  }
+
+  private static void assertHistory(Keelson db) {
+    History history = db.raw().history();
+    assertThat(history.oldest()).isZero();
+    assertThat(history.commitsAfter(0).limit(8))
+        .extracting(commit -> commit.author() + ": " + commit.message())
+        .containsExactly(
+            "ann: ",
+            "ann: ",
+            "ann: ",
+            "ann: ",
+            "ann: ",
+            "bob: ",
+            "bob: Gauge at 1",
+            "bob: Gauge at 2");
+    long gauge = history.commit(8).written().getFirst();
+    assertThat(db.raw().<byte[]>read(view -> view.get(gauge))).containsExactly(2);
+    assertThat(history.versions(gauge).map(History.Revision::number)).containsExactly(8L, 7L, 6L);
+
+    // The checkpoint holds the first two commits, and the log the rest.
+    List<Ref<Pipe>> pipes = pipes(db);
+    for (int number = 0; number < SampleShip.PIPES; number++) {
+      Ref<Pipe> ref = pipes.get(number);
+      long created = number < 200 ? 1 : 3;
+      long revised = List.of(2, 4, 5).get(number / 100);
+      try (var before = db.history().asOf(revised - 1);
+          var after = db.history().asOf(revised)) {
+        assertThat(before.get(ref).bore()).isEqualTo(number);
+        assertThat(before.version(ref)).isEqualTo(created);
+        assertThat(after.find(ref)).isEqualTo(SampleShip.pipe(number, pipes));
+      }
+    }
+  }
+
+  private static void assertClaims(Keelson db) {
+    List<Claim> claims = db.raw().claims();
+    assertThat(claims)
+        .extracting(Claim::holder, Claim::name, Claim::brokenBy)
+        .containsExactly(
+            tuple("ann", "fore", Optional.empty()),
+            tuple("ann", "broken", Optional.of("chief")),
+            tuple("ann", "aft", Optional.empty()));
+    List<Ref<Pipe>> pipes = pipes(db);
+    assertThat(db.raw().claimedObjects(claims.getFirst().number()))
+        .containsExactly(pipes.get(3).id(), pipes.get(4).id());
+    for (Ref<Pipe> claimed : List.of(pipes.get(3), pipes.get(7))) {
+      assertThatThrownBy(() -> db.write(tx -> tx.delete(claimed)))
+          .isInstanceOf(LockedException.class);
+    }
+  }
+
+  private static List<Ref<Pipe>> pipes(Keelson db) {
+    return db.read(tx -> tx.get(tx.root(SampleShip.DECK)).pipes());
   }
 
   /** New objects must not take the place of old ones, deleted or not. */
@@ -120,8 +216,8 @@ class ReleaseSamplesTest {
     assertThat(deck.byName().entries(view)).containsExactlyElementsOf(byName.entrySet());
   }
 
-  private void unpackCluster() throws IOException {
-    try (ZipFile zip = new ZipFile(SAMPLES.resolve("cluster.zip").toFile())) {
+  private void unpackCluster(Release release) throws IOException {
+    try (ZipFile zip = new ZipFile(release.sample("cluster.zip").toFile())) {
       for (ZipEntry entry : Collections.list(zip.entries())) {
         Path path = folder.resolve(entry.getName());
         if (!entry.isDirectory()) {
