@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param addresses any few nodes, as {@code host:port}; the client learns the rest, and works
  *     through any of them. Given only one, it starts with that one
  * @param name what others see as the holder of this client's locks, where no certificate names it
- * @param cacheBytes the most that the cache holds. An open transaction keeps up to 4 MiB more
+ * @param cacheBytes the most heap that the cache takes, with its decoded values
  * @param cacheFile where the cache is kept between runs, or null for nowhere
  * @param timeout how long a call waits and retries in all, outside its body; and each fetch inside
  * @param credentials the folder with this workstation's certificate, or null on loopback

@@ -38,8 +38,8 @@ final class ArrayPool {
     }
   }
 
-  /** The evicted page, if any, still points at the array. */
-  private record Retired(byte[] array, long epoch, @Nullable Page evicted) {}
+  /** The evicted page, if any, still points at the array, and counts with all that it holds. */
+  private record Retired(byte[] array, long epoch, @Nullable Page evicted, long bytes) {}
 
   private final long capacityBytes;
   private final ArrayDeque<Retired> replaced = new ArrayDeque<>();
@@ -70,12 +70,27 @@ final class ArrayPool {
     return new byte[rounded];
   }
 
-  /** Takes an array that has been replaced, or whose page has been evicted. */
-  void retire(byte[] array, @Nullable Page evictedPage) {
+  /** Takes an array that its page has replaced. */
+  void retire(byte[] array) {
     if (isPooled(array.length) && makeRoom(array.length)) {
       bytes += array.length;
-      (evictedPage == null ? replaced : evicted).add(new Retired(array, epoch, evictedPage));
+      replaced.add(new Retired(array, epoch, null, array.length));
     }
+  }
+
+  /** Takes an evicted page. Open views can go on reading it if there is room for it here. */
+  void retire(Page page) {
+    byte[] array = page.packed().array();
+    if (isPooled(array.length) && makeRoom(page.weight())) {
+      bytes += page.weight();
+      evicted.add(new Retired(array, epoch, page, page.weight()));
+    } else {
+      page.empty();
+    }
+  }
+
+  long bytes() {
+    return bytes;
   }
 
   Epochs onOpened() {
@@ -109,6 +124,7 @@ final class ArrayPool {
       if (next.evicted != null) {
         next.evicted.empty();
       }
+      bytes -= next.bytes - next.array.length;
       while (freeByStep.size() <= step(next.array.length)) {
         freeByStep.add(new ArrayDeque<>(0));
       }
@@ -117,7 +133,7 @@ final class ArrayPool {
   }
 
   /** Drops free arrays of each length in turn, since some lengths may never be wanted again. */
-  private boolean makeRoom(int length) {
+  private boolean makeRoom(long length) {
     for (int empty = 0; bytes + length > capacityBytes && empty < freeByStep.size(); ) {
       nextToDrop = (nextToDrop + 1) % freeByStep.size();
       if (freeByStep.get(nextToDrop).pollFirst() instanceof byte[] array) {

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.cache;
 
+import dev.keelson.client.internal.heap.Budget;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
@@ -70,6 +71,8 @@ public final class Cache {
 
   public final Granularity granularity;
 
+  public final Budget budget;
+
   private final long budgetBytes;
   private final PageTable pages = new PageTable();
   private final Eviction eviction = new Eviction();
@@ -110,7 +113,12 @@ public final class Cache {
   private long clock = 1;
 
   public Cache(long budgetBytes) {
-    this.budgetBytes = budgetBytes;
+    this(new Budget(budgetBytes));
+  }
+
+  private Cache(Budget budget) {
+    this.budget = budget;
+    this.budgetBytes = budget.cacheBytes();
     this.pool = new ArrayPool(budgetBytes / POOL_SHARE);
     this.granularity = new Granularity(pages, budgetBytes);
   }
@@ -207,6 +215,10 @@ public final class Cache {
     }
   }
 
+  public HeldPages newHeldPages() {
+    return new HeldPages(budget.heldPages, pool);
+  }
+
   public boolean hasReaders() {
     return !readers.isEmpty();
   }
@@ -262,10 +274,10 @@ public final class Cache {
     return old == null || (head != null && old.isWithheld()) ? head : old;
   }
 
-  public void keepDecoded(long id, long number, Object decoder, Object value, long extraBytes) {
+  public void keepDecoded(long id, long number, Object decoder, Object value, long bytes) {
     Page page = pages.get(Ids.page(id));
     if (page != null && page.number(Ids.slot(id)) == number && page.length(Ids.slot(id)) >= 0) {
-      page.keepDecoded(Ids.slot(id), decoder, value, extraBytes);
+      page.keepDecoded(Ids.slot(id), decoder, value, bytes);
       eviction.charge(page);
       trim();
     }
@@ -297,10 +309,12 @@ public final class Cache {
     toForget.clear();
   }
 
-  /** Gives this cache up and returns an empty one in its place. */
+  /** Empties this cache, which may be pointed at for long, and returns another in its place. */
   public Cache replace() {
     isVoid = true;
-    Cache next = new Cache(budgetBytes);
+    while (evict()) {}
+    oldCopies.trim(0, 0);
+    Cache next = new Cache(budget);
     next.watched.putAll(watched);
     next.followsAllPages = followsAllPages;
     return next;
@@ -496,10 +510,10 @@ public final class Cache {
   /** Gets back within the budget. */
   public void trim() {
     oldCopies.trim(budgetBytes / OLD_COPIES_SHARE, 0);
-    if (bytes() - eviction.decodedBytes() > budgetBytes - budgetBytes / LAST_ROOM_SHARE) {
+    if (bytes() - eviction.decodedBytes() > budget.room() - budgetBytes / LAST_ROOM_SHARE) {
       granularity.onShortOfRoom();
     }
-    while (bytes() > budgetBytes && (eviction.dropDecoded() || evict())) {}
+    while (bytes() + pool.bytes() > budget.room() && (eviction.dropDecoded() || evict())) {}
     pool.free(readers.values());
   }
 
@@ -514,7 +528,10 @@ public final class Cache {
     } else {
       untrack(page);
       pages.remove(page);
-      page.retire();
+      page.dropDecoded();
+      if (page.holder == null || !page.holder.offer(page)) {
+        pool.retire(page);
+      }
     }
     return true;
   }

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.cache;
 
+import dev.keelson.client.internal.heap.Layout;
 import dev.keelson.protocol.Delta;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Version;
@@ -30,7 +31,7 @@ public record Copy(
 
   private static final int HOT_STREAK = 2;
   private static final int LONGEST_STREAK = 8;
-  private static final int OVERHEAD_BYTES = 64;
+  private static final int OVERHEAD_BYTES = 48;
 
   public static Copy of(long number, boolean exists, byte @Nullable [] value) {
     return new Copy(number, exists, value, null, 0, LONG_AGO);
@@ -84,7 +85,9 @@ public record Copy(
   }
 
   public long weight() {
-    return OVERHEAD_BYTES + (value == null ? 0 : value.length) + (base == null ? 0 : base.weight());
+    return OVERHEAD_BYTES
+        + (value == null ? 0 : Layout.bytes(value.length))
+        + (base == null ? 0 : base.weight());
   }
 
   public Version toVersion(long id) {

@@ -1,12 +1,12 @@
 package dev.keelson.client.internal.cache;
 
+import dev.keelson.client.internal.heap.Layout;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A page's heads in one array, so that a full cache is few objects and a read touches few cache
@@ -116,7 +116,7 @@ public final class Packed {
   }
 
   long weight() {
-    return bytes.length + (long) entries.length * Long.BYTES;
+    return Layout.bytes(bytes.length) + (long) entries.length * Long.BYTES;
   }
 
   void markLoose(int slot) {
@@ -169,8 +169,8 @@ public final class Packed {
     return next;
   }
 
-  void retire(ArrayPool pool, @Nullable Page evicted) {
-    pool.retire(bytes, evicted);
+  byte[] array() {
+    return bytes;
   }
 
   private int index(int slot) {

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.cache;
 
+import dev.keelson.client.internal.heap.Layout;
 import dev.keelson.protocol.Ids;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -27,8 +28,12 @@ public final class Page {
   public static final long UNKNOWN_NUMBER = Long.MAX_VALUE;
 
   private static final VarHandle PATCH = MethodHandles.arrayElementVarHandle(Copy[].class);
-  private static final int OVERHEAD_BYTES = 240;
-  private static final int SLOT_ARRAY_BYTES = 16 + 4 * Ids.SLOTS;
+
+  /** The page, the headers of its parts, and its places in the table and in eviction's queues. */
+  private static final int OVERHEAD_BYTES = 352;
+
+  private static final int DECODED_OVERHEAD_BYTES = 40;
+  private static final long SLOT_ARRAY_BYTES = Layout.references(Ids.SLOTS);
 
   /** A page that changes gets a quarter again, to take further changes in place. */
   private static final int SPARE_PERCENT = 25;
@@ -79,6 +84,9 @@ public final class Page {
   long chargedDecodedBytes;
   Eviction.Place place = Eviction.Place.NOWHERE;
   public boolean saved;
+
+  /** The view that last waited for it. */
+  @Nullable HeldPages holder;
 
   /** Starts with no slot known. */
   Page(long id, long verified, ArrayPool pool) {
@@ -249,13 +257,13 @@ public final class Page {
   }
 
   /** Remembers what a decoder made of the head, next to at most one other decoder's result. */
-  void keepDecoded(int slot, Object decoder, Object value, long extraBytes) {
+  void keepDecoded(int slot, Object decoder, Object value, long bytes) {
     @Nullable Decoded[] all = decoded;
     Decoded last = all == null ? null : all[slot];
     Decoded other =
         last == null ? null : new Decoded(last.decoder, last.number, last.value, last.weight, null);
-    long guess = 96 + 2L * length(slot) + extraBytes;
-    setDecoded(slot, new Decoded(decoder, number(slot), value, guess, other));
+    long weight = DECODED_OVERHEAD_BYTES + bytes;
+    setDecoded(slot, new Decoded(decoder, number(slot), value, weight, other));
   }
 
   boolean hasPatches() {
@@ -311,14 +319,13 @@ public final class Page {
     decodedBytes = 0;
   }
 
-  /** Gives up the array of a page that has been evicted. Open views can still read it. */
-  void retire() {
-    packed.retire(pool, this);
-  }
-
-  /** The retired array is about to be reused, so from now on the page knows nothing. */
+  /**
+   * Lets go of all that an evicted page holds, so that a view which still points at it keeps
+   * nothing alive. From now on it knows no slot.
+   */
   void empty() {
-    packed = Packed.EMPTY;
+    packed = Packed.EMPTY; // First, so that a reader which finds no patch looks here again.
+    patches = null;
   }
 
   public long weight() {
@@ -334,7 +341,7 @@ public final class Page {
   private void replace(Packed next) {
     Packed last = packed;
     packed = next;
-    last.retire(pool, null);
+    pool.retire(last.array());
   }
 
   private @Nullable Copy patch(int slot) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Keeps the cache between runs. Changed pages are appended every few seconds, and the file is
@@ -44,6 +45,9 @@ public final class CacheFile {
   private final FileChannel lock;
   private final PageLog log;
 
+  /** Is held while the file is written. Not a monitor, since the client's lock is taken inside. */
+  private final ReentrantLock writing = new ReentrantLock();
+
   /** The cache whose history the file holds. */
   private Cache saving;
 
@@ -55,7 +59,7 @@ public final class CacheFile {
     this.session = session;
     this.lock = lock;
     this.saving = session.cache();
-    this.log = new PageLog(path, saving.budgetBytes());
+    this.log = new PageLog(path, saving.budget);
   }
 
   /** Fills the cache of a session that has not started, and goes on saving it. */
@@ -84,11 +88,19 @@ public final class CacheFile {
   }
 
   /** Saves what has changed and lets go of the file. */
-  public synchronized void close() {
-    if (closed) {
-      return;
+  public void close() {
+    writing.lock();
+    try {
+      if (!closed) {
+        closed = true;
+        saveAndRelease();
+      }
+    } finally {
+      writing.unlock();
     }
-    closed = true;
+  }
+
+  private void saveAndRelease() {
     try (lock;
         log) {
       save(true);
@@ -133,7 +145,7 @@ public final class CacheFile {
     for (long id : log.pageIds()) {
       if (log.read(id) instanceof SavedPages.Heads one) {
         long bytes = one.versions().stream().mapToLong(version -> version.bytes().length).sum();
-        if (saving.bytes() + bytes > saving.budgetBytes()) {
+        if (saving.bytes() + bytes > saving.budget.room()) {
           break;
         }
         saving.restore(id, one.verified(), one.known(), one.versions());
@@ -144,19 +156,23 @@ public final class CacheFile {
 
   private void scheduleRound() {
     session.platform.schedule(
-        PERIOD_NANOS, () -> session.platform.start("keelson-cache-file", this::round));
+        PERIOD_NANOS, () -> session.platform.startPreemptible("keelson-cache-file", this::round));
   }
 
-  private synchronized void round() {
-    if (!closed) {
-      save(++rounds % ROUNDS_AN_INDEX == 0);
-      scheduleRound();
+  private void round() {
+    writing.lock();
+    try {
+      if (!closed) {
+        save(++rounds % ROUNDS_AN_INDEX == 0);
+        scheduleRound();
+      }
+    } finally {
+      writing.unlock();
     }
   }
 
   /** A cache that cannot be saved is no reason to stop working. */
   private void save(boolean indexDue) {
-
     Cache cache = session.cache();
     List<Page> pages = session.callInOrder(cache::pages);
     boolean small = pages.size() <= SMALL_INDEX_PAGES;
@@ -182,7 +198,6 @@ public final class CacheFile {
   }
 
   private void append(Cache cache, Page page) throws IOException {
-
     SavedPages.Heads record =
         session.callInOrder(
             () -> {

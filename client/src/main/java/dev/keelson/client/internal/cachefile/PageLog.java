@@ -1,15 +1,18 @@
 package dev.keelson.client.internal.cachefile;
 
-import dev.keelson.client.internal.cachefile.RecordFile.Skimmed;
+import dev.keelson.client.internal.heap.Account;
+import dev.keelson.client.internal.heap.Budget;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Version;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,9 @@ final class PageLog implements AutoCloseable {
 
   private static final long SLACK_BYTES = 16 << 20;
 
+  /** The heap that a page takes here, with its share of an index record that is being made. */
+  private static final int ENTRY_BYTES = 192;
+
   /** Where the cache stood when a record was written. */
   record Stamp(long identity, long epoch, long through) {}
 
@@ -39,6 +45,7 @@ final class PageLog implements AutoCloseable {
   }
 
   private final Path path;
+  private final Account account;
   private RecordFile file;
 
   /** The most recently used first. */
@@ -52,11 +59,12 @@ final class PageLog implements AutoCloseable {
   /** The size of the file when compacting it last failed. */
   private long failedAtBytes;
 
-  PageLog(Path path, long cacheBytes) throws IOException {
+  PageLog(Path path, Budget budget) throws IOException {
     this.path = path;
     this.file = new RecordFile(path);
-    recover(file.skim(SavedPages.START_BYTES));
-    capacityBytes = Math.max(capacityBytes, cacheBytes);
+    this.account = budget.fileIndex;
+    recover();
+    capacityBytes = Math.max(capacityBytes, budget.cacheBytes());
   }
 
   Stamp stamp() {
@@ -84,23 +92,25 @@ final class PageLog implements AutoCloseable {
     long position = file.size();
     file.append(record);
     stamp = stampOf(page);
-    pages.putFirst(page.page(), new Located(position, record.length));
+    add(page.page(), new Located(position, record.length));
   }
 
   /** Appends an index of the pages in memory and then of as many others as the capacity allows. */
   void appendIndex(SavedPages.Index inMemory) throws IOException {
     stamp = stampOf(inMemory);
-    promote(inMemory);
+    promote(inMemory, file.size());
     long bytes = pages.values().stream().mapToLong(Located::bytes).sum();
     while (bytes > capacityBytes) {
       bytes -= pages.pollLastEntry().getValue().bytes;
     }
+    charge();
     file.append(CODEC.encode(index(pages)));
   }
 
   /** Empties the file, whose history has become void. */
   void clear() throws IOException {
     pages.clear();
+    charge();
     file.clear();
   }
 
@@ -151,43 +161,68 @@ final class PageLog implements AutoCloseable {
   }
 
   /** Each index lists every page before it, so only the last intact one is read. */
-  private void recover(List<Skimmed> records) throws IOException {
-    SavedPages last = null;
-    SavedPages.Index index = null;
-    int indexAt = records.size();
-    while (index == null && --indexAt >= 0) {
-      Skimmed record = records.get(indexAt);
-      if (last == null || SavedPages.pageOf(record.start()).isEmpty()) {
-        SavedPages intact = readAt(record.position());
-        last = last == null ? intact : last;
-        index = intact instanceof SavedPages.Index found ? found : null;
+  private void recover() throws IOException {
+    ArrayDeque<Long> indexes = new ArrayDeque<>();
+    file.skim(
+        SavedPages.START_BYTES,
+        record ->
+            SavedPages.pageOf(record.start())
+                .ifPresentOrElse(
+                    page -> add(page, new Located(record.position(), record.length())),
+                    () -> indexes.addFirst(record.position())));
+    for (long position : indexes) {
+      if (readAt(position) instanceof SavedPages.Index index) {
+        List<Long> later =
+            pages.keySet().stream().takeWhile(id -> locate(id).position > position).toList();
+        capacityBytes = promote(index, position);
+        later.reversed().forEach(id -> pages.putFirst(id, locate(id)));
+        stamp = stampOf(index);
+        recoverStamp(later);
+        return;
       }
     }
-    stamp = last == null ? stamp : stampOf(last);
-    for (int i = 0; i < records.size(); i++) {
-      Skimmed record = records.get(i);
-      SavedPages.pageOf(record.start())
-          .ifPresent(page -> pages.putFirst(page, new Located(record.position(), record.length())));
-      if (index != null && i == indexAt) {
-        capacityBytes = promote(index);
+    recoverStamp(pages.keySet());
+  }
+
+  private void recoverStamp(Iterable<Long> latestFirst) throws IOException {
+    for (long id : latestFirst) {
+      if (readAt(locate(id).position) instanceof SavedPages record) {
+        stamp = stampOf(record);
+        return;
       }
     }
+  }
+
+  private Located locate(long id) {
+    return Objects.requireNonNull(pages.get(id));
+  }
+
+  private void add(long id, Located located) {
+    pages.putFirst(id, located);
+    if ((long) pages.size() * ENTRY_BYTES > account.limit()) {
+      pages.pollLastEntry();
+    }
+    charge();
+  }
+
+  private void charge() {
+    account.add((long) pages.size() * ENTRY_BYTES - account.used());
   }
 
   private @Nullable SavedPages readAt(long position) throws IOException {
     return file.read(position) instanceof byte[] record ? CODEC.decode(record) : null;
   }
 
-  /** Puts the pages of an index first, with its verified numbers, and returns their size. */
-  private long promote(SavedPages.Index index) {
+  /** Puts the pages that an index found first, with its verified numbers. Returns their size. */
+  private long promote(SavedPages.Index index, long position) {
     long bytes = 0;
     for (int i = index.pages().length - 1; i >= 0; i--) {
       Located old = pages.get(index.pages()[i]);
-      if (old != null) {
+      bytes += old == null ? 0 : old.bytes;
+      if (old != null && old.position < position) {
         pages.putFirst(
             index.pages()[i],
             new Located(old.position, old.bytes, index.fingerprints()[i], index.verified()[i]));
-        bytes += old.bytes;
       }
     }
     return bytes;

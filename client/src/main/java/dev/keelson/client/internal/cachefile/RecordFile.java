@@ -8,9 +8,8 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -88,16 +87,14 @@ final class RecordFile implements AutoCloseable {
   }
 
   /** Finds the records without reading them whole, and cuts off what cannot be followed. */
-  List<Skimmed> skim(int startBytes) throws IOException {
-    List<Skimmed> found = new ArrayList<>();
+  void skim(int startBytes, Consumer<Skimmed> found) throws IOException {
     long position = START;
     for (Skimmed next; (next = skimAt(position, startBytes)) != null; ) {
-      found.add(next);
+      found.accept(next);
       position += HEAD_BYTES + next.length;
     }
     size = position;
     file.setLength(size);
-    return found;
   }
 
   /** The record at a position, or null if it is damaged. */

@@ -178,9 +178,9 @@ final class ClientTls {
               new Handshake(null),
               new Hello.Client(""),
               listener,
-              Thread::startVirtualThread);
+              task -> OwnThreads.schedule(0, task));
       link.send(new Call(1, new Request.Admin.RevokedNodes()));
-      Thread.startVirtualThread(link::run);
+      OwnThreads.schedule(0, link::run);
       outcome.thenAccept(this::count);
       done.thenRun(link::close);
     }

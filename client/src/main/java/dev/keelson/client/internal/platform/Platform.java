@@ -25,7 +25,9 @@ public interface Platform {
   /** Starts a thread, which may block on signals. */
   void start(String name, Runnable task);
 
-  /** Like {@link #start}, for a task that calls the application and so may never yield. */
+  /**
+   * Like {@link #start}, for a task that may never yield, or that the application must not starve.
+   */
   default void startPreemptible(String name, Runnable task) {
     start(name, task);
   }

@@ -20,9 +20,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.security.cert.CertificateException;
-import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -68,9 +70,13 @@ final class SocketLink implements Platform.Link {
   /** Belongs to whoever is writing. */
   private final Output encoded = new Output();
 
-  private final ArrayDeque<Call> waiting = new ArrayDeque<>();
-  private @Nullable OutputStream out;
-  private boolean writing;
+  private final Queue<Call> waiting = new ConcurrentLinkedQueue<>();
+
+  /** Whether somebody is writing. The reader's thread is, until it has sent the greeting. */
+  private final AtomicBoolean writing = new AtomicBoolean(true);
+
+  private volatile OutputStream out = OutputStream.nullOutputStream();
+  private volatile boolean readerIsPlatformThread;
   private volatile boolean closed;
   private volatile long bytesSent;
   private volatile long bytesReceived;
@@ -105,7 +111,7 @@ final class SocketLink implements Platform.Link {
   }
 
   @Override
-  public synchronized void send(Call call) {
+  public void send(Call call) {
     if (!closed) {
       waiting.addAll(Pieces.of(call));
     }
@@ -113,27 +119,26 @@ final class SocketLink implements Platform.Link {
 
   @Override
   public void flush() {
-    OutputStream stream;
-    synchronized (this) {
-      stream = out;
-      if (writing || stream == null || waiting.isEmpty()) {
-        return;
-      }
-      writing = true;
+    if (waiting.isEmpty() || !writing.compareAndSet(false, true)) {
+      return;
     }
     try {
-      while (encoded.size() <= CHUNK_BYTES && takeWaiting() instanceof Call call) {
+      while (encoded.size() <= CHUNK_BYTES && waiting.poll() instanceof Call call) {
         Wire.CALL.writeFrame(call, encoded);
       }
     } catch (RuntimeException | OutOfMemoryError e) {
       close(); // The reader reports it, and the calls count as lost.
       throw e;
     }
-    // An interrupt would close the socket under everyone else.
-    if (encoded.size() > CHUNK_BYTES || Thread.currentThread().isInterrupted()) {
-      writers.execute(() -> write(stream));
+    // An interrupt would close the socket under everyone else. A virtual thread that met a full
+    // socket would give up its carrier, and nobody could write until it had another.
+    Thread caller = Thread.currentThread();
+    if (encoded.size() > CHUNK_BYTES
+        || caller.isInterrupted()
+        || (caller.isVirtual() && readerIsPlatformThread)) {
+      writers.execute(this::write);
     } else {
-      write(stream);
+      write();
     }
   }
 
@@ -187,10 +192,6 @@ final class SocketLink implements Platform.Link {
     }
   }
 
-  private synchronized @Nullable Call takeWaiting() {
-    return waiting.poll();
-  }
-
   private Socket connect() throws IOException {
     InetSocketAddress named = parse(address);
     Iterator<InetAddress> hosts =
@@ -227,11 +228,9 @@ final class SocketLink implements Platform.Link {
       encoded.writeByte(next);
     }
     Wire.HELLO.writeFrame(hello, encoded);
-    synchronized (this) {
-      out = stream;
-      writing = true;
-    }
-    write(stream);
+    out = stream;
+    readerIsPlatformThread = !Thread.currentThread().isVirtual();
+    write();
     byte[] preamble = new byte[Wire.PREAMBLE_BYTES];
     try {
       in.readFully(preamble);
@@ -265,21 +264,18 @@ final class SocketLink implements Platform.Link {
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // One writer at a time.
-  private void write(OutputStream stream) {
+  private void write() {
     try {
       bytesSent += encoded.size();
-      stream.write(encoded.array(), 0, encoded.size());
+      out.write(encoded.array(), 0, encoded.size());
     } catch (IOException e) {
       return; // Nothing more is written. The reader finds out why, or the silence ends the link.
     }
     encoded.clear();
-    synchronized (this) {
-      writing = false;
-      if (waiting.isEmpty()) {
-        return;
-      }
+    writing.set(false);
+    if (!waiting.isEmpty()) {
+      writers.execute(this::flush);
     }
-    writers.execute(this::flush);
   }
 
   private void onBytes() {

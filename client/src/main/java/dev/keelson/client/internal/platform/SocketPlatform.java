@@ -37,8 +37,8 @@ public final class SocketPlatform implements Platform {
   /** Sets this client apart from one in another process that started at the same instant. */
   private final long salt = SEEDS.nextLong();
 
-  /** Whether the latest link is read by a platform thread. */
-  private volatile boolean hasOwnThread;
+  /** Whether the latest link is read by a platform thread, or the first one likely will be. */
+  private volatile boolean hasOwnThread = OWN_THREADS.availablePermits() > 0;
 
   public SocketPlatform(ClientOptions options) {
     options.addresses().forEach(SocketLink::parse);
@@ -118,17 +118,19 @@ public final class SocketPlatform implements Platform {
   }
 
   /** An interrupt ends the wait like a deadline, and stays set. */
-  private static final class ParkingSignal implements Signal {
+  private final class ParkingSignal implements Signal {
     private static final long UNTIMED_NANOS = 250_000_000;
 
     private final Thread waiter = Thread.currentThread();
+    private final boolean mayBeUntimed = waiter.isVirtual() && !hasOwnThread;
     private volatile boolean raised;
     private volatile boolean untimed;
 
     @Override
     public boolean await(long deadlineNanos) {
       // A virtual thread's timed wait wakes the JDK's timer thread twice, and most waits are short.
-      if (!raised && waiter.isVirtual() && deadlineNanos - System.nanoTime() > 2 * UNTIMED_NANOS) {
+      // But the wakers need a carrier, which a pinned waiter may be holding.
+      if (!raised && mayBeUntimed && deadlineNanos - System.nanoTime() > 2 * UNTIMED_NANOS) {
         untimed = true;
         WAKERS.schedule(UNTIMED_NANOS, this::startTiming);
       }

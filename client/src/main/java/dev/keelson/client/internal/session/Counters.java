@@ -2,72 +2,75 @@ package dev.keelson.client.internal.session;
 
 import dev.keelson.client.ClientStats;
 import dev.keelson.client.internal.platform.Platform;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The figures behind {@link ClientStats}. */
 public final class Counters {
-  private long commits;
-  private long retries;
-  private long hits;
-  private long misses;
+  private final AtomicLong commits = new AtomicLong();
+  private final AtomicLong retries = new AtomicLong();
+  private final AtomicLong hits = new AtomicLong();
+  private final AtomicLong misses = new AtomicLong();
+  private final AtomicLong fetchWaits = new AtomicLong();
+  private final AtomicLong reservationWaitNanos = new AtomicLong();
+
+  // Guarded by the client's lock.
   private long requests;
-  private long fetchWaits;
-  private long reservationWaitNanos;
   private long sessions;
   private long bytesSent;
   private long bytesReceived;
 
-  public synchronized void onCommit() {
-    commits++;
+  public void onCommit() {
+    commits.incrementAndGet();
   }
 
-  public synchronized void onRetry() {
-    retries++;
+  public void onRetry() {
+    retries.incrementAndGet();
   }
 
-  public synchronized void onReads(long hit, long missed) {
-    hits += hit;
-    misses += missed;
+  public void onReads(long hit, long missed) {
+    hits.addAndGet(hit);
+    misses.addAndGet(missed);
   }
 
-  synchronized void onRequest() {
+  void onRequest() {
     requests++;
   }
 
-  public synchronized void onFetchWaits(int roundTrips) {
-    fetchWaits += roundTrips;
+  public void onFetchWaits(int roundTrips) {
+    fetchWaits.addAndGet(roundTrips);
   }
 
-  public synchronized void onReservationWait(long nanos) {
-    reservationWaitNanos += nanos;
+  public void onReservationWait(long nanos) {
+    reservationWaitNanos.addAndGet(nanos);
   }
 
-  synchronized void onSession() {
+  void onSession() {
     sessions++;
   }
 
-  /** How many sessions have been opened, which also numbers the current one. */
-  public synchronized long sessions() {
+  /** How many sessions have been opened, which also numbers the current one. Needs the lock. */
+  public long sessions() {
     return sessions;
   }
 
-  synchronized void retire(Platform.Link link) {
+  void retire(Platform.Link link) {
     bytesSent += link.bytesSent();
     bytesReceived += link.bytesReceived();
   }
 
-  synchronized ClientStats toStats(long cachedBytes, Platform.@Nullable Link link) {
+  ClientStats toStats(long cachedBytes, Platform.@Nullable Link link) {
     return new ClientStats(
-        commits,
-        retries,
-        hits,
-        misses,
+        commits.get(),
+        retries.get(),
+        hits.get(),
+        misses.get(),
         requests,
         bytesSent + (link == null ? 0 : link.bytesSent()),
         bytesReceived + (link == null ? 0 : link.bytesReceived()),
         cachedBytes,
-        reservationWaitNanos,
+        reservationWaitNanos.get(),
         Math.max(0, sessions - 1),
-        fetchWaits);
+        fetchWaits.get());
   }
 }

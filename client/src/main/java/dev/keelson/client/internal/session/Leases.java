@@ -2,19 +2,19 @@ package dev.keelson.client.internal.session;
 
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Request;
-import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 
-/** What heartbeats keep alive, and how often that needs one. */
+/** What heartbeats keep alive, and how often that needs one. The public methods need no lock. */
 public final class Leases {
   private static final int RESERVING_TICKS = 2;
   private static final int HOLDING_TICKS = 8;
   private static final int IDLE_TICKS = 16;
 
-  private final Set<Long> reservations = new LinkedHashSet<>();
+  private final Set<Long> reservations = new ConcurrentSkipListSet<>();
 
   /** The incarnation that holds locks, or 0. */
-  private long lockingClient;
+  private volatile long lockingClient;
 
   private int ticksSinceHeartbeat;
   private int ticksSinceCall;
@@ -22,31 +22,31 @@ public final class Leases {
   /** Whether the client has lately sent nothing but heartbeats. */
   private boolean idle;
 
-  public synchronized void addReservation(long id) {
+  public void addReservation(long id) {
     reservations.add(id);
   }
 
-  public synchronized void removeReservation(long id) {
+  public void removeReservation(long id) {
     reservations.remove(id);
   }
 
   /** Renews this incarnation's locks from now on, or nobody's if it is 0. */
-  public synchronized void renewLocksOf(long incarnation) {
+  public void renewLocksOf(long incarnation) {
     lockingClient = incarnation;
   }
 
-  public synchronized boolean renewsLocks() {
+  public boolean renewsLocks() {
     return lockingClient != 0;
   }
 
   /** Any call keeps the session itself alive. */
-  synchronized void onCall(Request request) {
+  void onCall(Request request) {
     idle &= request instanceof Request.Heartbeat;
     ticksSinceCall = 0;
   }
 
   /** Whether a heartbeat is due. */
-  synchronized boolean tick(boolean pinning) {
+  boolean tick(boolean pinning) {
     ticksSinceCall++;
     ticksSinceHeartbeat++;
     idle |= ticksSinceCall >= IDLE_TICKS;
@@ -56,14 +56,14 @@ public final class Leases {
   }
 
   /** Passes over the ticks before an idle client's next heartbeat, and returns how many. */
-  synchronized int skipIdleTicks() {
+  int skipIdleTicks() {
     int skipped = idle && reservations.isEmpty() ? Math.max(0, IDLE_TICKS - 1 - ticksSinceCall) : 0;
     ticksSinceCall += skipped;
     ticksSinceHeartbeat += skipped;
     return skipped;
   }
 
-  synchronized Request.Heartbeat heartbeat(long[] pins) {
+  Request.Heartbeat heartbeat(long[] pins) {
     ticksSinceHeartbeat = 0;
     long[] held = reservations.stream().limit(Limits.HEARTBEAT_ITEMS).mapToLong(id -> id).toArray();
     return new Request.Heartbeat(lockingClient, held, pins);

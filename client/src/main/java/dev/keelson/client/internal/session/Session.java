@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a session open with some gateway, carries calls over it, and applies its answers to the
  * cache in the order in which they arrive. It has <i>the client's lock</i>, which guards the
- * connection and the cache, and which nobody holds while waiting. A class with a monitor of its own
- * takes it after this lock, never before.
+ * connection and the cache, and which nobody holds while waiting. Nobody takes a monitor while
+ * holding it, or takes it while holding a monitor: see {@link ClientLock}.
  *
  * <p>A connection is opening, then open, then gone; the next one is a new session (I6). A call
  * waits in the queue until a session is open and is then sent once. If the session ends first the
@@ -73,20 +72,11 @@ public final class Session {
     boolean isRelying();
   }
 
-  /** The client's lock while it is held. */
-  private interface Held extends AutoCloseable {
-    @Override
-    void close();
-  }
-
   public final Platform platform;
   public final Leases leases = new Leases();
   public final Counters counters = new Counters();
 
-  /** Not a monitor, which thousands of waiting virtual threads leave only slowly. */
-  private final ReentrantLock lock = new ReentrantLock();
-
-  private final Held held = lock::unlock;
+  private final ClientLock lock = new ClientLock();
   private final Hello.Client hello;
   private final Gateways gateways;
   private final Succession succession;
@@ -122,10 +112,8 @@ public final class Session {
   }
 
   /** Takes the client's lock, for a try-with-resources. */
-  @SuppressWarnings("LockNotBeforeTry")
-  private Held lock() {
-    lock.lock();
-    return held;
+  public ClientLock lock() {
+    return lock.acquire();
   }
 
   /** Asks to be served even during a restore. Call it before the first call. */
@@ -692,6 +680,7 @@ public final class Session {
 
   private void tick() {
     cache.dropUnneededCopies();
+    cache.budget.edits.releaseCollected();
     Connection current = connection;
     if (current == null) {
       return;

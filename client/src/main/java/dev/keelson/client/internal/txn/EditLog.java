@@ -46,6 +46,7 @@ final class EditLog {
   private final PageMasks reads = new PageMasks();
   private int readCount;
   private long bytes;
+  private long heapBytes;
   private boolean hasCreated;
 
   EditLog(Cache cache) {
@@ -58,6 +59,10 @@ final class EditLog {
 
   synchronized boolean isEmpty() {
     return edits.isEmpty();
+  }
+
+  long heapBytes() {
+    return heapBytes;
   }
 
   boolean hasCreated() {
@@ -93,11 +98,15 @@ final class EditLog {
   /** Adds an edit, or else throws and changes nothing. */
   void add(RecordedEdit edit) {
     countIn(edit);
+    heapBytes += edit.heapBytes();
     reads.addAll(edit.reads);
     hasCreated |= edit.created.pageCount() > 0;
     for (int i = 0; i < edit.writes.size(); i++) {
       Write write = edit.writes.get(i);
       Unsaved previous = latest.get(write.id());
+      if (previous != null) {
+        previous.state.dropDecoded();
+      }
       long replaces = previous == null ? edit.replaced[i] : previous.state.replaces;
       Write.Kind kind =
           previous != null && write.kind() == Write.Kind.BLIND ? previous.kind : write.kind();

@@ -5,12 +5,14 @@ import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
+import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.heap.Holdings;
 import dev.keelson.client.internal.view.OfflineView;
 import dev.keelson.client.internal.view.OverlayView;
 import dev.keelson.protocol.Write;
@@ -55,6 +57,8 @@ public final class Editor implements EditingSession {
 
   private final ShownVersions displayed = new ShownVersions();
 
+  private final Holdings.Holding memory;
+
   private volatile EditLog log;
 
   /** The transaction id of a save whose outcome is not known. */
@@ -65,6 +69,7 @@ public final class Editor implements EditingSession {
     this.runner = runner;
     this.references = references;
     log = new EditLog(shared.session.cache());
+    memory = log.cache.budget.edits.open(this);
   }
 
   @Override
@@ -171,7 +176,7 @@ public final class Editor implements EditingSession {
     try {
       return resolveDoubt().orElseGet(() -> commit(last));
     } finally {
-      lock.unlock();
+      unlock();
     }
   }
 
@@ -277,6 +282,12 @@ public final class Editor implements EditingSession {
       }
       RecordedEdit edit =
           new RecordedEdit(label, body, draft, run == Run.FIRST ? displayed : new ShownVersions());
+      // A redo is not refused, since it takes the place of others and may be the only way to save.
+      if (run == Run.FIRST && !to.cache.budget.edits.hasRoom(edit.heapBytes())) {
+        throw new LimitExceededException(
+            "Unsaved edits have filled their share of the heap. This edit was not made, and the"
+                + " earlier ones are kept: save or discard them first.");
+      }
       to.add(edit);
       draft.sharePages();
       return edit;
@@ -334,6 +345,16 @@ public final class Editor implements EditingSession {
     try {
       resolveDoubt();
       return work.get();
+    } finally {
+      unlock();
+    }
+  }
+
+  /** Has the cache make room for what the session now holds. */
+  private void unlock() {
+    try {
+      memory.set(log.heapBytes() + displayed.bytes());
+      shared.session.runInOrder(() -> shared.session.cache().trim());
     } finally {
       lock.unlock();
     }

@@ -15,8 +15,8 @@ final class Incarnation {
   private final ArrayDeque<TxId> free = new ArrayDeque<>();
 
   private int lanesOpened;
-  private int lanesRetired;
-  private boolean forgotten;
+  private volatile int lanesRetired;
+  private volatile boolean forgotten;
   private @Nullable TxId lastClaimId;
 
   Incarnation(long id, Cache cache) {
@@ -25,16 +25,16 @@ final class Incarnation {
   }
 
   /** Whether the cluster still knows it, as far as the client has heard. */
-  synchronized boolean isKnown() {
+  boolean isKnown() {
     return !forgotten && !cache.isVoid();
   }
 
   /** Whether new commits may use it. It is replaced before they would queue for its last lanes. */
-  synchronized boolean isUsable() {
+  boolean isUsable() {
     return isKnown() && lanesRetired < Limits.LANES / 2;
   }
 
-  synchronized void onForgotten() {
+  void onForgotten() {
     forgotten = true;
   }
 

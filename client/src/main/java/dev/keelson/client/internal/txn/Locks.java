@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>They all belong to one incarnation, the <i>owner</i>, which stays the same when commits move
  * on to a new one. The cluster never forgets an incarnation that holds locks, so the owner changes
- * only after all its locks have ended.
+ * only after all its locks have ended. The client's lock guards all this.
  */
 public final class Locks implements Session.Tenant {
   /** What a commit tells the sequencer: whose locks are its own, and which of them it relies on. */
@@ -77,7 +77,7 @@ public final class Locks implements Session.Tenant {
 
     @Override
     public boolean isHeld() {
-      synchronized (Locks.this) {
+      try (var guard = session.lock()) {
         if (!open.contains(this) || incarnation.cache.isVoid()) {
           return false;
         }
@@ -110,7 +110,7 @@ public final class Locks implements Session.Tenant {
     while (true) {
       Incarnation current = registrar.incarnation(cache, caller);
       Held held;
-      synchronized (this) {
+      try (var guard = session.lock()) {
         held = new Held(ownerOr(current), ++lastLock, objects);
         open.add(held);
         updateLease();
@@ -119,7 +119,7 @@ public final class Locks implements Session.Tenant {
       try {
         reply = caller.call(cache, new Request.Lock(held.incarnation.id, held.lock, objects));
       } finally {
-        synchronized (this) {
+        try (var guard = session.lock()) {
           held.granted = reply instanceof Reply.Done;
           if (!held.granted) {
             open.remove(held);
@@ -146,7 +146,7 @@ public final class Locks implements Session.Tenant {
 
   /** The credentials of a commit under this incarnation. It relies on checkouts that it touches. */
   Credentials credentials(Incarnation current, PageMasks reads, PageMasks writes) {
-    synchronized (this) {
+    try (var guard = session.lock()) {
       Incarnation locking = ownerOr(current);
       List<Held> relied = new ArrayList<>();
       for (Held held : open) {
@@ -167,7 +167,7 @@ public final class Locks implements Session.Tenant {
    * the commit was on its way. The commit is then worth sending again, with new credentials.
    */
   boolean isOutdated(Credentials credentials, Reply.Refused refused) {
-    synchronized (this) {
+    try (var guard = session.lock()) {
       return switch (refused.reason()) {
         case LOCK_LOST -> !open.containsAll(credentials.relied);
         case LOCKED -> credentials.owner != owner;
@@ -179,7 +179,7 @@ public final class Locks implements Session.Tenant {
   /** Releases every lock, without waiting long for a cluster in which they will expire anyway. */
   public void close(long patienceNanos) {
     List<Held> all;
-    synchronized (this) {
+    try (var guard = session.lock()) {
       all = List.copyOf(open);
     }
     long deadline = session.platform.nanoTime() + patienceNanos;
@@ -189,13 +189,13 @@ public final class Locks implements Session.Tenant {
   }
 
   @Override
-  public synchronized void onOpened() {
+  public void onOpened() {
     releasing.forEach(held -> held.releaseInFlight = false);
     updateLease();
   }
 
   @Override
-  public synchronized void onTick() {
+  public void onTick() {
     releasing.removeIf(held -> held.incarnation.cache.isVoid());
     for (Held held : releasing) {
       if (!held.releaseInFlight) {
@@ -205,7 +205,7 @@ public final class Locks implements Session.Tenant {
     }
   }
 
-  private synchronized void onUnlockAnswered(Held held, Reply reply) {
+  private void onUnlockAnswered(Held held, Reply reply) {
     held.releaseInFlight = false;
     if (!(reply instanceof Reply.Refused refused && Caller.passes(refused))) {
       releasing.remove(held);
@@ -218,7 +218,7 @@ public final class Locks implements Session.Tenant {
   }
 
   private void release(Held held, long patienceNanos) {
-    synchronized (this) {
+    try (var guard = session.lock()) {
       if (!open.remove(held)) {
         return;
       }
@@ -227,7 +227,7 @@ public final class Locks implements Session.Tenant {
     try {
       new Caller(session, patienceNanos).call(held.incarnation.cache, held.unlock());
     } catch (KeelsonException e) {
-      synchronized (this) {
+      try (var guard = session.lock()) {
         releasing.add(held);
       }
     }

@@ -3,6 +3,7 @@ package dev.keelson.client.internal.txn;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.heap.Layout;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Write;
@@ -17,6 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What one run of an edit's body read and wrote. It does not change. */
 final class RecordedEdit implements EditingSession.Edit {
+  private static final int EDIT_BYTES = 512;
+
+  /** A write, and its entries in the {@link EditLog}. */
+  private static final int WRITE_BYTES = 256;
+
+  private static final int PAGE_BYTES = 64;
+
   final Consumer<Transaction> body;
 
   /** In ascending order of id. */
@@ -93,6 +101,16 @@ final class RecordedEdit implements EditingSession.Edit {
         }
       }
     }
+  }
+
+  /** The heap that it takes, but for what its body has captured. */
+  long heapBytes() {
+    return EDIT_BYTES
+        + 2L * (label.length() + message.length())
+        + writes.stream().mapToLong(write -> WRITE_BYTES + Layout.bytes(write.value().length)).sum()
+        + (long) Long.BYTES * versions.length
+        + (long) PAGE_BYTES * (reads.pageCount() + readUnsaved.pageCount())
+        + Layout.references(2L * restsOn.size());
   }
 
   /** Whether it read or wrote one of these objects. */

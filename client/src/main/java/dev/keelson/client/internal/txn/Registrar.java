@@ -9,17 +9,21 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gets the client an incarnation when it first needs one, and another when that one is spent. One
  * thread asks and the others wait, since each incarnation pushes an older one out of the ledger.
+ * The answer itself wakes them, since the thread that asked may not get to run.
  */
 final class Registrar {
   private final Session session;
   private final List<Platform.Signal> waiting = new ArrayList<>();
-  private @Nullable Incarnation current;
-  private boolean asking;
+  private volatile @Nullable Incarnation current;
+
+  /** Who is asking now. The client's lock guards this and {@link #waiting}. */
+  private @Nullable Caller asker;
 
   Registrar(Session session) {
     this.session = session;
@@ -27,17 +31,21 @@ final class Registrar {
 
   Incarnation incarnation(Cache cache, Caller caller) {
     while (true) {
+      if (cache.isVoid()) {
+        throw new DatabaseReplacedException();
+      } else if (current instanceof Incarnation known && known.isUsable()) {
+        return known;
+      }
       Platform.Signal answered = null;
-      synchronized (this) {
-        if (cache.isVoid()) {
-          throw new DatabaseReplacedException();
-        } else if (current != null && current.isUsable()) {
-          return current;
-        } else if (asking) {
+      try (var held = session.lock()) {
+        if (current instanceof Incarnation known && known.isUsable()) {
+          continue;
+        } else if (asker != null) {
           answered = session.platform.newSignal();
           waiting.add(answered);
+        } else {
+          asker = caller;
         }
-        asking = true;
       }
       if (answered == null) {
         ask(cache, caller);
@@ -48,17 +56,26 @@ final class Registrar {
   }
 
   private void ask(Cache cache, Caller caller) {
+    Consumer<Reply> onReply =
+        reply -> {
+          if (reply instanceof Reply.Registered registered && caller.equals(asker)) {
+            current = new Incarnation(registered.client(), cache);
+            endAsking(caller);
+          }
+        };
     try {
-      long id = caller.call(cache, new Request.Register(), Reply.Registered.class).client();
-      synchronized (this) {
-        current = new Incarnation(id, cache);
-      }
+      Reply reply = caller.finish(session.submit(cache, new Request.Register(), onReply));
+      Caller.expect(reply, Reply.Registered.class);
     } finally {
-      synchronized (this) {
-        asking = false;
-        waiting.forEach(Platform.Signal::raise);
-        waiting.clear();
-      }
+      session.runInOrder(() -> endAsking(caller));
+    }
+  }
+
+  private void endAsking(Caller caller) {
+    if (caller.equals(asker)) {
+      asker = null;
+      waiting.forEach(Platform.Signal::raise);
+      waiting.clear();
     }
   }
 }

@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  * it does not know counts as shown by the first display, which can only add clashes.
  */
 final class ShownVersions {
-  /** Room for three million objects on full pages, or 300,000 that each have a page. */
-  private static final long MOST_BYTES = 32 << 20;
+  /**
+   * Room for three million objects on full pages, or 300,000 that each have a page, heap allowing.
+   */
+  private static final long MOST_BYTES = Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 32);
 
   private static final int PAGE_BYTES = 104;
 
@@ -47,6 +49,10 @@ final class ShownVersions {
 
   ShownVersions(long mostBytes) {
     this.mostBytes = mostBytes;
+  }
+
+  synchronized long bytes() {
+    return bytes;
   }
 
   /** A number that no version of the object has passed unless the display has missed it. */

@@ -39,7 +39,7 @@ public final class Fetcher {
   /**
    * An object's version at a snapshot.
    *
-   * @param page its page as it then was, which stays readable even if it is evicted at once
+   * @param page its page as it then was, which may have been evicted since
    */
   record Found(Copy copy, @Nullable Page page, boolean waited) {}
 
@@ -115,6 +115,7 @@ public final class Fetcher {
    * Finds an object's version at the snapshot of a view that is open.
    *
    * @param reads what the view has read so far, if it keeps a record
+   * @param onArrival is given the page if it was waited for, under the client's lock
    */
   Found load(
       Cache cache,
@@ -122,7 +123,8 @@ public final class Fetcher {
       long id,
       boolean withValue,
       Trail trail,
-      @Nullable PageMasks reads) {
+      @Nullable PageMasks reads,
+      Consumer<Page> onArrival) {
     boolean waited = readAhead.onMiss(cache, id, trail, reads);
     Caller caller = new Caller(session, timeoutNanos);
     @Nullable Found[] latest = {null};
@@ -133,6 +135,9 @@ public final class Fetcher {
               () -> {
                 Found known = latest[0] != null ? latest[0] : look(cache, snapshot, id, waited);
                 if (known != null && !(withValue && known.copy.isWithheld())) {
+                  if (waited && known.page != null) {
+                    onArrival.accept(known.page);
+                  }
                   return known;
                 }
                 asks.addAll(Asks.forObject(cache, snapshot, id, known != null));
@@ -145,8 +150,12 @@ public final class Fetcher {
       caller.checkTime();
       boolean outOfDate = Asks.unknown(cache.page(Ids.page(id)), Ids.bit(id)) == 0;
       long sentNanos = session.platform.nanoTime();
-      Exchange exchange =
-          submit(cache, snapshot, asks, () -> latest[0] = look(cache, snapshot, id, true));
+      Runnable onInstalled =
+          () -> {
+            latest[0] = look(cache, snapshot, id, true);
+            forEachPage(cache, asks, onArrival);
+          };
+      Exchange exchange = submit(cache, snapshot, asks, onInstalled);
       if (outOfDate) {
         refreshOthers(cache, Ids.page(id));
       }

@@ -3,6 +3,7 @@ package dev.keelson.client.internal.view;
 import dev.keelson.client.internal.ahead.Trail;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Cursor;
+import dev.keelson.client.internal.cache.HeldPages;
 import dev.keelson.client.internal.cache.Packed;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
@@ -35,7 +36,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   private volatile long snapshot;
   private final Trail trail = new Trail();
   private long pageId = NO_PAGE;
-  private @Nullable FetchedPages fetched;
+  private @Nullable HeldPages held;
   private int readsInPage;
   private boolean mayBeCold;
 
@@ -85,8 +86,8 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     if (page != null) {
       page.touch(clock);
       noteIfGuessed(page, id);
-    } else if (fetched != null) {
-      page = fetched.get(pageId);
+    } else {
+      page = heldPage(pageId);
     }
     if (readsInPage >= DENSE_READS) {
       readAhead();
@@ -141,13 +142,18 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
 
   /** The cache may have evicted the page that this view fetched, and now hold other slots of it. */
   private boolean isKept(long id, Need need) {
-    page = fetched == null ? null : fetched.get(Ids.page(id));
+    page = heldPage(Ids.page(id));
     return isCached(id, need);
   }
 
-  private FetchedPages fetched() {
-    fetched = fetched == null ? new FetchedPages() : fetched;
-    return fetched;
+  private @Nullable Page heldPage(long id) {
+    HeldPages pages = held;
+    return pages == null ? null : session.<@Nullable Page>callInOrder(() -> pages.get(id));
+  }
+
+  private HeldPages held() {
+    held = held == null ? cache.newHeldPages() : held;
+    return held;
   }
 
   private void noteIfGuessed(Page holder, long id) {
@@ -157,13 +163,11 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   }
 
   private void tryToLoad(long id, Need need) {
-    Fetcher.Found found = fetcher.load(cache, snapshot, id, need == Need.VALUE, trail, readSet());
+    Fetcher.Found found =
+        fetcher.load(cache, snapshot, id, need == Need.VALUE, trail, readSet(), held()::claim);
     page = found.page();
     if (page != null) {
       noteIfGuessed(page, id);
-    }
-    if (page != null && found.waited()) {
-      fetched().add(page);
     }
     at.pointAt(found.copy());
     if (!found.waited()) {
@@ -176,7 +180,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   @Override
   public final List<byte @Nullable []> getMany(long... ids) {
     try (var guard = viewLock.acquire()) {
-      long stretchBytes = Math.max(Limits.PAGE_FILL_BYTES, cache.budgetBytes() / STRETCH_SHARE);
+      long stretchBytes = batchBytes();
       List<byte @Nullable []> values = new ArrayList<>(ids.length);
       while (values.size() < ids.length) {
         PageMasks wanted = new PageMasks();
@@ -213,17 +217,19 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     }
   }
 
+  /** How much can be prefetched at once and still be there when it is read. */
+  final long batchBytes() {
+    return Math.max(Limits.PAGE_FILL_BYTES, cache.budgetBytes() / STRETCH_SHARE);
+  }
+
   public void prefetch(PageMasks wanted) {
     checkOpen();
     persist(() -> tryToPrefetch(wanted));
   }
 
   private void tryToPrefetch(PageMasks wanted) {
-    // Not the view's own: if the prefetch fails, its answers may go on arriving on another thread.
-    FetchedPages arrived = new FetchedPages();
-    PageMasks lacking = fetcher.prefetch(cache, snapshot, wanted, arrived::add);
+    PageMasks lacking = fetcher.prefetch(cache, snapshot, wanted, held()::claim);
     if (lacking.pageCount() > 0) {
-      fetched().addAll(arrived);
       misses += lacking.size();
       prefetched = prefetched == null ? new PageMasks() : prefetched;
       prefetched.addAll(lacking);
@@ -238,7 +244,9 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
         endedNanos = session.platform.nanoTime();
         pageId = NO_PAGE;
         page = null;
-        fetched = null;
+        if (held != null) {
+          session.runInOrder(held::close);
+        }
         session.closeReader(cache, this);
         session.counters.onReads(hits, misses);
       }

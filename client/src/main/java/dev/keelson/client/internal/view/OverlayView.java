@@ -3,6 +3,7 @@ package dev.keelson.client.internal.view;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.internal.cache.Cursor;
+import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,8 @@ public class OverlayView extends BaseView {
 
   /** One uncommitted state of an object. It keeps what it was last decoded to, for all views. */
   public static final class Written {
-    private record Decoded(Decoder<?> decoder, Object value) {}
+    /** The value can be made again, so it gives way before the heap runs out. */
+    private record Decoded(Decoder<?> decoder, SoftReference<Object> value) {}
 
     /** It was made of the committed object as of this number. */
     public final long replaces;
@@ -41,6 +43,10 @@ public class OverlayView extends BaseView {
             "An unsaved edit has changed the same part of an index or of the roots. To read it"
                 + " again, redo or discard the edits that clash.");
       }
+    }
+
+    public void dropDecoded() {
+      decoded = null;
     }
 
     public void showIn(Cursor at) {
@@ -76,13 +82,13 @@ public class OverlayView extends BaseView {
   @Nullable Object decodedUncommitted(long id, Decoder<?> decoder) {
     Written written = overlay.find(id);
     Written.Decoded kept = written == null ? null : written.decoded;
-    return kept != null && kept.decoder.equals(decoder) ? kept.value : null;
+    return kept != null && kept.decoder.equals(decoder) ? kept.value.get() : null;
   }
 
   @Override
   void keepUncommitted(long id, Decoder<?> decoder, Object value) {
     if (overlay.find(id) instanceof Written written) {
-      written.decoded = new Written.Decoded(decoder, value);
+      written.decoded = new Written.Decoded(decoder, new SoftReference<>(value));
     }
   }
 

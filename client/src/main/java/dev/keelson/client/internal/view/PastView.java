@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A pinned snapshot of an earlier commit. It keeps the pages that it last read to itself. */
 public final class PastView extends BaseView implements Snapshot, Cache.Reader {
-  /** Of the size of the client's cache. */
-  private static final int KEPT_SHARE = 4;
-
   private static final int PAGE_OVERHEAD_BYTES = 512;
 
   private final PastReads reads;
@@ -122,12 +119,13 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
     try (var guard = viewLock.acquire()) {
       closed = true;
       pages.clear();
+      charge(-bytes);
       session.closeReader(cache, this);
     }
   }
 
   private long mostPages() {
-    return Math.max(1, cache.budgetBytes() / KEPT_SHARE / Limits.PAGE_FILL_BYTES);
+    return Math.max(1, cache.budget.history.limit() / Limits.PAGE_FILL_BYTES);
   }
 
   /** Where the ids from one place on have turned to as many pages as can be kept. */
@@ -152,13 +150,18 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
       Objects.requireNonNull(loaded.get(Ids.page(version.id())))[Ids.slot(version.id())] =
           Copy.of(version, null);
     }
-    bytes += loaded.values().stream().mapToLong(PastView::weight).sum();
+    charge(loaded.values().stream().mapToLong(PastView::weight).sum());
     for (Iterator<Copy[]> oldest = pages.values().iterator();
-        oldest.hasNext() && bytes > cache.budgetBytes() / KEPT_SHARE;
+        oldest.hasNext() && cache.budget.history.isOverdrawn();
         oldest.remove()) {
-      bytes -= weight(oldest.next());
+      charge(-weight(oldest.next()));
     }
     pages.putAll(loaded);
+  }
+
+  private void charge(long more) {
+    bytes += more;
+    cache.budget.history.add(more);
   }
 
   private static long weight(Copy[] slots) {

@@ -5,13 +5,14 @@ import dev.keelson.client.Watch.Change;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.heap.Layout;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One watch. It works in rounds, one at a time: a round reads the objects that may have changed at
  * one snapshot, and reports those that are newer than the last round's snapshot. So it misses
- * nothing, however the cache got there.
+ * nothing, however the cache got there. A round whose values do not fit in one call of the listener
+ * reports the oldest, and leaves the rest to the next.
  *
  * <p>Each round has a fresh thread. An idle watch therefore costs none, and whatever a listener
  * does to its thread, such as throwing or interrupting, ends with the round.
@@ -33,10 +35,27 @@ final class Watcher {
   /** How often a watch looks by itself while the gateway is not tracking all its pages. */
   private static final long POLL_NANOS = 1_000_000_000;
 
+  private static final int CHANGE_BYTES = 40;
+
+  /** A change's place in the order of reporting. */
+  private record Place(long version, long id) implements Comparable<Place> {
+    static Place endOf(long commit) {
+      return new Place(commit, Long.MAX_VALUE);
+    }
+
+    @Override
+    public int compareTo(Place other) {
+      return version != other.version
+          ? Long.compare(version, other.version)
+          : Long.compare(id, other.id);
+    }
+  }
+
   final ObjectSet objects;
 
   private final Session session;
   private final Fetcher fetcher;
+  private final Reports reports;
   private final Consumer<List<Change>> listener;
 
   // Guarded by the client's lock.
@@ -48,8 +67,14 @@ final class Watcher {
   // Only the running round uses these.
   private Cache cache;
 
-  /** Every change up to this number has been reported. */
-  private long reported;
+  /** Every change up to here has been reported. */
+  private Place reported;
+
+  /** What the round has taken from {@link Reports#account}. */
+  private long takenBytes;
+
+  /** What the round would have needed from it, if it found no room. */
+  private long wantedBytes;
 
   /** Whether the last round left every page tracked, so that the cache notes all changes. */
   private boolean tracked = true;
@@ -57,16 +82,18 @@ final class Watcher {
   Watcher(
       Session session,
       Fetcher fetcher,
+      Reports reports,
       ObjectSet objects,
       Consumer<List<Change>> listener,
       Cache cache,
       long since) {
     this.session = session;
     this.fetcher = fetcher;
+    this.reports = reports;
     this.objects = objects;
     this.listener = listener;
     this.cache = cache;
-    this.reported = since;
+    this.reported = Place.endOf(since);
   }
 
   /** Has the next round look at those of these slots that it watches. */
@@ -89,6 +116,13 @@ final class Watcher {
     stopped = true;
   }
 
+  /** Goes on after a round, and tells whether that has started another. */
+  boolean resume() {
+    running = false;
+    startRound();
+    return running;
+  }
+
   private void startRound() {
     if (!running && !stopped && suspects != null) {
       running = true;
@@ -99,19 +133,25 @@ final class Watcher {
   private void round() {
     boolean afresh = !tracked;
     tracked = false;
+    wantedBytes = 0;
     try {
       report(collect(afresh));
     } catch (KeelsonException | IllegalStateException e) {
       LOG.log(Level.DEBUG, "A watch will try again", e);
     } finally {
+      giveBack(takenBytes);
       session.runInOrder(
           () -> {
-            running = false;
             if (!tracked && !pollScheduled) {
               pollScheduled = true;
               session.platform.schedule(POLL_NANOS, this::poll);
             }
-            startRound();
+            if (wantedBytes > 0) {
+              reports.await(this, wantedBytes);
+            } else {
+              resume();
+            }
+            reports.wake();
           });
     }
   }
@@ -128,7 +168,7 @@ final class Watcher {
   private List<Change> collect(boolean afresh) {
     if (cache.isVoid()) {
       cache = session.cache();
-      reported = -1; // In another history anything may differ.
+      reported = Place.endOf(-1); // In another history anything may differ.
     }
     if (afresh) {
       takeSuspects(); // So that a sync that fails does not start the next round at once.
@@ -147,17 +187,69 @@ final class Watcher {
       fetcher.track(cache, view.snapshot(), wanted);
       LongStream.Builder candidates = LongStream.builder();
       boolean allTracked = session.callInOrder(() -> survey(wanted, view.snapshot(), candidates));
-      long[] ids = candidates.build().filter(id -> view.version(id) > reported).toArray();
-      List<byte @Nullable []> values = view.getMany(ids);
-      List<Change> changes = new ArrayList<>();
-      for (int i = 0; i < ids.length; i++) {
-        changes.add(new Change(ids[i], view.version(ids[i]), values.get(i)));
+      List<Place> due =
+          candidates
+              .build()
+              .mapToObj(id -> new Place(view.version(id), id))
+              .filter(place -> place.compareTo(reported) > 0)
+              .sorted()
+              .toList();
+      List<Change> changes = readOldest(view, due);
+      List<Place> left = due.subList(changes.size(), due.size());
+      if (left.isEmpty()) {
+        reported = Place.endOf(view.snapshot());
+      } else {
+        reported = changes.isEmpty() ? reported : due.get(changes.size() - 1);
+        session.runInOrder(() -> left.forEach(next -> check(Ids.page(next.id), Ids.bit(next.id))));
       }
-      changes.sort(Comparator.comparingLong(Change::version));
-      reported = view.snapshot();
       tracked = allTracked;
       return changes;
     }
+  }
+
+  /**
+   * Reads as many commits' changes as fit in one call, or a part of one that alone is too large.
+   */
+  private List<Change> readOldest(PinnedView view, List<Place> due) {
+    List<Change> changes = new ArrayList<>();
+    long largest = 0;
+    for (int prefetched = 0; changes.size() < due.size(); ) {
+      if (prefetched == changes.size()) {
+        // Sizes are known only once the values have come, so the largest so far stands for all.
+        long room = Math.min(reports.bytesOfOneCall() - takenBytes, view.batchBytes());
+        long count = room / (largest == 0 ? Limits.OBJECT_BYTES : largest);
+        prefetched += Math.clamp(count, 1, due.size() - prefetched);
+        view.prefetch(
+            due.subList(changes.size(), prefetched).stream().mapToLong(Place::id).toArray());
+      }
+      Place next = due.get(changes.size());
+      Change change = new Change(next.id, next.version, view.get(next.id));
+      long bytes = bytesOf(change);
+      boolean full = !changes.isEmpty() && takenBytes + bytes > reports.bytesOfOneCall();
+      if (full && changes.getFirst().version() == next.version) {
+        break;
+      } else if (full || !reports.account.tryTake(bytes)) {
+        long wanted = takenBytes + bytes;
+        while (!changes.isEmpty() && changes.getLast().version() == next.version) {
+          giveBack(bytesOf(changes.removeLast()));
+        }
+        wantedBytes = changes.isEmpty() ? wanted : 0;
+        break;
+      }
+      takenBytes += bytes;
+      largest = Math.max(largest, bytes);
+      changes.add(change);
+    }
+    return changes;
+  }
+
+  private void giveBack(long bytes) {
+    takenBytes -= bytes;
+    reports.account.add(-bytes);
+  }
+
+  private static long bytesOf(Change change) {
+    return CHANGE_BYTES + (change.value() instanceof byte[] value ? Layout.bytes(value.length) : 0);
   }
 
   private PageMasks takeSuspects() {
@@ -174,7 +266,6 @@ final class Watcher {
    * that another thread brought in may hold changes past the snapshot, which nobody has noted.
    */
   private boolean survey(ObjectSet wanted, long snapshot, LongStream.Builder candidates) {
-
     boolean allTracked = true;
     for (int i = 0; i < wanted.pageCount(); i++) {
       Page page = cache.page(wanted.page(i));
@@ -183,15 +274,15 @@ final class Watcher {
       allTracked &= followed;
       for (long rest = wanted.mask(i); rest != 0; rest &= rest - 1) {
         int slot = Long.numberOfTrailingZeros(rest);
-        if (page == null || !followed || page.number(slot) > reported) {
-          candidates.add(Ids.of(wanted.page(i), slot));
+        long id = Ids.of(wanted.page(i), slot);
+        if (page == null || !followed || new Place(page.number(slot), id).compareTo(reported) > 0) {
+          candidates.add(id);
         }
         if (page != null && Asks.unknown(page, 1L << slot) == 0 && page.number(slot) > snapshot) {
           check(page.id, 1L << slot);
         }
       }
     }
-
     return allTracked;
   }
 

@@ -25,6 +25,7 @@ import java.util.function.Consumer;
 public final class Watches implements Session.Tenant {
   private final Session session;
   private final Fetcher fetcher;
+  private final Reports reports;
   private final Set<Watcher> watchers = new LinkedHashSet<>();
   private final Map<Long, Set<Watcher>> byPage = new HashMap<>();
   private int watchedObjects;
@@ -36,11 +37,12 @@ public final class Watches implements Session.Tenant {
   public Watches(Session session, Fetcher fetcher) {
     this.session = session;
     this.fetcher = fetcher;
+    this.reports = new Reports(session.cache().budget.reports);
   }
 
   public Watch watch(Cache cache, ObjectSet objects, Consumer<List<Watch.Change>> listener) {
     long since = fetcher.readIndex(cache, fetcher.newDeadline());
-    Watcher watcher = new Watcher(session, fetcher, objects, listener, cache, since);
+    Watcher watcher = new Watcher(session, fetcher, reports, objects, listener, cache, since);
     session.runInOrder(() -> add(watcher));
     session.flush();
     return () -> {

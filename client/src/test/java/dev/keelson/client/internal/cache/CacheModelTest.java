@@ -65,7 +65,7 @@ class CacheModelTest {
     ArrayPool pool = new ArrayPool(1 << 20);
     byte[] array = pool.take(5000);
     List<ArrayPool.Epochs> views = List.of(pool.onOpened(), pool.onOpened());
-    pool.retire(array, null);
+    pool.retire(array);
     for (ArrayPool.Epochs view : views) {
       pool.free(views);
       assertThat(pool.take(5000)).isNotSameAs(array);
@@ -82,7 +82,7 @@ class CacheModelTest {
     Page page = new Page(2, 5, pool);
     page.admit(1, new Copy[] {Copy.of(3, true, new byte[400])});
     ArrayPool.Epochs view = pool.onOpened();
-    page.retire();
+    pool.retire(page);
     pool.onQuiet(view);
     pool.free(List.of(view));
     assertThat(page.number(0)).isEqualTo(3);

@@ -8,6 +8,7 @@ import dev.keelson.client.Database;
 import dev.keelson.client.internal.ScriptedCluster;
 import dev.keelson.client.internal.ScriptedTest;
 import dev.keelson.client.internal.cache.ModelDatabase;
+import dev.keelson.client.internal.heap.Budget;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
 import java.io.IOException;
@@ -69,7 +70,7 @@ class CacheFileTest extends ScriptedTest {
 
   @Test
   void anIndexDoesNotVouchForARecordWithOtherSlots() throws IOException {
-    try (PageLog log = new PageLog(folder.resolve("log"), 1 << 20)) {
+    try (PageLog log = new PageLog(folder.resolve("log"), new Budget(1 << 20))) {
       List<Version> versions = List.of(Version.deleted(X, 3), Version.deleted(NEAR_X, 2));
       log.append(SavedPages.of(new PageLog.Stamp(7, 1, 5), Ids.page(X), 5, 0b11, versions));
       long[] page = {Ids.page(X)};
@@ -173,7 +174,7 @@ class CacheFileTest extends ScriptedTest {
 
   /** Leaves 6 MiB of garbage in the file. */
   private void rewriteLargeObject(int seed) {
-    byte[] value = new byte[6 << 20];
+    byte[] value = new byte[(6 << 20) - 64]; // With its header, a whole number of G1's regions.
     new SplittableRandom(seed).nextBytes(value);
     cluster.commit(Map.of(X, value));
     fetchedBytes(7 << 20, X);

@@ -1,0 +1,295 @@
+package dev.keelson.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.Database;
+import dev.keelson.client.EditingSession;
+import dev.keelson.client.LimitExceededException;
+import dev.keelson.client.OpenTransaction;
+import dev.keelson.client.Snapshot;
+import dev.keelson.client.Watch;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All that a client keeps stays within its bound, with default options on a heap of 64 MiB. */
+class SmallHeapTest {
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "attributeMapsCountAtTheirRealSize",
+        "listsOfNumbersCountAtTheirRealSize",
+        "aProgramsOwnDecodersCountAtTheirRealSize",
+        "oneLongReadKeepsNothingThatWasEvicted",
+        "anIdleTransactionKeepsNothingThatWasEvicted",
+        "objectsThatTakeWholeRegionsCountSo",
+        "viewsOfThePastShareOneBound",
+        "aBusyListenerGetsItsBacklogInParts",
+        "manyBusyListenersShareOneBound",
+        "theCacheFilesIndexIsBounded",
+        "anEditPastTheBoundIsRefusedAndTheOthersAreSaved",
+        "whatTheBodiesOfEditsHoldCountsToo",
+        "abandonedSessionsGiveTheirRoomBack",
+      })
+  void memoryStaysBounded(String scenario) throws Exception {
+    Programs.run(
+        System.getProperty("java.home"),
+        Workstation.class.getName(),
+        scenario,
+        folder,
+        "-Xmx64m",
+        "-XX:+UseG1GC",
+        "-XX:+ExitOnOutOfMemoryError");
+  }
+
+  record Attributed(Map<String, String> attributes) {}
+
+  record Curve(List<Integer> points) {}
+
+  /** Each public method is a scenario. */
+  public static final class Workstation {
+    private static final int LARGE = 400_000;
+
+    private final ClientOptions options;
+    private final Path folder;
+
+    private Workstation(String address, Path folder) {
+      this.options = ClientOptions.of(address);
+      this.folder = folder;
+    }
+
+    public static void main(String[] args) throws ReflectiveOperationException {
+      Workstation.class.getMethod(args[0]).invoke(new Workstation(args[1], Path.of(args[2])));
+    }
+
+    public void attributeMapsCountAtTheirRealSize() {
+      readOnce(30_000, Workstation::attributed);
+    }
+
+    public void listsOfNumbersCountAtTheirRealSize() {
+      readOnce(10_000, n -> new Curve(IntStream.range(200, 600).boxed().toList()));
+    }
+
+    public void aProgramsOwnDecodersCountAtTheirRealSize() {
+      long[] ids = create(1_000, 10);
+      Database db = Database.connect(options);
+      for (long id : ids) {
+        db.read(view -> view.get(id, bytes -> List.of(new double[20_000])));
+      }
+      assertWithinBound(db);
+    }
+
+    public void oneLongReadKeepsNothingThatWasEvicted() {
+      long[] ids = create(1_000, 100_000);
+      Database db = Database.connect(options);
+      db.read(
+          view -> {
+            Arrays.stream(ids).forEach(id -> assertThat(view.get(id)).hasSize(100_000));
+            assertWithinBound(db);
+            return true;
+          });
+    }
+
+    public void anIdleTransactionKeepsNothingThatWasEvicted() {
+      long[] ids = create(1_000, 100_000);
+      Database db = Database.connect(options);
+      try (OpenTransaction idle = db.begin()) {
+        Arrays.stream(ids).forEach(idle::version); // It waits for each page while that is light.
+        Arrays.stream(ids).forEach(id -> db.read(view -> view.get(id)));
+        assertWithinBound(db);
+      }
+    }
+
+    public void objectsThatTakeWholeRegionsCountSo() {
+      long[] ids = create(80, 1 << 20);
+      Database db = Database.connect(options);
+      Arrays.stream(ids).forEach(id -> db.read(view -> view.get(id)));
+      assertWithinBound(db);
+    }
+
+    public void viewsOfThePastShareOneBound() {
+      long[] ids = create(2_000, 4_000);
+      Database db = Database.connect(options);
+      long now = db.read(view -> view.commitNumber());
+      List<Snapshot> open = new ArrayList<>();
+      for (int i = 0; i < 12; i++) {
+        open.add(db.history().asOf(now));
+        Arrays.stream(ids).forEach(id -> assertThat(open.getLast().get(id)).hasSize(4_000));
+      }
+      assertWithinBound(db);
+      open.forEach(Snapshot::close);
+    }
+
+    public void aBusyListenerGetsItsBacklogInParts() {
+      changeBehindBusyListeners(200);
+    }
+
+    public void manyBusyListenersShareOneBound() {
+      changeBehindBusyListeners(1);
+    }
+
+    public void theCacheFilesIndexIsBounded() {
+      for (int run = 0; run < 2; run++) {
+        try (Database db = Database.connect(options.withCacheFile(folder.resolve("cache")))) {
+          for (int batch = 0; batch < 60; batch++) {
+            long[] ids =
+                db.update(
+                    tx ->
+                        LongStream.range(0, 2_000).map(i -> tx.createApart(new byte[1])).toArray());
+            db.write(tx -> Arrays.stream(ids).forEach(tx::delete));
+          }
+          assertWithinBound(db);
+        }
+      }
+    }
+
+    public void anEditPastTheBoundIsRefusedAndTheOthersAreSaved() {
+      editUntilRefused(0);
+    }
+
+    public void whatTheBodiesOfEditsHoldCountsToo() {
+      editUntilRefused(3 * LARGE);
+    }
+
+    public void abandonedSessionsGiveTheirRoomBack() {
+      long id = create(1, 1)[0];
+      Database db = Database.connect(options);
+      for (int i = 0; i < 200; i++) {
+        db.edit().write("abandoned", tx -> tx.put(id, new byte[LARGE]));
+      }
+    }
+
+    private void editUntilRefused(int capturedBytes) {
+      long[] ids = create(400, 100_000);
+      Database db = Database.connect(options);
+      Arrays.stream(ids).forEach(id -> db.read(view -> view.get(id)));
+      EditingSession session = db.edit();
+      Runnable edit =
+          () -> {
+            byte[] captured = new byte[capturedBytes + 1];
+            captured[0] = (byte) session.edits().size();
+            session.write("grow", tx -> tx.put(ids[0], Arrays.copyOf(captured, LARGE)));
+          };
+      assertThatThrownBy(() -> IntStream.range(0, 752).forEach(i -> edit.run()))
+          .isInstanceOf(LimitExceededException.class);
+      int made = session.edits().size();
+      assertThat(made).isGreaterThan(5);
+      session.save();
+      assertThat(db.<byte[]>read(view -> view.get(ids[0]))).startsWith((byte) (made - 1));
+      edit.run();
+    }
+
+    private void changeBehindBusyListeners(int objectsAWatch) {
+      long[] ids = create(200, 1);
+      Database db = Database.connect(options);
+      CountDownLatch free = new CountDownLatch(1);
+      Semaphore told = new Semaphore(0);
+      Map<Long, Long> versions = new ConcurrentHashMap<>();
+      for (int from = 0; from < ids.length; from += objectsAWatch) {
+        AtomicLong last = new AtomicLong();
+        Consumer<List<Watch.Change>> listener =
+            changes -> {
+              await(free);
+              for (Watch.Change change : changes) {
+                boolean inOrder = last.getAndSet(change.version()) <= change.version();
+                boolean right = inOrder && change.value().length == LARGE;
+                versions.merge(change.id(), right ? change.version() : -1, (one, twice) -> -1L);
+                told.release();
+              }
+            };
+        db.watch(Arrays.copyOfRange(ids, from, from + objectsAWatch), listener);
+      }
+      Map<Long, Long> written = new LinkedHashMap<>();
+      try (Database colleague = Database.connect(options.withCacheBytes(0))) {
+        for (int end = ids.length; end > 0; end -= 5) {
+          long[] some = Arrays.copyOfRange(ids, end - 5, end);
+          long commit =
+              colleague.write(tx -> Arrays.stream(some).forEach(id -> tx.put(id, new byte[LARGE])));
+          Arrays.stream(some).forEach(id -> written.put(id, commit));
+        }
+      }
+      free.countDown();
+      told.acquireUninterruptibly(ids.length);
+      assertThat(versions).isEqualTo(written);
+    }
+
+    private <T> void readOnce(int count, IntFunction<T> values) {
+      List<Ref<T>> refs = new ArrayList<>();
+      try (Keelson writer = Keelson.connect(options.withCacheBytes(0))) {
+        while (refs.size() < count) {
+          IntStream numbers = IntStream.range(refs.size(), refs.size() + 500);
+          List<T> batch = numbers.mapToObj(values).toList();
+          refs.addAll(writer.update(tx -> batch.stream().map(one -> tx.create(one)).toList()));
+        }
+      }
+      Keelson db = Keelson.connect(options);
+      for (int from = 0; from < count; from += 500) {
+        List<Ref<T>> some = refs.subList(from, from + 500);
+        assertThat(db.<List<T>>read(view -> view.getAll(some)).getFirst())
+            .isEqualTo(values.apply(from));
+      }
+      assertWithinBound(db.raw());
+    }
+
+    private long[] create(int count, int bytes) {
+      LongStream.Builder ids = LongStream.builder();
+      int batch = Math.clamp(2_000_000 / bytes, 1, count);
+      try (Database writer = Database.connect(options.withCacheBytes(0))) {
+        for (int made = 0; made < count; made += batch) {
+          writer
+              .update(
+                  tx ->
+                      LongStream.range(0, batch)
+                          .map(i -> tx.create(new byte[bytes]))
+                          .boxed()
+                          .toList())
+              .forEach(ids::add);
+        }
+      }
+      return ids.build().toArray();
+    }
+
+    /** A quarter of the heap is allowed for the JVM, the libraries and the scenario. */
+    private void assertWithinBound(Database db) {
+      System.gc();
+      Runtime runtime = Runtime.getRuntime();
+      assertThat(runtime.totalMemory() - runtime.freeMemory())
+          .isLessThan(options.cacheBytes() + runtime.maxMemory() / 4);
+      assertThat(db.stats().cachedBytes()).isLessThanOrEqualTo(options.cacheBytes());
+    }
+
+    private static Attributed attributed(int n) {
+      Map<String, String> attributes = new LinkedHashMap<>();
+      for (int i = 0; i < 24; i++) {
+        attributes.put("key" + i, "v" + (n + i));
+      }
+      return new Attributed(attributes);
+    }
+
+    private static void await(CountDownLatch latch) {
+      try {
+        latch.await();
+      } catch (InterruptedException e) {
+        throw new IllegalStateException(e);
+      }
+    }
+  }
+}
