@@ -66,7 +66,7 @@ of many commits. Batches grow from 32 to 4,096, so the last change costs little 
 Replaying the history on a new replica would be simplest, but the shard would lack a replica until that was done. So it copies the present, counts, and then fetches the past backwards.
 It has no old pictures, so a patch also holds each object's version from before it.
 
-A stretch that no replica has stops the fetching, so what lies before such a hole stays only on the nodes that have it.
+A stretch that no replica has stops the fetching, so what lies before such a hole stays only on the nodes that have it, unless it is [pinned](history-that-survives.md).
 
 ## Undo
 

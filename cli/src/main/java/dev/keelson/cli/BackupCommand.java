@@ -7,7 +7,6 @@ import dev.keelson.cli.backup.Section;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -55,7 +54,7 @@ final class BackupCommand extends Subcommand {
         contents.end().roots().size(),
         contents.header().database(),
         contents.header().commitNumber(),
-        Instant.ofEpochMilli(contents.header().takenAtMillis()).truncatedTo(ChronoUnit.SECONDS));
+        Moment.print(Instant.ofEpochMilli(contents.header().takenAtMillis())));
   }
 
   @Command(name = "verify", description = "Check every byte of a backup. Needs no cluster.")

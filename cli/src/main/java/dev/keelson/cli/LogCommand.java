@@ -7,7 +7,6 @@ import dev.keelson.client.Database;
 import dev.keelson.client.History;
 import dev.keelson.client.SnapshotTooOldException;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -154,7 +153,7 @@ final class LogCommand extends Subcommand {
               Locale.ROOT,
               "%d  %s  %s  %s%s%n",
               commit.number(),
-              commit.time().truncatedTo(ChronoUnit.SECONDS),
+              Moment.print(commit.time()),
               printable(commit.author()),
               what,
               commit.message().isEmpty() ? "" : "  \"" + printable(commit.message()) + '"');

@@ -7,9 +7,11 @@ import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.TemporalAccessor;
 import java.time.zone.ZoneOffsetTransition;
+import java.util.Locale;
 import java.util.function.ToLongFunction;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -18,6 +20,14 @@ import picocli.CommandLine.TypeConversionException;
 record Moment(ToLongFunction<History> finder) {
   static final String FORMS =
       "a commit number, a date or time such as 2026-03-01T14:30, or an age such as 90m or 2d";
+
+  private static final DateTimeFormatter PRINTED =
+      new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+
+  /** To the millisecond, as commits are dated, so that giving it back names the same commit. */
+  static String print(Instant time) {
+    return PRINTED.format(time);
+  }
 
   long commitIn(History history) {
     return finder.applyAsLong(history);
@@ -36,16 +46,17 @@ record Moment(ToLongFunction<History> finder) {
   }
 
   static Instant timeOf(String text, ZoneId zone) {
+    // A node's log has an underscore between the date and the time.
+    String iso = text.replaceFirst("^(\\d{4}-\\d{2}-\\d{2})[_ ]", "$1T");
     TemporalAccessor time;
     try {
       if (text.matches("\\d{4}-\\d{2}-\\d{2}")) {
         return LocalDate.parse(text).atStartOfDay(zone).toInstant();
-      } else if (!text.contains("T")) {
+      } else if (!iso.contains("T")) {
         return Instant.now().minus(new DurationConverter().convert(text));
       }
       time =
-          DateTimeFormatter.ISO_DATE_TIME.parseBest(
-              text, OffsetDateTime::from, LocalDateTime::from);
+          DateTimeFormatter.ISO_DATE_TIME.parseBest(iso, OffsetDateTime::from, LocalDateTime::from);
     } catch (DateTimeParseException | TypeConversionException e) {
       throw new TypeConversionException("'" + text + "' is not " + FORMS);
     }

@@ -10,6 +10,12 @@ class MomentTest {
   private static final ZoneId OSLO = ZoneId.of("Europe/Oslo");
 
   @Test
+  void theTimeOfALineInANodesLogIsUnderstood() {
+    assertThat(Moment.timeOf("2025-10-26_02:30:01.250+01:00", OSLO))
+        .isEqualTo("2025-10-26T01:30:01.250Z");
+  }
+
+  @Test
   void aLocalTimeThatComesTwiceNeedsItsOffset() {
     assertThatThrownBy(() -> Moment.timeOf("2025-10-26T02:30", OSLO))
         .hasMessageContaining("+02:00 or +01:00");

@@ -42,10 +42,19 @@ public interface History {
   /** The number of the last commit, at least that of every one acknowledged so far. */
   long newest();
 
-  /** The commit after which the log of commits begins. It is 0 if nothing has been dropped. */
+  /**
+   * Where the history begins: the database can be read as of this commit and every later one, and
+   * the later ones are all in the log. It is 0 if nothing has been dropped.
+   */
   long oldest();
 
-  /** The last commit made by this time, on the servers' clock. */
+  /**
+   * The last commit made by this time, on the servers' clock. It waits for a time that is a few
+   * seconds ahead of theirs.
+   *
+   * @throws IllegalArgumentException if the time is further ahead, or if most servers' clocks were
+   *     set back so that it names no single commit
+   */
   long commitAt(Instant time);
 
   /** Pins the whole database as a commit left it, until closed. */
@@ -70,7 +79,7 @@ public interface History {
 
   /**
    * An object's versions, newest first, fetched as they are consumed. They end with the {@link
-   * Revision#first} one, or with the oldest that is kept.
+   * Revision#first} one, or with the oldest that the nodes which answer have kept.
    */
   Stream<Revision> versions(long id);
 

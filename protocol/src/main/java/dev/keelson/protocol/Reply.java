@@ -120,12 +120,26 @@ public sealed interface Reply {
   }
 
   /**
-   * The log holds every commit after this one.
+   * Every commit from this one on can be read, and the log holds those after it.
    *
    * @param millis a time by which this commit had been made, or {@link Long#MAX_VALUE}
+   * @param ageMillis it was made at least this long ago
    */
   @Tag(80)
-  record Earliest(long number, long millis) implements Reply {}
+  record Earliest(long number, long millis, long ageMillis) implements Reply {}
+
+  /**
+   * The sequencer's time of day, and the last commit by then. Within an epoch, times never go back.
+   *
+   * @param epochStarts in ascending order, the commits after which an epoch began
+   * @param epochMillis when the present epoch began
+   * @param doubtfulFromMillis if the clock has just been set forward, from when; else {@link
+   *     Long#MAX_VALUE}
+   */
+  @Tag(81)
+  record Now(
+      long millis, long number, long[] epochStarts, long epochMillis, long doubtfulFromMillis)
+      implements Reply {}
 
   /** Sent unasked: the nodes' addresses, which have changed since the {@link Welcome}. */
   @Tag(29)

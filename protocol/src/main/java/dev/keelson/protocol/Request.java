@@ -129,8 +129,8 @@ public sealed interface Request {
   record Log(long after, int most) implements OfLog {}
 
   /**
-   * Asks where some node's unbroken log up to a number begins. Answered {@link Reply.Earliest}, or
-   * refused as too old if none begins at {@code atMost} or before.
+   * Asks from where, up to a number, the log and each shard are unbroken on some node. Answered
+   * {@link Reply.Earliest}, or refused as too old if that is later than {@code atMost}.
    */
   @Tag(81)
   record Earliest(long through, long atMost) implements OfLog {}
@@ -275,8 +275,17 @@ public sealed interface Request {
           Unlock,
           CheckLock,
           Inspect,
+          Now,
           Claims,
           Admin.Change {}
+
+  /**
+   * Asks for the time of day that commits now get. Answered {@link Reply.Now}.
+   *
+   * @param after the number from which on the epochs' starts are wanted
+   */
+  @Tag(85)
+  record Now(long after) implements Sequenced {}
 
   /** Asks for a client incarnation. Answered {@link Reply.Registered}. */
   @Tag(10)

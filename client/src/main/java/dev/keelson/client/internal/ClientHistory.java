@@ -10,6 +10,7 @@ import dev.keelson.client.internal.view.CommitLog;
 import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.PastView;
 import dev.keelson.client.internal.view.Revisions;
+import dev.keelson.client.internal.view.Timeline;
 import dev.keelson.protocol.CommitRecord;
 import java.time.Instant;
 import java.util.Arrays;
@@ -42,7 +43,7 @@ final class ClientHistory implements History {
 
   @Override
   public long commitAt(Instant time) {
-    return new CommitLog(reads()).commitAt(time);
+    return new Timeline(reads()).commitAt(time);
   }
 
   @Override

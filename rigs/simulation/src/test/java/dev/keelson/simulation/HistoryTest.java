@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.Commit;
 import dev.keelson.client.Database;
+import dev.keelson.client.History;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.protocol.Request;
@@ -55,6 +56,123 @@ class HistoryTest {
   }
 
   @Test
+  void itSurvivesEachDiskBeingReplacedAsSoonAsNoNodeWaits() {
+    work(10);
+    slowDownFetching();
+    for (Machine machine : founders) {
+      machine.replaceDisk(new Disk());
+      machine.start();
+      awaitSafety();
+    }
+    assertWholeHistory();
+  }
+
+  @Test
+  void aFetchThatGetsNoAnswerIsNotDone() {
+    work(10);
+    boolean[] deaf = {true};
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            return !(deaf[0]
+                && message instanceof PeerMessage.Read read
+                && read.query() instanceof PeerMessage.Past);
+          }
+        });
+    Machine rebuilt = scene.followers().getFirst();
+    rebuilt.replaceDisk(new Disk());
+    rebuilt.start();
+    scene.world.run(20 * SECONDS);
+    for (int second = 0; second < 60; second++) {
+      scene.world.run(SECONDS);
+      assertThat(rebuilt.measure("history_fetching")).isPositive();
+    }
+    deaf[0] = false;
+    awaitSafety();
+    founders.stream().filter(other -> !other.equals(rebuilt)).forEach(this::loseHistory);
+    assertWholeHistory();
+  }
+
+  @Test
+  void aPinOlderThanTheHistorySurvivesTheLossOfEachDiskInTurn() {
+    Snapshot snapshot = pinAndOutlive();
+    for (Machine machine : founders) {
+      machine.replaceDisk(new Disk());
+      machine.start();
+      awaitSafety();
+    }
+    founders.forEach(Machine::crash);
+    founders.forEach(Machine::start);
+    settle();
+    assertThat(scan(snapshot)).containsExactly((byte) 2, (byte) 2, (byte) 2);
+
+    long bytes = scene.total("history_disk_bytes");
+    user.call(
+        _ -> {
+          snapshot.close();
+          return true;
+        });
+    scene.await("release", () -> scene.total("pinned_snapshots") == 0);
+    settle();
+    assertThat(scene.total("history_disk_bytes")).isLessThan(bytes);
+    assertThatThrownBy(() -> read(user, snapshot.commitNumber()))
+        .isInstanceOf(SnapshotTooOldException.class);
+  }
+
+  @Test
+  void aPinOlderThanTheHistorySurvivesMovingEverythingToNewNodes() {
+    Snapshot snapshot = pinAndOutlive();
+    for (Machine old : founders) {
+      Machine added = scene.cluster.addMachine();
+      added.start();
+      scene.order(old, new Request.Admin.AddNode(added.id(), added.address(), ""));
+      scene.order(added, new Request.Admin.DrainNode(old.id()));
+      scene.await("draining", () -> added.status().members().size() == 3);
+      old.crash();
+    }
+    assertThat(scan(snapshot)).containsExactly((byte) 2, (byte) 2, (byte) 2);
+    assertThat(user.<Byte>call(_ -> snapshot.get(counters[1])[0])).isEqualTo((byte) 2);
+  }
+
+  @Test
+  void versionsEndWithWhatIsKeptWhileANodeIsDead() {
+    scene.cluster.limitHistory(10_000, 1 << 20);
+    work(30);
+    scene.followers().getFirst().crash();
+    List<History.Revision> kept = user.call(db -> db.history().versions(counters[0]).toList());
+    assertThat(kept).hasSizeBetween(5, 15).noneMatch(History.Revision::first);
+  }
+
+  @Test
+  void everyCommitFromTheOldestOnCanBeReadThoughNodesKeepDifferentParts() {
+    Scene four = new Scene(4, 1 << 12);
+    four.cluster.limitHistory(Long.MAX_VALUE, 400_000);
+    User writer = four.connect(four.leader());
+    long id = writer.create(1)[0];
+    for (int i = 0; i < 60; i++) {
+      writer.call(db -> db.write(tx -> tx.overwrite(id, new byte[20_000])));
+      four.world.run(SECONDS / 2);
+    }
+    four.world.run(15 * SECONDS);
+    writer.call(
+        db -> {
+          History history = db.history();
+          long oldest = history.oldest();
+          assertThat(oldest).isBetween(2L, 55L);
+          for (long number = oldest; number <= 61; number++) {
+            try (Snapshot past = history.asOf(number)) {
+              assertThat(past.version(id)).isEqualTo(number);
+            }
+          }
+          assertThat(history.commitsAfter(oldest).count()).isEqualTo(61 - oldest);
+          assertThat(history.versions(id).map(History.Revision::number))
+              .containsAll(LongStream.rangeClosed(oldest, 61).boxed().toList());
+          return true;
+        });
+  }
+
+  @Test
   void aNodeThatWasAwayFetchesWhatItMissed() {
     Machine away = scene.followers().getFirst();
     work(2);
@@ -95,13 +213,7 @@ class HistoryTest {
       machine.start();
       settle();
     }
-    List<Byte> values = new ArrayList<>();
-    user.call(
-        _ -> {
-          snapshot.scan((_, value) -> values.add(value[0]));
-          return true;
-        });
-    assertThat(values).containsExactly((byte) 2, (byte) 2, (byte) 2);
+    assertThat(scan(snapshot)).containsExactly((byte) 2, (byte) 2, (byte) 2);
     assertThatThrownBy(() -> user.call(db -> db.history().asOf(snapshot.commitNumber() + 9)))
         .isInstanceOf(SnapshotTooOldException.class);
   }
@@ -138,6 +250,33 @@ class HistoryTest {
         });
   }
 
+  private Snapshot pinAndOutlive() {
+    scene.cluster.limitHistory(2000, 1 << 20);
+    work(3);
+    Snapshot snapshot = user.call(Database::snapshot);
+    work(20);
+    return snapshot;
+  }
+
+  private List<Byte> scan(Snapshot snapshot) {
+    return user.call(
+        _ -> {
+          List<Byte> values = new ArrayList<>();
+          snapshot.scan((_, value) -> values.add(value[0]));
+          return values;
+        });
+  }
+
+  /** No longer than an operator would wait, who goes by the status. */
+  private void awaitSafety() {
+    scene.world.run(SECONDS / 10);
+    scene.await(
+        "safety",
+        () ->
+            scene.total("history_fetching") == 0
+                && founders.stream().allMatch(machine -> machine.status().waiting().isEmpty()));
+  }
+
   private Instant now() {
     return Instant.ofEpochMilli(Cluster.START_MILLIS + scene.world.nowMicros() / 1000);
   }
@@ -155,11 +294,7 @@ class HistoryTest {
 
   private void settle() {
     scene.world.run(15 * SECONDS);
-    scene.await(
-        "readiness",
-        () ->
-            scene.total("history_fetching") == 0
-                && founders.stream().allMatch(machine -> machine.status().waiting().isEmpty()));
+    awaitSafety();
   }
 
   private void loseHistory(Machine machine) {

@@ -46,9 +46,10 @@ class SnapshotsTest {
           @Override
           public boolean passes(int from, int to, PeerMessage message) {
             if (message instanceof PeerMessage.Read read
-                && read.query() instanceof PeerMessage.Past
+                && (read.query() instanceof PeerMessage.Past
+                    || (read.query() instanceof PeerMessage.RangeAt range && range.since() == 0))
                 && amnesiacs.contains(scene.cluster.machine(from))) {
-              return false; // It would fetch its history again.
+              return false; // It would fetch its history, or what is pinned, again.
             }
             return !(to == keeper.id() && lostToKeeper.isInstance(message))
                 || (message instanceof PeerMessage.Pins && from != gateway.id());

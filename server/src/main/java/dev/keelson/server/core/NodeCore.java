@@ -305,6 +305,9 @@ public final class NodeCore implements NodeLogic {
       waiting.add("has damaged pages on its disk, and waits for another replica's copies");
     }
     waiting.addAll(shards.waiting());
+    if (waiting.isEmpty() && shards.lacksHistory()) {
+      waiting.add("is fetching history from the other nodes");
+    }
     return waiting;
   }
 

@@ -12,9 +12,14 @@ import dev.keelson.server.shard.HistoryImage.Stretch;
 import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
+import dev.keelson.server.wire.PeerMessage.Status;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Answers questions about the log of commits or an object's versions, from any node that has that
@@ -80,12 +85,7 @@ final class LogReads {
         }
       }
       case Request.Earliest(long through, long atMost) when through >= 0 && through <= newest ->
-          read(
-              session,
-              call,
-              CommitLog.SHARD,
-              new PeerMessage.Earliest(through, atMost),
-              result -> answerEarliest(session, call, Stretch.in(result)));
+          findEarliest(session, call, new PeerMessage.Earliest(through, atMost));
       default ->
           sessions.refuse(
               session, call, Reason.INVALID, "The call names a commit that cannot exist");
@@ -103,46 +103,86 @@ final class LogReads {
 
   private void read(
       Session session, long call, int shard, PeerMessage.Past query, Consumer<ReadResult> then) {
+    readAll(session, call, List.of(shard), query, results -> then.accept(results.getFirst()));
+  }
+
+  /** Asks each of these shards, and gives their answers in the same order unless one has none. */
+  private void readAll(
+      Session session,
+      long call,
+      List<Integer> shards,
+      PeerMessage.Past query,
+      Consumer<List<ReadResult>> then) {
     if (inFlight >= MAX_IN_FLIGHT) {
       sessions.refuse(
           session, call, Reason.OVERLOADED, "Too many reads of the history are waiting");
       return;
     }
     inFlight++;
-    reader.read(
-        shard,
+    Map<Integer, ReadResult> results = new HashMap<>();
+    for (int shard : shards) {
+      reader.read(
+          shard,
+          query,
+          result -> {
+            results.put(shard, result);
+            if (results.size() == shards.size()) {
+              inFlight--;
+              onResults(session, call, shards.stream().map(results::get).toList(), then);
+            }
+          });
+    }
+  }
+
+  private void onResults(
+      Session session, long call, List<ReadResult> results, Consumer<List<ReadResult>> then) {
+    List<Status> statuses = results.stream().map(ReadResult::status).distinct().toList();
+    if (statuses.equals(List.of(Status.OK))) {
+      then.accept(results);
+    } else if (statuses.contains(Status.TOO_OLD)) {
+      sessions.refuse(session, call, Reason.TOO_OLD, "That commit is no longer kept");
+    } else if (statuses.contains(Status.OUT_OF_REACH)) {
+      sessions.refuse(session, call, Reason.OUT_OF_REACH, "No node that has that commit answered");
+    } else {
+      sessions.refuse(session, call, Reason.UNAVAILABLE, "No node answered for the history");
+    }
+  }
+
+  /** Nodes drop their history apart, so the whole reaches back only as far as its shortest part. */
+  private void findEarliest(Session session, long call, PeerMessage.Earliest query) {
+    List<Integer> shards = new ArrayList<>(List.of(CommitLog.SHARD));
+    IntStream.range(0, feed.ledger().topology().shards().size()).forEach(shards::add);
+    readAll(
+        session,
+        call,
+        shards,
         query,
-        result -> {
-          inFlight--;
-          switch (result.status()) {
-            case OK -> then.accept(result);
-            case TOO_OLD ->
-                sessions.refuse(session, call, Reason.TOO_OLD, "That commit is no longer kept");
-            case OUT_OF_REACH ->
-                sessions.refuse(
-                    session, call, Reason.OUT_OF_REACH, "No node that has that commit answered");
-            default ->
-                sessions.refuse(
-                    session, call, Reason.UNAVAILABLE, "No node answered for the history");
-          }
+        results -> {
+          long earliest =
+              results.stream()
+                  .mapToLong(result -> Stretch.in(result).from())
+                  .reduce(feed.ledger().restoredAt(), Math::max);
+          answerEarliest(session, call, earliest, Stretch.in(results.getFirst()));
         });
   }
 
-  /** After a restore the history begins with its last commit, and at that commit's time. */
-  private void answerEarliest(Session session, long call, Stretch kept) {
-    long restoredAt = feed.ledger().restoredAt();
-    if (kept.from() >= restoredAt) {
-      sessions.answer(session, call, new Reply.Earliest(kept.from(), kept.openedMillis()));
+  /** A commit's record has its time. The one before the first record has only the log's age. */
+  private void answerEarliest(Session session, long call, long earliest, Stretch log) {
+    if (earliest == log.from()) {
+      // Too great an age would give this commit for a time before it, and a clock may run fast.
+      long ageMillis = Math.max(0, -log.openedMillis());
+      ageMillis -= earliest == 0 ? 0 : ageMillis / 8;
+      sessions.answer(session, call, new Reply.Earliest(earliest, Long.MAX_VALUE, ageMillis));
       return;
     }
     read(
         session,
         call,
         CommitLog.SHARD,
-        new PeerMessage.CommitsAfter(restoredAt - 1, 1),
+        new PeerMessage.CommitsAfter(earliest - 1, 1),
         result -> {
           long millis = CommitRecord.CODEC.decode(result.versions().getFirst().bytes()).millis();
-          sessions.answer(session, call, new Reply.Earliest(restoredAt, millis));
+          sessions.answer(session, call, new Reply.Earliest(earliest, millis, 0));
         });
   }
 }

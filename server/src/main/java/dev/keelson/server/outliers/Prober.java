@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Measures this node's {@link Vitals}, and trades them with up to four peers, however large the
  * cluster is. Each pulse echoes the time in the peer's last one, so round trips need no replies.
+ * Pulses also carry the time of day, for the cluster's clock.
  */
 final class Prober {
   static final long PULSE_MICROS = 100_000;
@@ -83,6 +84,8 @@ final class Prober {
       cpu.add(context.host().cpuPercent());
     }
     choosePeers(feed.ledger().topology());
+    context.clock.tick(peers.keySet());
+    long wallMillis = context.host().wallMillis();
     Vitals vitals =
         new Vitals(
             roundTrips.ranked(0),
@@ -95,7 +98,8 @@ final class Prober {
         (node, peer) -> {
           long echo =
               peer.echoMicros == NO_ECHO ? NO_ECHO : peer.echoMicros + now - peer.heardMicros;
-          context.send(node, new Pulse(feed.identity(), now, echo, raft.appliedIndex(), vitals));
+          context.send(
+              node, new Pulse(feed.identity(), now, echo, wallMillis, raft.appliedIndex(), vitals));
           peer.echoMicros = NO_ECHO;
         });
     return vitals;
@@ -126,7 +130,9 @@ final class Prober {
     peer.echoMicros = pulse.sentMicros();
     peer.heardMicros = now;
     long roundTrip = now - pulse.echoMicros();
-    if (pulse.echoMicros() != NO_ECHO && roundTrip >= 0) {
+    boolean isTimed = pulse.echoMicros() != NO_ECHO && roundTrip >= 0;
+    context.clock.onReading(from, pulse.wallMillis(), isTimed ? roundTrip : Long.MAX_VALUE);
+    if (isTimed) {
       context.time(Latency.PEER_ROUND_TRIP, roundTrip);
       peer.quickestMicros = Math.min(peer.quickestMicros, roundTrip);
       roundTrips.add(Math.max(1, roundTrip - (peer.distant ? peer.quickestMicros : 0)));

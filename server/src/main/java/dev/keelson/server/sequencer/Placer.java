@@ -207,11 +207,23 @@ final class Placer {
     }
   }
 
-  /** Otherwise a few moves in a row could lose the history. Mending a lost replica comes first. */
+  /**
+   * Whether the leaving replica may still have history or pins that another lacks. A node that only
+   * restarts is waited for. But mending a replica that will not return comes first.
+   */
   private boolean awaitsHistory(int shard) {
-    return reports(shard).anyMatch(ReplicaReport::fetchingHistory)
-        && placement(shard).replicas().stream()
-            .noneMatch(node -> silenceOf(node) > SequencerLimits.FRESH_REPORT_MICROS);
+    Placement now = placement(shard);
+    long complete = reports(shard).filter(one -> one.ready() && !one.fetchingHistory()).count();
+    return complete < now.replicas().size()
+        && now.replicasAnd(now.leaving()).stream().noneMatch(node -> isGone(node, now));
+  }
+
+  /** A silent node that is being drained counts as dead, unless the shard has no second copy. */
+  private boolean isGone(int node, Placement placement) {
+    return silenceOf(node)
+        > (isDraining(node) && placement.replicas().size() > 1
+            ? SequencerLimits.FRESH_REPORT_MICROS
+            : context.tuning().deadNodeMicros());
   }
 
   /** Starts one move, to a node that is not copying already. Returns whether any is called for. */

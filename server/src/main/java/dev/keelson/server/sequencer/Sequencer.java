@@ -248,6 +248,7 @@ public final class Sequencer {
         speculative.log(new Command.Register(client, name));
         yield new Reply.Registered(client);
       }
+      case Request.Now now -> speculative.now(now);
       case Request.Allocate allocate -> placer.allocate(allocate);
       case Request.Resolve resolve -> resolve(forward.principal(), resolve.id());
       case Request.Lock lock -> lock(name, lock);

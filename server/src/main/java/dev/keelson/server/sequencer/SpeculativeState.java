@@ -5,6 +5,7 @@ import static dev.keelson.server.support.AgentContext.check;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Output;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
 import dev.keelson.server.ledger.ChangeLog;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.replication.Raft;
@@ -40,6 +41,7 @@ final class SpeculativeState {
   private final long term;
   private final Ledger ledger;
   private final ChangeLog changes;
+  private final CommitStamps stamps;
 
   private final ArrayDeque<Proposed> proposed = new ArrayDeque<>();
   private final List<Command> commands = new ArrayList<>();
@@ -54,6 +56,7 @@ final class SpeculativeState {
   private long clockMicros;
 
   SpeculativeState(CoreContext context, Raft raft, Ledger applied) {
+    this.stamps = new CommitStamps(context.clock);
     this.context = context;
     this.raft = raft;
     this.term = raft.term();
@@ -89,7 +92,28 @@ final class SpeculativeState {
       long millis = (now - clockMicros) / 1000;
       clockMicros += millis * 1000;
       ledger.advanceTo(ledger.timeMillis() + millis);
+      if (stamps.advance()) {
+        log(new Command.Epoch(context.randomId()));
+      }
     }
+  }
+
+  /** The time of day and the last commit. No later commit of this epoch has an earlier time. */
+  Reply.Now now(Request.Now request) {
+    open();
+    log(new Command.Timestamp(stamps.millis())); // So that the next leader goes on from it.
+    long[] epochStarts =
+        ledger.epochs().stream()
+            .mapToLong(Ledger.Epoch::startNumber)
+            .filter(start -> start >= request.after())
+            .distinct()
+            .toArray();
+    return new Reply.Now(
+        stamps.millis(),
+        ledger.commitNumber(),
+        epochStarts,
+        stamps.epochMillis(),
+        context.clock.doubtfulFromMillis());
   }
 
   void log(Command command) {
@@ -189,7 +213,7 @@ final class SpeculativeState {
   private void propose() {
     check(open || commands.isEmpty(), "every command that was applied here is proposed (I2)");
     if (commands.stream().anyMatch(Command.Commit.class::isInstance)) {
-      commands.add(new Command.Timestamp(context.host().wallMillis()));
+      commands.add(new Command.Timestamp(stamps.millis()));
     }
     if (open) {
       raft.propose(term, Batch.CODEC.encode(new Batch(ledger.timeMillis(), commands), scratch));

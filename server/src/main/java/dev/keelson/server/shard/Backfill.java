@@ -1,71 +1,85 @@
 package dev.keelson.server.shard;
 
-import dev.keelson.protocol.Ids;
-import dev.keelson.protocol.Version;
-import dev.keelson.server.host.ObjectVisitor;
-import dev.keelson.server.shard.HistoryImage.Stretch;
-import dev.keelson.server.shard.ShardHistory.Patch;
-import dev.keelson.server.shard.past.HistoryFile;
-import dev.keelson.server.shard.past.HistoryFileWriter;
 import dev.keelson.server.shard.past.Ranges;
 import dev.keelson.server.support.CoreContext;
-import dev.keelson.server.wire.PeerMessage;
-import dev.keelson.server.wire.PeerMessage.ReadResult;
-import dev.keelson.server.wire.PeerMessage.Status;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches from peers the history that this node lacks: all of it after a rebuild or a move, and a
- * gap after an absence. It goes backwards from what the node has, one patch and one call at a time.
- * The replica serves and counts meanwhile.
+ * Finds what this node lacks of the history, and has it fetched from peers, one {@link Fetch} at a
+ * time: all of it after a rebuild or a move, and a gap after an absence. It goes backwards from
+ * what the node has. A pinned snapshot that this does not reach is copied whole.
+ *
+ * <p>The replica serves and counts meanwhile. But the cluster is not called healthy, and a move
+ * does not end, until each want is filled and saved, or all peers have said that they lack it too.
  */
 final class Backfill {
-  private static final long FILE_BYTES = 8 << 20;
-  private static final int VERSION_OVERHEAD_BYTES = 64;
-  private static final long RETRY_MICROS = 250_000;
+  /** What no peer has, or there is no room for, is asked for again after this long. */
+  private static final long RECHECK_MICROS = 30_000_000;
 
-  /** What no peer could give is asked for again after this long. */
-  private static final long GIVEN_UP_MICROS = 30_000_000;
+  /** Something that a shard's history lacks. */
+  sealed interface Want {
+    ShardHistory shard();
 
-  /** Where a shard's history breaks off. */
-  private record Hole(ShardHistory shard, long through) {}
+    long number();
+  }
+
+  /** The commits that lead up to a number, where the history breaks off. */
+  record Hole(ShardHistory shard, long number) implements Want {}
+
+  /** The shard as a pinned snapshot shows it. */
+  record Pinned(ShardHistory shard, long number) implements Want {}
+
+  /** What is known of a want. */
+  enum State {
+    /** A peer has it, or none has been asked yet. */
+    NEEDED,
+    /** No peer that answered has it, but some did not answer. */
+    UNCONFIRMED,
+    /** No peer has it, or it is older than this node may keep. */
+    GONE
+  }
+
+  private record Attempt(State state, long retryMicros) {}
+
+  private static final Attempt UNTRIED = new Attempt(State.NEEDED, Long.MIN_VALUE);
 
   private final CoreContext context;
   private final History history;
   private final Retention retention;
+  private final Pins pins;
   private final ShardReader peers;
 
-  /** By shard, the number up to which a checkpoint holds it whole, or -1 if it is not ready. */
-  private final IntToLongFunction checkpointed;
+  /** By shard, the number up to which it can be read, or -1 if it is not ready. */
+  private final IntToLongFunction applied;
 
-  /** When each may be tried again. It counts as given up until it is filled. */
-  private final Map<Hole, Long> givenUp = new HashMap<>();
-
+  private final Map<Want, Attempt> attempts = new HashMap<>();
   private @Nullable Fetch fetch;
   private long fetchedVersions;
 
-  // Patches are safe once a checkpoint that began after them is stored.
-  private long patches;
-  private long savedPatches;
+  // What was fetched is safe once a checkpoint that began after it is stored.
+  private long fetches;
+  private long savedFetches;
 
   Backfill(
       CoreContext context,
       History history,
       Retention retention,
+      Pins pins,
       ShardReader peers,
-      IntToLongFunction checkpointed) {
+      IntToLongFunction applied) {
     this.context = context;
     this.history = history;
     this.retention = retention;
+    this.pins = pins;
     this.peers = peers;
-    this.checkpointed = checkpointed;
+    this.applied = applied;
   }
 
   void tick() {
@@ -73,197 +87,126 @@ final class Backfill {
       fetch.tick();
       return;
     }
-    givenUp.keySet().removeIf(hole -> !history.shards().contains(hole.shard));
-    for (ShardHistory shard : history.shards()) {
-      for (Hole hole : holes(shard)) {
-        if (context.now() >= givenUp.getOrDefault(hole, Long.MIN_VALUE)) {
-          fetch = new Fetch(hole);
-          fetch.tick();
-          return;
-        }
+    List<Want> wants = history.shards().stream().flatMap(shard -> wants(shard).stream()).toList();
+    attempts.keySet().retainAll(new HashSet<>(wants));
+    // The one that has waited longest, so that a want which keeps failing holds up no other.
+    Want next = null;
+    long dueMicros = context.now();
+    for (Want want : wants) {
+      if (attempt(want).retryMicros < dueMicros && canStart(want)) {
+        next = want;
+        dueMicros = attempt(want).retryMicros;
       }
+    }
+    if (next != null) {
+      start(next);
     }
   }
 
-  /** Whether this node may still need a peer for the past of a shard, or of the commit log. */
-  boolean isFetching(int shard) {
-    return patches > savedPatches || hasWork(shard) || hasWork(CommitLog.SHARD);
+  /** Whether it is known to lack part of a shard's history, or of the commit log. */
+  boolean lacks(int shard) {
+    return hasWant(shard, state -> state == State.NEEDED);
+  }
+
+  /** Whether it lacks part of it, or has yet to hear that from a peer. */
+  boolean mayLack(int shard) {
+    return hasWant(shard, state -> state != State.GONE);
+  }
+
+  boolean hasUnsavedFetches() {
+    return fetches > savedFetches;
   }
 
   long fetchedVersions() {
-    return fetchedVersions;
+    return fetchedVersions + (fetch == null ? 0 : fetch.versions());
   }
 
   boolean needsCheckpoint() {
-    return patches > savedPatches && fetch == null;
+    return hasUnsavedFetches() && fetch == null;
   }
 
   /** What to do once a checkpoint that starts now is stored. */
   Runnable afterCheckpoint() {
-    long patchesThen = patches;
-    return () -> savedPatches = patchesThen;
+    long fetchesThen = fetches;
+    return () -> savedFetches = fetchesThen;
   }
 
-  private boolean hasWork(int shard) {
-    return !givenUp.keySet().containsAll(holes(history.shard(shard)));
+  private boolean hasWant(int shard, Predicate<State> test) {
+    return wants(history.shard(shard)).stream().anyMatch(want -> test.test(stateOf(want)));
   }
 
-  /** Newest first. */
-  private List<Hole> holes(ShardHistory shard) {
-    List<Hole> holes = new ArrayList<>(0);
+  private State stateOf(Want want) {
+    return fetch != null && fetch.want().equals(want) && fetch.wasOffered()
+        ? State.NEEDED
+        : attempt(want).state;
+  }
+
+  private Attempt attempt(Want want) {
+    return attempts.getOrDefault(want, UNTRIED);
+  }
+
+  /** The holes, newest first, and then the pins. */
+  private List<Want> wants(ShardHistory shard) {
+    List<Want> wants = new ArrayList<>(0);
+    long newest = applied.applyAsLong(shard.shard);
     Ranges ranges = shard.ranges(history.spans);
-    for (long number = checkpointed.applyAsLong(shard.shard);
+    for (long number = newest;
         ranges.atOrBelow(number) instanceof Ranges.Range range && range.from() > shard.forgotten;
         number = range.from() - 1) {
-      holes.add(new Hole(shard, range.from()));
+      wants.add(new Hole(shard, range.from()));
     }
-    return holes;
+    if (shard.shard != CommitLog.SHARD) {
+      for (long pin : pins.all()) {
+        if (pin >= 0 && pin <= newest && !ranges.covers(pin, pin) && shard.copyAt(pin) == null) {
+          wants.add(new Pinned(shard, pin));
+        }
+      }
+    }
+    return wants;
   }
 
-  /** One patch on its way. */
-  private final class Fetch {
-    private final Hole hole;
-    private final int shard;
-    private final List<HistoryFile> files = new ArrayList<>();
-    private @Nullable Stretch stretch;
-    private List<Version> unwritten = new ArrayList<>();
-    private long unwrittenBytes;
-    private long nextId;
-    private long nextNumber = Long.MAX_VALUE;
-    private long progressMicros = context.now();
-    private long retryMicros = Long.MIN_VALUE;
-
-    Fetch(Hole hole) {
-      this.hole = hole;
-      shard = hole.shard.shard;
-      nextId = Ids.firstOf(shard);
-    }
-
-    void tick() {
-      if (context.now() >= retryMicros) {
-        askNext();
-      }
-    }
-
-    private void askNext() {
-      retryMicros = Long.MAX_VALUE;
-      if (!history.shards().contains(hole.shard)
-          || !retention.wants(stretch == null ? Long.MAX_VALUE : stretch.closedMillis())) {
-        giveUp();
-      } else if (stretch instanceof Stretch known) {
-        ask(
-            new PeerMessage.VersionsIn(known.from(), known.through(), nextId, nextNumber),
-            result -> onVersions(known, result));
-      } else {
-        ask(new PeerMessage.StretchTo(hole.through), this::onStretch);
-      }
-    }
-
-    private void ask(PeerMessage.Past query, Consumer<ReadResult> then) {
-      peers.readFromOthers(
-          shard,
-          query,
-          result -> {
-            if (result.status() == Status.OK) {
-              progressMicros = context.now();
-              then.accept(result);
-            } else if (result.status() == Status.NOT_READY
-                && context.now() - progressMicros < 2 * context.tuning().checkpointMicros()) {
-              // A peer gives only what it has saved.
-              retryMicros = context.now() + RETRY_MICROS;
-            } else {
-              giveUp();
-            }
-          });
-    }
-
-    private void onStretch(ReadResult result) {
-      Stretch offered = Stretch.in(result);
-      long from = Math.max(offered.from(), hole.shard.forgotten);
-      if (hole.shard.ranges(history.spans).atOrBelow(hole.through - 1)
-          instanceof Ranges.Range own) {
-        from = Math.max(from, own.through());
-      }
-      if (from >= hole.through) {
-        giveUp();
-        return;
-      }
-      long closedMillis = Math.min(offered.closedMillis(), context.host().wallMillis());
-      stretch =
-          new Stretch(
-              from, hole.through, offered.part(from, hole.through).openedMillis(), closedMillis);
-      askNext();
-    }
-
-    private void onVersions(Stretch known, ReadResult result) {
-      for (Version version : result.versions()) {
-        unwritten.add(version);
-        unwrittenBytes += VERSION_OVERHEAD_BYTES + version.bytes().length;
-      }
-      fetchedVersions += result.versions().size();
-      nextId = result.nextId();
-      nextNumber =
-          !result.versions().isEmpty() && result.versions().getLast().id() == nextId
-              ? result.versions().getLast().number() - 1
-              : Long.MAX_VALUE;
-      Runnable goOn = nextId == 0 ? () -> finish(known) : this::askNext;
-      if (unwrittenBytes >= FILE_BYTES || (nextId == 0 && !unwritten.isEmpty())) {
-        write(goOn);
-      } else {
-        goOn.run();
-      }
-    }
-
-    private void write(Runnable then) {
-      List<Version> versions = unwritten;
-      unwritten = new ArrayList<>();
-      unwrittenBytes = 0;
-      long name = context.randomId();
-      context
-          .host()
-          .read(
-              () ->
-                  Optional.ofNullable(
-                      HistoryFileWriter.write(
-                          context.host().history(), name, visitor -> visitAll(versions, visitor))),
-              file -> {
-                files.addAll(history.open(file.stream().toList()));
-                if (file.isPresent()) {
-                  then.run();
-                } else {
-                  giveUp();
-                }
-              });
-    }
-
-    private void finish(Stretch known) {
-      if (history.shards().contains(hole.shard)) {
-        hole.shard.add(new Patch(known, List.copyOf(files)));
-        patches++;
-        givenUp.remove(hole);
-        fetch = null;
-        Backfill.this.tick();
-      } else {
-        giveUp();
-      }
-    }
-
-    private void giveUp() {
-      files.forEach(file -> file.references().release());
-      givenUp.put(hole, context.now() + GIVEN_UP_MICROS);
-      fetch = null;
-    }
+  /**
+   * A patch is read on top of a checkpoint, so a hole waits for one. A pin waits for the shard's
+   * holes, since filling them may reach it at less cost.
+   */
+  private boolean canStart(Want want) {
+    return switch (want) {
+      case Hole(ShardHistory shard, long number) ->
+          !shard.patchesFrom(number).isEmpty() || history.requestOnDisk(shard.shard, number);
+      case Pinned(ShardHistory shard, long number) ->
+          wants(shard).stream()
+              .noneMatch(
+                  other ->
+                      other instanceof Hole
+                          && other.number() > number
+                          && attempt(other).equals(UNTRIED));
+    };
   }
 
-  private static void visitAll(List<Version> versions, ObjectVisitor visitor) {
-    for (Version version : versions) {
-      boolean deleted = version.kind() == Version.Kind.DELETED;
-      visitor.visit(
-          version.id(),
-          version.number(),
-          version.bytes(),
-          0,
-          deleted ? ObjectVisitor.DELETED : version.bytes().length);
+  private void start(Want want) {
+    fetch = new Fetch(context, history, retention, pins, peers, want, end -> onEnd(want, end));
+    fetch.tick();
+  }
+
+  private void onEnd(Want want, Fetch.End end) {
+    State before = stateOf(want);
+    fetchedVersions = fetchedVersions();
+    fetch = null;
+    long soon = context.now() + Fetch.RETRY_MICROS;
+    switch (end) {
+      case FILLED -> {
+        fetches++;
+        attempts.remove(want);
+      }
+      case GONE -> attempts.put(want, new Attempt(State.GONE, context.now() + RECHECK_MICROS));
+      case FAILED -> attempts.put(want, new Attempt(State.NEEDED, soon));
+      case UNANSWERED ->
+          attempts.put(
+              want,
+              before == State.GONE
+                  ? new Attempt(State.GONE, context.now() + RECHECK_MICROS)
+                  : new Attempt(State.UNCONFIRMED, soon));
     }
+    tick();
   }
 }

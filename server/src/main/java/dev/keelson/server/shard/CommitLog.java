@@ -5,6 +5,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Output;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.support.ClusterClock;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -23,6 +24,7 @@ public final class CommitLog {
 
   private record Noted(Decision decision, String author) {}
 
+  private final ClusterClock clock;
   private final LedgerView feed;
   private final History history;
   private final List<Noted> batch = new ArrayList<>();
@@ -31,7 +33,8 @@ public final class CommitLog {
   private long applied;
 
   /** Goes on after the last commit that the checkpoint had. */
-  CommitLog(LedgerView feed, History history, long applied) {
+  CommitLog(ClusterClock clock, LedgerView feed, History history, long applied) {
+    this.clock = clock;
     this.feed = feed;
     this.history = history;
     this.applied = applied;
@@ -57,6 +60,7 @@ public final class CommitLog {
     for (Command command : whole.commands()) {
       if (command instanceof Command.Timestamp stamp) {
         millis = stamp.millis();
+        clock.onLogged(millis);
       } else if (command instanceof Command.Message message) {
         messages.put(message.stageKey(), message.text());
       }

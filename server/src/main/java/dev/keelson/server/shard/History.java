@@ -6,6 +6,7 @@ import dev.keelson.server.shard.HistoryImage.PatchImage;
 import dev.keelson.server.shard.HistoryImage.ShardImage;
 import dev.keelson.server.shard.HistoryImage.SpanImage;
 import dev.keelson.server.shard.ShardHistory.Patch;
+import dev.keelson.server.shard.past.CopiedObjects;
 import dev.keelson.server.shard.past.HistoryFile;
 import dev.keelson.server.shard.past.HistoryFileWriter;
 import dev.keelson.server.shard.past.PastObjects;
@@ -143,7 +144,9 @@ final class History {
   private final HistoryStore store;
   private final Map<Integer, ShardHistory> shards = new TreeMap<>();
   private final ChunkSupply chunks;
+  private final long originMillis;
   private Span current;
+  private boolean checkpointRequested;
   private Generation generation;
 
   /** The next generation. A checkpoint makes it, since its table is too large for this thread. */
@@ -153,10 +156,30 @@ final class History {
     this.context = context;
     store = context.host().history();
     chunks = new ChunkSupply(context.host());
+    long startMillis = image.cutMillis() == 0 ? context.host().wallMillis() : image.cutMillis();
+    originMillis = startMillis - context.clock.steadyMillis();
     recover(image);
     generation = new Generation(0, chunks);
-    current = begin(image.generation(), image.cutMillis(), generation);
+    current = begin(image.generation(), startMillis, generation);
     setStoreSnapshot(stored);
+  }
+
+  /**
+   * The time by which the history ages. It goes on from the last checkpoint at a steady pace, so a
+   * wrong clock erases nothing. It stands still while the node is down.
+   */
+  long nowMillis() {
+    return originMillis + context.clock.steadyMillis();
+  }
+
+  /** Whether a checkpoint holds a shard up to this number. If not, it asks for one. */
+  boolean requestOnDisk(int shard, long number) {
+    checkpointRequested |= indexOnDisk(shard, number) < 0 && number > current.from.get(shard);
+    return indexOnDisk(shard, number) >= 0;
+  }
+
+  boolean needsCheckpoint() {
+    return checkpointRequested;
   }
 
   /** The size of what the next checkpoint would store. */
@@ -170,7 +193,10 @@ final class History {
 
   long fileBytes() {
     return spans.stream().mapToLong(Span::fileBytes).sum()
-        + patches().mapToLong(Patch::bytes).sum();
+        + shards.values().stream()
+            .flatMap(shard -> shard.patchesAndCopies().stream())
+            .mapToLong(Patch::bytes)
+            .sum();
   }
 
   /** About when the oldest part begins. */
@@ -219,7 +245,7 @@ final class History {
   }
 
   void dropShard(int shard) {
-    Objects.requireNonNull(shards.remove(shard)).patches.forEach(Patch::release);
+    Objects.requireNonNull(shards.remove(shard)).patchesAndCopies().forEach(Patch::release);
     for (Span span : spans) {
       span.from.remove(shard);
       span.through.remove(shard);
@@ -249,7 +275,9 @@ final class History {
   /** Whether no write is missing that a snapshot at this number could read. */
   boolean isWholeAt(int shard, long number) {
     ShardHistory history = shard(shard);
-    return !history.gaps.contains(number) || !history.patchesFrom(number).isEmpty();
+    return !history.gaps.contains(number)
+        || !history.patchesFrom(number).isEmpty()
+        || history.copyAt(number) != null;
   }
 
   /** The view at a number that the shard has applied, or null if that is no longer kept. */
@@ -258,12 +286,20 @@ final class History {
     return index >= 0
             && spans.get(index).generation != null
             && shard(shard).patchesFrom(number).isEmpty()
+            && shard(shard).copyAt(number) == null
         ? inMemory(index)
         : onDisk(shard, number);
   }
 
   /** The same, made of {@link PastObjects} alone, or null if the files do not have it. */
   @Nullable ReadView onDisk(int shard, long number) {
+    if (shard(shard).copyAt(number) instanceof Patch copy) {
+      StoredObjects objects = new CopiedObjects(copy.files());
+      return new ReadView(
+          List.of(),
+          new PastObjects(number, objects, List.of(), objects),
+          copy.files().stream().map(HistoryFile::references).toList());
+    }
     List<Patch> patches = shard(shard).patchesFrom(number);
     long end = patches.isEmpty() ? number : patches.getLast().stretch().through();
     int index = indexOnDisk(shard, end);
@@ -322,7 +358,8 @@ final class History {
   /** Ends the current generation at these numbers, by shard. */
   Cut cut(Map<Integer, Long> applied) {
     Span closed = current;
-    closed.close(context.host().wallMillis(), context.now());
+    closed.close(nowMillis(), context.now());
+    checkpointRequested = false;
     closed.through.putAll(applied);
     generation = spare == null ? new Generation(0, chunks) : spare;
     spare = null;
@@ -336,7 +373,7 @@ final class History {
   }
 
   private Span begin(long number, long millis, Generation generation) {
-    Span span = new Span(number, millis == 0 ? context.host().wallMillis() : millis);
+    Span span = new Span(number, millis);
     span.generation = generation;
     spans.add(span);
     return span;

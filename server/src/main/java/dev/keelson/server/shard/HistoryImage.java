@@ -59,7 +59,8 @@ public record HistoryImage(
   public record PatchImage(Stretch stretch, List<HistoryFile.Image> files) {}
 
   /**
-   * The commits after one number and through another.
+   * The commits after one number and through another. Its times are those of {@link
+   * History#nowMillis}, or between nodes relative to the present.
    *
    * @param openedMillis a time by which the first number had been reached, or else {@link
    *     Long#MAX_VALUE}
@@ -74,6 +75,14 @@ public record HistoryImage(
 
     ReadResult asResult(long call) {
       return new ReadResult(call, Status.OK, List.of(Version.value(0, 0, CODEC.encode(this))), 0);
+    }
+
+    Stretch shiftedBy(long millis) {
+      return new Stretch(from, through, shift(openedMillis, millis), shift(closedMillis, millis));
+    }
+
+    private static long shift(long time, long millis) {
+      return time == Long.MAX_VALUE ? time : time + millis;
     }
 
     Stretch part(long start, long end) {

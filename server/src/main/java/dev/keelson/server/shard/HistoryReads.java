@@ -21,7 +21,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -177,16 +176,20 @@ final class HistoryReads {
             .skip(PATCH_FILES)
             .findFirst()
             .orElse(least);
-    context.send(asked.from, piece.part(from, through).asResult(asked.call));
+    answer(asked, piece.part(from, through));
   }
 
   private void findEarliest(Asked asked, int shard, PeerMessage.Earliest query) {
     if (rangeOf(shard, query.atMost(), query.needed()) instanceof Ranges.Range range) {
       Stretch piece = pieceWith(shard, range.from(), range.from());
-      context.send(asked.from, piece.part(range.from(), query.needed()).asResult(asked.call));
+      answer(asked, piece.part(range.from(), query.needed()));
     } else {
       decline(asked, Status.TOO_OLD);
     }
+  }
+
+  private void answer(Asked asked, Stretch stretch) {
+    context.send(asked.from, stretch.shiftedBy(-history.nowMillis()).asResult(asked.call));
   }
 
   private Ranges.@Nullable Range rangeOf(int shard, long from, long through) {
@@ -197,9 +200,9 @@ final class HistoryReads {
   }
 
   private Stretch pieceWith(int shard, long from, long through) {
-    return Stream.concat(
-            history.shard(shard).patches.stream().map(ShardHistory.Patch::stretch),
-            history.spans.stream().map(span -> span.stretch(shard)))
+    return history
+        .shard(shard)
+        .pieces(history.spans)
         .filter(each -> each.from() <= from && through <= each.through())
         .findFirst()
         .orElseThrow();
@@ -210,6 +213,9 @@ final class HistoryReads {
     List<Span> saved = history.spans.stream().filter(span -> span.saved).toList();
     if (!past.ranges(saved).covers(query.after(), query.through())) {
       boolean soon = past.ranges(history.spans).covers(query.after(), query.through());
+      if (soon) {
+        history.requestOnDisk(shard, query.through());
+      }
       decline(asked, soon ? Status.NOT_READY : Status.TOO_OLD);
     } else if (history.onDisk(shard, query.after()) instanceof History.ReadView before) {
       List<HistoryFile> files = files(shard, query.fromId(), query.after(), query.through());

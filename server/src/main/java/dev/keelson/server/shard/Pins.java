@@ -7,6 +7,7 @@ import dev.keelson.server.wire.PeerMessage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The snapshots that clients are still reading, each under a lease that their gateways renew. */
@@ -41,16 +42,46 @@ final class Pins {
     }
   }
 
+  /**
+   * Tells a peer that is about to fetch history, and may not have heard from the gateways yet. It
+   * does not pass them on, so two nodes cannot keep a pin alive between them.
+   */
+  void tell(int peer) {
+    long[] renewed =
+        expiries.entrySet().stream()
+            .filter(pin -> pin.getValue() > unrenewedExpiry())
+            .mapToLong(Map.Entry::getKey)
+            .toArray();
+    if (renewed.length > 0) {
+      context.send(peer, new PeerMessage.KnownPins(renewed));
+    }
+  }
+
+  void onTold(PeerMessage.KnownPins known) {
+    for (long snapshot : known.snapshots()) {
+      expiries.merge(snapshot, unrenewedExpiry(), Math::max);
+    }
+  }
+
+  Set<Long> all() {
+    return expiries.keySet();
+  }
+
   void expire() {
     expiries.values().removeIf(expiry -> expiry < context.now());
   }
 
   /** Those still being renewed come first, and of them the oldest, which has the most to lose. */
   List<Long> byPriority() {
-    long renewedExpiry = context.now() + LEASE_MICROS - RENEWED_MICROS;
+    long renewedExpiry = unrenewedExpiry();
     return expiries.entrySet().stream()
         .sorted(Comparator.comparing(pin -> pin.getValue() < renewedExpiry))
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** A pin that expires no later than this is no longer being renewed. */
+  private long unrenewedExpiry() {
+    return context.now() + LEASE_MICROS - RENEWED_MICROS;
   }
 }

@@ -60,11 +60,14 @@ final class Retention {
     HistoryStore.Budget budget = context.host().history().budget();
     DiskSpace space = context.host().diskSpace();
     unpinIfNeeded(space.state());
+    if (space.isShort() || context.now() - startedMicros > STARTING_MICROS) {
+      dropUnpinnedCopies();
+    }
     if (space.isShort()) {
       dropClosedBy(Long.MAX_VALUE);
     } else if (context.now() - startedMicros > STARTING_MICROS || budget.spareBytes() < 0) {
-      dropClosedBy(context.host().wallMillis() - budget.keepMillis());
-      while (((context.now() >= nextDropMicros && isOver(budget, 1))
+      dropClosedBy(history.nowMillis() - budget.keepMillis());
+      while (((context.now() >= nextDropMicros && isOver(budget))
               || history.fileBytes() > budget.shareBytes())
           && closingTimes().findAny().isPresent()) {
         nextDropMicros = context.now() + SETTLING_MICROS;
@@ -74,15 +77,25 @@ final class Retention {
     join(budget);
   }
 
-  /** Whether there is room for history from peers that ends at this time. */
+  /**
+   * Whether history from peers that ends at this time may be kept. A full share is no reason to
+   * refuse it: the oldest part then goes, whichever shard that is of.
+   */
   boolean wants(long closedMillis) {
     HistoryStore.Budget budget = context.host().history().budget();
-    return !isOver(budget, 0.9) && closedMillis > context.host().wallMillis() - budget.keepMillis();
+    return budget.spareBytes() >= 0
+        && budget.shareBytes() > 0
+        && hasRoomForPins()
+        && closedMillis > history.nowMillis() - budget.keepMillis();
   }
 
-  private boolean isOver(HistoryStore.Budget budget, double ofShare) {
+  boolean hasRoomForPins() {
+    return !context.host().diskSpace().isShort();
+  }
+
+  private boolean isOver(HistoryStore.Budget budget) {
     return budget.spareBytes() < 0
-        || history.fileBytes() + budget.snapshotBytes() > budget.shareBytes() * ofShare;
+        || history.fileBytes() + budget.snapshotBytes() > budget.shareBytes();
   }
 
   /** Pinned history goes only if that makes room, and once the young spans have had their turn. */
@@ -105,7 +118,9 @@ final class Retention {
     pinnedPatches.clear();
     for (long pin : pins) {
       for (ShardHistory shard : history.shards()) {
-        if (shard.shard != CommitLog.SHARD) {
+        if (shard.copyAt(pin) instanceof Patch copy) {
+          pinnedPatches.add(copy);
+        } else if (shard.shard != CommitLog.SHARD) {
           List<Patch> patches = shard.patchesFrom(pin);
           pinnedPatches.addAll(patches);
           int index =
@@ -139,10 +154,19 @@ final class Retention {
   private void dropDamaged() {
     closed().stream().filter(Span::isDamaged).forEach(this::drop);
     for (ShardHistory shard : history.shards()) {
-      for (Patch patch : List.copyOf(shard.patches)) {
+      for (Patch patch : shard.patchesAndCopies()) {
         if (patch.files().stream().anyMatch(HistoryFile::isDamaged)) {
-          shard.patches.remove(patch);
-          patch.release();
+          shard.drop(patch);
+        }
+      }
+    }
+  }
+
+  private void dropUnpinnedCopies() {
+    for (ShardHistory shard : history.shards()) {
+      for (Patch copy : List.copyOf(shard.copies)) {
+        if (!pinnedPatches.contains(copy)) {
+          shard.drop(copy);
         }
       }
     }
@@ -168,8 +192,7 @@ final class Retention {
       for (Patch patch : List.copyOf(shard.patches)) {
         if (patch.stretch().closedMillis() <= millis && !pinnedPatches.contains(patch)) {
           shard.forget(patch.stretch().through());
-          shard.patches.remove(patch);
-          patch.release();
+          shard.drop(patch);
         }
       }
     }

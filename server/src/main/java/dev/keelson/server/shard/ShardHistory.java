@@ -8,6 +8,8 @@ import dev.keelson.server.shard.past.Ranges;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What a node's spans lack of one shard's past, and what it has fetched of that from peers. */
 final class ShardHistory {
@@ -31,6 +33,12 @@ final class ShardHistory {
   /** In ascending order. */
   final List<Patch> patches = new ArrayList<>();
 
+  /**
+   * Copies of the whole shard, each at a pinned number that no span or patch reaches. The stretch
+   * of such a patch begins and ends at that number.
+   */
+  final List<Patch> copies = new ArrayList<>();
+
   /** What came before this number was dropped on purpose, and is not fetched again. */
   long forgotten;
 
@@ -43,8 +51,37 @@ final class ShardHistory {
   }
 
   void add(Patch patch) {
-    patches.add(patch);
-    patches.sort(Comparator.comparingLong(each -> each.stretch.from()));
+    if (patch.stretch.from() == patch.stretch.through()) {
+      copies.add(patch);
+    } else {
+      patches.add(patch);
+      patches.sort(Comparator.comparingLong(each -> each.stretch.from()));
+    }
+  }
+
+  void drop(Patch patch) {
+    patches.remove(patch);
+    copies.remove(patch);
+    patch.release();
+  }
+
+  List<Patch> patchesAndCopies() {
+    return Stream.concat(patches.stream(), copies.stream()).toList();
+  }
+
+  @Nullable Patch copyAt(long number) {
+    for (Patch copy : copies) {
+      if (copy.stretch.from() == number) {
+        return copy;
+      }
+    }
+    return null;
+  }
+
+  /** What each patch, and each of these spans, covers. */
+  Stream<Stretch> pieces(List<Span> spans) {
+    return Stream.concat(
+        patches.stream().map(Patch::stretch), spans.stream().map(span -> span.stretch(shard)));
   }
 
   /** The patches that lead from a number up to one that the spans must supply. */
@@ -80,7 +117,7 @@ final class ShardHistory {
         shard,
         forgotten,
         gaps.toArray(),
-        patches.stream()
+        patchesAndCopies().stream()
             .map(
                 patch ->
                     new PatchImage(

@@ -206,7 +206,9 @@ public final class ShardReader {
 
     void tick() {
       long now = context.now();
-      if (tooOld() > nodes.size() / 2 && now > startMicros + AFTER_SILENCE_MICROS) {
+      if (nodes.isEmpty()) {
+        fail(Status.TOO_OLD); // There is no other replica to ask.
+      } else if (tooOld() > nodes.size() / 2 && now > startMicros + AFTER_SILENCE_MICROS) {
         fail(Status.OUT_OF_REACH);
       } else if (now > startMicros + ShardLimits.READ_DEADLINE_MICROS + 2 * transferMicros) {
         fail(tooOld() > 0 ? Status.OUT_OF_REACH : Status.NOT_READY);

@@ -84,8 +84,6 @@ public final class Shards implements LedgerView.Listener {
   /** The size of the checkpoint under way, or 0. */
   private long storingBytes;
 
-  private long commitLogCheckpointed;
-
   /** Picks up from a checkpoint and the writes staged after it. The feed must be restored. */
   public Shards(
       CoreContext context,
@@ -99,11 +97,11 @@ public final class Shards implements LedgerView.Listener {
     this.feed = feed;
     this.peers = peers;
     this.history = new History(context, stored, past);
-    this.commitLog = new CommitLog(feed, history, past.commitNumber());
-    this.commitLogCheckpointed = past.commitNumber();
+    this.commitLog = new CommitLog(context.clock, feed, history, past.commitNumber());
     this.retention = new Retention(context, history);
     this.merger = new FileMerger(context, history);
-    this.backfill = new Backfill(context, history, retention, peers, this::checkpointed);
+    this.pins = new Pins(context, feed);
+    this.backfill = new Backfill(context, history, retention, pins, peers, this::applied);
     this.historyReads = new HistoryReads(context, feed, history, this::applied);
     this.staging = new Staging(context);
     this.credits = new StageCredits(context, staging::dropPieces);
@@ -116,7 +114,6 @@ public final class Shards implements LedgerView.Listener {
             shard -> replicas.get(shard),
             this::isBehind,
             this::outrunsDisk);
-    this.pins = new Pins(context, feed);
     this.reads = new Reads(context, feed, history, shard -> replicas.get(shard));
     this.repairs = new PageRepairs(context, feed, history, peers, shard -> replicas.get(shard));
     staged.forEach(staging::keep);
@@ -216,8 +213,13 @@ public final class Shards implements LedgerView.Listener {
         }
       }
       case PeerMessage.Pins wanted -> pins.renew(wanted);
-      case PeerMessage.Read read when read.query() instanceof PeerMessage.Past past ->
-          historyReads.onRead(from, read, past);
+      case PeerMessage.KnownPins known -> pins.onTold(known);
+      case PeerMessage.Read read when read.query() instanceof PeerMessage.Past past -> {
+        if (past instanceof PeerMessage.StretchTo && read.identity() == feed.identity()) {
+          pins.tell(from);
+        }
+        historyReads.onRead(from, read, past);
+      }
       case PeerMessage.Read read -> reads.onRead(from, read);
     }
   }
@@ -306,6 +308,7 @@ public final class Shards implements LedgerView.Listener {
     if (!leaving.isEmpty()
         || !abandoned.isEmpty()
         || backfill.needsCheckpoint()
+        || history.needsCheckpoint()
         || repairs.needsCheckpoint()) {
       return true;
     } else if ((history.unsavedBytes() > 0 || !history.replaced.isEmpty())
@@ -350,8 +353,7 @@ public final class Shards implements LedgerView.Listener {
     Map<Integer, Long> applied =
         images.stream().collect(Collectors.toMap(ReplicaImage::shard, ReplicaImage::applied));
     Map<Integer, Long> withLog = new TreeMap<>(applied);
-    long commitNumber = commitLog.applied();
-    withLog.put(CommitLog.SHARD, commitNumber);
+    withLog.put(CommitLog.SHARD, commitLog.applied());
     History.Cut cut = history.cut(withLog);
     // No commit of a restore but its last is ever read, and the next span begins from that one.
     boolean keepsHistory = !feed.ledger().isRestoring();
@@ -369,7 +371,6 @@ public final class Shards implements LedgerView.Listener {
         stored -> {
           cut.onStored(stored);
           storingBytes = 0;
-          commitLogCheckpointed = commitNumber;
           patchesSaved.run();
           afterwards.forEach(Runnable::run);
         });
@@ -390,7 +391,7 @@ public final class Shards implements LedgerView.Listener {
                     replica.isStarved(),
                     replica.checkpointed(),
                     context.host().storedBytes(replica.shard()),
-                    backfill.isFetching(replica.shard())))
+                    isFetchingHistory(replica.shard())))
         .toList();
   }
 
@@ -417,6 +418,12 @@ public final class Shards implements LedgerView.Listener {
         .toList();
   }
 
+  /** Whether the other nodes have history that this one should have too. */
+  public boolean lacksHistory() {
+    return backfill.hasUnsavedFetches()
+        || history.shards().stream().anyMatch(past -> backfill.lacks(past.shard));
+  }
+
   public boolean hasDamagedPages() {
     return repairs.waiting() > 0;
   }
@@ -429,10 +436,13 @@ public final class Shards implements LedgerView.Listener {
             "history_disk_bytes",
             history.fileBytes() + context.host().history().budget().snapshotBytes()),
         new NodeStatus.Measure(
-            "history_seconds", (context.host().wallMillis() - history.sinceMillis()) / 1000),
+            "history_seconds", (history.nowMillis() - history.sinceMillis()) / 1000),
         new NodeStatus.Measure("history_versions_fetched", backfill.fetchedVersions()),
         new NodeStatus.Measure(
-            "history_fetching", replicas.keySet().intStream().filter(backfill::isFetching).count()),
+            "history_fetching",
+            history.shards().stream()
+                .filter(past -> backfill.hasUnsavedFetches() || backfill.mayLack(past.shard))
+                .count()),
         new NodeStatus.Measure("damaged_pages", repairs.waiting()),
         new NodeStatus.Measure("pinned_snapshots", pins.size()),
         new NodeStatus.Measure(
@@ -449,13 +459,11 @@ public final class Shards implements LedgerView.Listener {
         : -1;
   }
 
-  private long checkpointed(int shard) {
-    if (shard == CommitLog.SHARD) {
-      return commitLogCheckpointed;
-    }
-    return replicas.get(shard) instanceof Replica replica && replica.isReady()
-        ? replica.checkpointed()
-        : -1;
+  /** Whether this node may still need a peer for the past of a shard, or of the commit log. */
+  private boolean isFetchingHistory(int shard) {
+    return backfill.hasUnsavedFetches()
+        || backfill.mayLack(shard)
+        || backfill.lacks(CommitLog.SHARD);
   }
 
   private void open(ReplicaImage image) {

@@ -121,9 +121,16 @@ public sealed interface PeerMessage {
    *
    * @param sentMicros on the sender's clock
    * @param echoMicros that of the receiver's last pulse, plus the time since it arrived; or -1
+   * @param wallMillis the sender's time of day
    */
   @Tag(61)
-  record Pulse(long identity, long sentMicros, long echoMicros, long appliedIndex, Vitals vitals)
+  record Pulse(
+      long identity,
+      long sentMicros,
+      long echoMicros,
+      long wallMillis,
+      long appliedIndex,
+      Vitals vitals)
       implements ToOutliers {}
 
   /** Tells the leader that the sender is an outlier or, with an empty list, no longer is. */
@@ -316,6 +323,10 @@ public sealed interface PeerMessage {
    */
   @Tag(22)
   record Pins(long[] snapshots, boolean relay) implements ToShards {}
+
+  /** The pins that the sender has heard of, for a node that asks it for history. */
+  @Tag(24)
+  record KnownPins(long[] snapshots) implements ToShards {}
 
   /** Answered {@link ReadResult}. */
   @Tag(23)

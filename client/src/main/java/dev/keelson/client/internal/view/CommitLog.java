@@ -12,7 +12,6 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -64,7 +63,7 @@ public record CommitLog(PastReads reads) {
 
   /** Each node may have a different part, so it asks until none has more. */
   public Reply.Earliest earliest(long newest) {
-    Reply.Earliest earliest = new Reply.Earliest(newest, Long.MAX_VALUE);
+    Reply.Earliest earliest = new Reply.Earliest(newest, Long.MAX_VALUE, 0);
     for (long atMost = newest; atMost >= 0; atMost = earliest.number() - 1) {
       Reply reply =
           new Caller(reads.session(), reads.fetcher().newDeadline())
@@ -77,26 +76,6 @@ public record CommitLog(PastReads reads) {
       earliest = Caller.expect(reply, Reply.Earliest.class);
     }
     return earliest;
-  }
-
-  public long commitAt(Instant time) {
-    long high = reads.newest();
-    Reply.Earliest earliest = earliest(high);
-    long low = earliest.number();
-    while (low < high) {
-      long middle = (low + high + 1) >>> 1;
-      if (commit(middle).time().isAfter(time)) {
-        high = middle - 1;
-      } else {
-        low = middle;
-      }
-    }
-    if (low == earliest.number() && time.isBefore(Instant.ofEpochMilli(earliest.millis()))) {
-      throw new SnapshotTooOldException(
-          "The history does not reach back to %s. It begins after commit %d."
-              .formatted(time.truncatedTo(ChronoUnit.MILLIS), low));
-    }
-    return low;
   }
 
   /** The next records, or none if the gateway has seen no later commit. */

@@ -4,6 +4,7 @@ import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.session.Caller;
+import dev.keelson.client.internal.session.OutOfReachException;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
@@ -18,8 +19,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Asks about the past of one database. The cache, which follows the present, is left alone. */
-public record PastReads(Session session, Fetcher fetcher, Cache cache) {
+/**
+ * Asks about the past of one database. The cache, which follows the present, is left alone.
+ *
+ * @param awaitsSilentNodes whether to wait for what the nodes that answer no longer have
+ */
+public record PastReads(Session session, Fetcher fetcher, Cache cache, boolean awaitsSilentNodes) {
+  public PastReads(Session session, Fetcher fetcher, Cache cache) {
+    this(session, fetcher, cache, true);
+  }
+
+  /** For a walk to the history's end. What only a silent node may have counts as too old. */
+  PastReads withinReach() {
+    return new PastReads(session, fetcher, cache, false);
+  }
+
   /** The present, which the gateway has then reached too. */
   public long newest() {
     return fetcher.readIndex(cache, fetcher.newDeadline());
@@ -69,16 +83,19 @@ public record PastReads(Session session, Fetcher fetcher, Cache cache) {
     return versions;
   }
 
-  /** Makes a call about this commit, also while the nodes that have its history are silent. */
+  /** Makes a call about this commit. */
   public <R extends Reply> R call(long commit, Request request, Class<R> expected) {
     List<R> reply = new ArrayList<>(1);
     try {
-      fetcher.persist(
+      Runnable ask =
           () ->
-              reply.add(new Caller(session, fetcher.newDeadline()).call(cache, request, expected)),
-          fetcher::newDeadline,
-          () -> false);
-    } catch (SnapshotTooOldException e) {
+              reply.add(new Caller(session, fetcher.newDeadline()).call(cache, request, expected));
+      if (awaitsSilentNodes) {
+        fetcher.persist(ask, fetcher::newDeadline, () -> false);
+      } else {
+        ask.run();
+      }
+    } catch (SnapshotTooOldException | OutOfReachException e) {
       throw new SnapshotTooOldException("The history no longer reaches back to commit " + commit);
     }
     return reply.getFirst();

@@ -253,6 +253,9 @@ public record Health(
       problems.addAll(says(id, waiting));
       Stream.concat(own.counters().stream(), own.gauges().stream())
           .forEach(measure -> measures.put(measure.name(), measure.value()));
+      if (waiting.isEmpty() && measures.getOrDefault("history_fetching", 0L) > 0) {
+        problems.add("Node " + id + " has yet to hear whether another has history that it lacks.");
+      }
       if (hasDamagedIndex(measures)) {
         problems.add(
             who

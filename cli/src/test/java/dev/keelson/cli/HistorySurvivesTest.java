@@ -1,0 +1,137 @@
+package dev.keelson.cli;
+
+import static dev.keelson.cli.Clusters.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.client.Database;
+import dev.keelson.client.Snapshot;
+import dev.keelson.server.node.WallClock;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real nodes whose disks are replaced as the manual says, and whose clocks are wrong. */
+@Timeout(300)
+class HistorySurvivesTest {
+  @TempDir Path folder;
+
+  @Test
+  void theHistorySurvivesAnEmptyDiskInEachNodeOnceStatusSaysHealthy() throws IOException {
+    try (LocalCluster cluster = Clusters.started(folder.resolve("cluster"), Clusters.small(3));
+        Database db = Database.connect(cluster.clientOptions())) {
+      long id = db.update(tx -> tx.create(value(1)));
+      for (int number = 2; number <= 100; number++) {
+        overwrite(db, number, id);
+      }
+      replaceEachDisk(cluster);
+
+      assertThat(db.history().oldest()).isZero();
+      assertThat(db.history().commitsAfter(0).count()).isEqualTo(100);
+      for (int number = 1; number <= 100; number++) {
+        try (Snapshot past = db.history().asOf(number)) {
+          assertThat(past.get(id)).isEqualTo(value(number));
+        }
+      }
+    }
+  }
+
+  @Test
+  void aSnapshotOlderThanTheHistorySurvivesThatToo() throws IOException {
+    LocalCluster.Spec spec = Clusters.small(3).withDiskLimitBytes(1L << 30);
+    try (LocalCluster cluster = LocalCluster.create(folder.resolve("cluster"), spec)) {
+      for (int node : cluster.nodes()) {
+        Path config = cluster.folder().configFile(node);
+        String others = Files.readString(config).replaceAll("(?m)^history_disk_percent.*$", "");
+        Files.writeString(config, "history_disk_percent = 2\n" + others);
+      }
+      cluster.start();
+      cluster.awaitReady(PATIENCE);
+      try (Database db = Database.connect(cluster.clientOptions())) {
+        long[] ids =
+            db.update(tx -> LongStream.range(0, 100).map(_ -> tx.createApart(value(1))).toArray());
+        overwrite(db, 2, ids);
+        try (Snapshot snapshot = db.snapshot()) {
+          for (int round = 3; db.history().oldest() < 20; round++) {
+            overwrite(db, round, ids);
+          }
+          replaceEachDisk(cluster);
+
+          List<Byte> seen = new ArrayList<>();
+          snapshot.scan((_, value) -> seen.add(value[0]));
+          assertThat(seen).hasSize(ids.length).containsOnly((byte) 2);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aLeaderWithAFastClockMisdatesNothingAndAPrintedTimeNamesItsCommit() throws IOException {
+    Path clocks = Files.createDirectory(folder.resolve("clocks"));
+    List<String> options =
+        List.of("-XX:TieredStopAtLevel=1", "-D" + WallClock.PROPERTY + "=" + clocks);
+    try (LocalCluster cluster =
+            Clusters.started(folder.resolve("cluster"), Clusters.small(3).withJvmOptions(options));
+        Database db = Database.connect(cluster.clientOptions())) {
+      long id = db.update(tx -> tx.create(value(1)));
+      int leader = cluster.awaitReady(PATIENCE, Progress.silent()).leader();
+      Files.move(
+          Files.writeString(clocks.resolve("new"), "" + Duration.ofMinutes(5).toMillis()),
+          clocks.resolve("" + cluster.pid(leader)),
+          StandardCopyOption.ATOMIC_MOVE);
+      Map<Long, Instant> times = new TreeMap<>();
+      for (long number = 2; number <= 10; number++) {
+        if (number == 6) {
+          cluster.kill(leader);
+        }
+        overwrite(db, (int) number, id);
+        Instant time = db.history().commit(number).time();
+        assertThat(time).isBefore(Instant.now().plusSeconds(60));
+        assertThat(db.history().commitAt(time)).isEqualTo(number);
+        times.put(number, time);
+      }
+      times.forEach((number, time) -> assertThat(db.history().commitAt(time)).isEqualTo(number));
+
+      List<String> lines = log(cluster, "0").succeeds().lines().toList();
+      String printed = lines.get(7).split(" +", -1)[1];
+      assertThat(log(cluster, printed).succeeds().lines()).isEqualTo(lines.subList(8, 10));
+      log(cluster, Instant.now().plus(Duration.ofDays(1)).toString()).failsWith("not come yet");
+    }
+  }
+
+  private static Run log(LocalCluster cluster, String since) {
+    List<String> arguments = new ArrayList<>(List.of("log", "--since=" + since));
+    arguments.addAll(Clusters.at(cluster));
+    return Run.keelson(arguments.toArray());
+  }
+
+  private void replaceEachDisk(LocalCluster cluster) throws IOException {
+    for (int node : cluster.nodes()) {
+      cluster.kill(node);
+      Files.move(cluster.dataFolder(node), folder.resolve("lost-" + node));
+      cluster.start(node);
+      cluster.awaitReady(PATIENCE);
+    }
+  }
+
+  private static void overwrite(Database db, int round, long... ids) {
+    db.write(tx -> LongStream.of(ids).forEach(id -> tx.overwrite(id, value(round))));
+  }
+
+  private static byte[] value(int round) {
+    byte[] value = new byte[10_000];
+    Arrays.fill(value, (byte) round);
+    return value;
+  }
+}

@@ -1,0 +1,187 @@
+package dev.keelson.client.internal.view;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.client.Commit;
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.internal.platform.Platform;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Finds the commit of a time. Commits' times rise within an epoch, but may jump either way between
+ * two, where the servers' clocks were set. So each epoch is searched apart, and an answer is given
+ * only if there is exactly one.
+ */
+public record Timeline(PastReads reads) {
+  /** A workstation's clock may be this far ahead of the servers', and still ask about its now. */
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
+
+  /** Commits whose times rise. At any time from one to the other, one of them was the last. */
+  private record Run(long first, long last, Instant from, Instant to) {}
+
+  public long commitAt(Instant asked) {
+    Instant time = asked.truncatedTo(ChronoUnit.MILLIS);
+    Reply.Earliest earliest = new CommitLog(reads).earliest(reads.newest());
+    List<Run> runs = runs(earliest, awaitEndOf(time, earliest.number()));
+    TreeSet<Long> found = new TreeSet<>();
+    int foundIn = 0;
+    for (int i = 0; i < runs.size(); i++) {
+      Run run = runs.get(i);
+      boolean hasBegun = !time.isBefore(run.from);
+      if (hasBegun && !time.isAfter(run.to)) {
+        found.add(search(run, time));
+        foundIn = i;
+      } else if (hasBegun && time.isBefore(runs.get(i + 1).from) && !isSkipped(runs, i)) {
+        found.add(run.last);
+        foundIn = i;
+      }
+    }
+    boolean isKept = !time.isBefore(runs.getFirst().from);
+    if (isKept && found.size() == 1 && !beginsBefore(runs, foundIn + 1, time)) {
+      return found.first();
+    } else if (!isKept && found.isEmpty()) {
+      throw new SnapshotTooOldException(
+          "The history does not reach back to %s. It begins after commit %d."
+              .formatted(time, earliest.number()));
+    }
+    throw new IllegalArgumentException(
+        "The servers' clocks were set back, so %s %s. Give a commit's number instead."
+            .formatted(
+                time,
+                found.size() < 2 ? "has no sure commit" : "may mean any of commits " + found));
+  }
+
+  /** The servers' present, once this millisecond is over, so that no commit can still get it. */
+  private Reply.Now awaitEndOf(Instant time, long earliest) {
+    Platform platform = reads.session().platform;
+    while (true) {
+      Reply.Now now = reads.call(earliest, new Request.Now(earliest), Reply.Now.class);
+      Instant present = Instant.ofEpochMilli(now.millis());
+      if (time.isAfter(Instant.ofEpochMilli(now.doubtfulFromMillis()))) {
+        throw new IllegalArgumentException(
+            "The servers' clocks have just been set forward to %s, so %s may not have come yet."
+                .formatted(present, time));
+      } else if (present.isAfter(time)) {
+        return now;
+      } else if (present.plus(LONGEST_WAIT).isBefore(time)) {
+        throw new IllegalArgumentException(
+            "%s has not come yet. The servers' time is %s.".formatted(time, present));
+      }
+      long waitNanos = Duration.between(present, time).plusMillis(1).toNanos();
+      platform.newSignal().await(platform.nanoTime() + waitNanos);
+    }
+  }
+
+  /** In order: the history's beginning, each past epoch that has commits, and the present one. */
+  private List<Run> runs(Reply.Earliest earliest, Reply.Now now) {
+    long low = earliest.number();
+    long[] ends =
+        LongStream.concat(LongStream.of(low), Arrays.stream(now.epochStarts()))
+            .distinct()
+            .toArray();
+    Map<Long, Instant> times =
+        timesOf(
+            Arrays.stream(ends)
+                .flatMap(end -> LongStream.of(end, end + 1))
+                .filter(number -> number > low && number <= now.number())
+                .distinct()
+                .toArray());
+    Instant present = Instant.ofEpochMilli(now.millis());
+    List<Run> runs = new ArrayList<>();
+    for (int i = 1; i < ends.length; i++) {
+      long first = ends[i - 1] + 1;
+      runs.add(
+          new Run(
+              first,
+              ends[i],
+              requireNonNull(times.get(first)),
+              requireNonNull(times.get(ends[i]))));
+    }
+    runs.add(
+        now.epochStarts().length > 0
+            ? new Run(
+                ends[ends.length - 1],
+                now.number(),
+                Instant.ofEpochMilli(now.epochMillis()),
+                present)
+            : new Run(low, now.number(), times.getOrDefault(low + 1, present), present));
+    long beginMillis = Math.min(earliest.millis(), now.millis() - earliest.ageMillis());
+    Instant begin =
+        Instant.ofEpochMilli(Math.min(beginMillis, runs.getFirst().from.toEpochMilli()));
+    // It ends before it begins, since a commit may have the very same time.
+    runs.addFirst(new Run(low, low, begin, begin.minusMillis(1)));
+    return runs;
+  }
+
+  /**
+   * Whether the time between a run and the next may only have been skipped by a wrong clock, while
+   * commits were made under other times: the next run was ahead, or this one was behind.
+   */
+  private static boolean isSkipped(List<Run> runs, int index) {
+    Run next = runs.get(index + 1);
+    return isPassedBetween(runs.subList(0, index), runs.get(index).from, next.from)
+        || beginsBefore(runs, index + 2, next.to);
+  }
+
+  /** Whether a run from this one on began before a time, other than by a clock that was behind. */
+  private static boolean beginsBefore(List<Run> runs, int first, Instant time) {
+    return IntStream.range(first, runs.size())
+        .anyMatch(index -> runs.get(index).from.isBefore(time) && !wasBehind(runs, index));
+  }
+
+  /** Whether the clocks later jumped over a time that they had reached before this run. */
+  private static boolean wasBehind(List<Run> runs, int index) {
+    for (int i = index;
+        i + 1 < runs.size() && !runs.get(i + 1).from.isBefore(runs.get(i).to);
+        i++) {
+      if (isPassedBetween(runs.subList(0, index), runs.get(i).to, runs.get(i + 1).from)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether one of these runs ended after one time and by another. */
+  private static boolean isPassedBetween(List<Run> runs, Instant after, Instant through) {
+    return runs.stream().anyMatch(run -> run.to.isAfter(after) && !run.to.isAfter(through));
+  }
+
+  private long search(Run run, Instant time) {
+    long low = run.first;
+    long high = run.last;
+    while (low < high) {
+      long middle = (low + high + 1) >>> 1;
+      if (new CommitLog(reads).commit(middle).time().isAfter(time)) {
+        high = middle - 1;
+      } else {
+        low = middle;
+      }
+    }
+    return low;
+  }
+
+  private Map<Long, Instant> timesOf(long[] numbers) {
+    CommitLog log = new CommitLog(reads);
+    Map<Long, Instant> times = new HashMap<>();
+    while (times.size() < numbers.length) {
+      long[] rest = Arrays.copyOfRange(numbers, times.size(), numbers.length);
+      List<Commit> some = log.some(rest);
+      for (Commit commit : some.isEmpty() ? List.of(log.commit(rest[0])) : some) {
+        times.put(commit.number(), commit.time());
+      }
+    }
+    return times;
+  }
+}

@@ -1,0 +1,60 @@
+# History that survives disks, moves and clocks
+
+## The problems
+
+All were seen through the public API of 0.2.0, and are now tests: `HistoryTest` and `ClocksTest` in the simulation, and `HistorySurvivesTest` on real nodes.
+
+| input | result | cause |
+|---|---|---|
+| Each of three nodes gets an empty disk, after `status --wait` | All history was gone | Status ignored the history. And a fetch that was given up counted as done, even if the peer had only said "not saved yet" |
+| A snapshot older than the history, and then moves | `SnapshotTooOldException` | A new replica fetched backwards to the first hole, and the pin lay beyond it |
+| Four nodes, and writes to one shard | `oldest()` was 0, and 505 of 703 commits were too old | It asked only for the log, which the node without that shard had room to keep |
+| A leader's clock is 5 minutes fast | `commitAt(now)` was 229 of 836 | A binary search over times that were not in order |
+| All clocks are 10 days ahead for 3 s | The history was erased | It aged by the time of day |
+
+## When a fetch is done
+
+A node's wants are now derived from what it has, and each is *needed*, *unconfirmed* or *gone*. Only "too old" from every peer makes one gone.
+
+Two states would have been simpler. But every new node of an old cluster ends at a hole that nobody can fill, and a dead peer never says so. `add-node`, run to replace that very peer,
+would have waited for ever. So an unconfirmed want keeps status from saying healthy, and does not keep the node from being ready.
+
+A peer gives only what it has saved, and saved every 30 s. Now that status waits for the fetch, that would have added up to 30 s to each step of a rolling restart. So a peer that is asked takes a checkpoint.
+
+A fetch used to stop at 90% of the share. The first shard could then take all the room, and a node that was full of old history never filled a recent gap. It now fetches regardless, and the oldest part goes as usual.
+
+## Pins beyond the history
+
+| option | |
+|---|---|
+| Hold the move until the pin ends | It does nothing for a lost disk, and a drain would wait for a backup |
+| A patch that jumps from the pin to the node's first snapshot | Smaller. But it is useless once that snapshot is dropped, so it would pin a second span, and no peer can list what changed in between without a full scan |
+| **Copy the shard at the pin into history files** | It uses the shard copy's query and the patch's stored layout, and rests on nothing else |
+
+The price is a whole shard for each such pin, on the nodes that did not have it. A peer also tells a fetching node of its pins, since that node may finish before the next heartbeat.
+
+## Times
+
+| option | |
+|---|---|
+| Never let times go back, as a hybrid logical clock does | The search is simple. But 3 s of a wrong clock would date the next 10 days of commits alike |
+| Store the jumps in the ledger, or in each commit's record | A new format for the data folder |
+| **Date by the median clock, and begin an epoch when it jumps** | The ledger already lists the epochs, also in released data. Times rise within each |
+
+`commitAt` searches each epoch, and answers only if there is one candidate. It asks the leader for the time, which refuses the future, and waits until the millisecond is over so that the answer stays.
+
+What cannot be known is refused. If most clocks were wrong for a while, nothing tells when between two commits they went wrong, so that whole gap has no sure commit.
+If they were wrong by less than the pause before the next commit, nothing shows it, and the times are simply those of the servers. The same holds once the commits from before a slow spell have been dropped.
+A node that leads straight after its restart does not know the last time in the log, so the moments by which its clock is behind may be refused as coming twice.
+
+The history ages by the monotonic clock, whose leaps count only as far as the time of day agrees, continued from the last checkpoint. Nodes exchange ages, not times. Counting the time that a node was down would need the time of day, and a machine that boots with a wrong one is the usual case.
+So a cluster that is mostly switched off keeps more than `history_days`, within its share.
+
+## What went wrong
+
+- **The clocks first had a message of their own,** between all voters, ten times a second. The pulses that find slow machines already had the round trip that a reading needs, and now carry the time.
+- **A one-way reading would not do.** A paused leader wakes to a queue of old readings from every peer, and they would outvote its right clock. A reading counts only if its round trip was under 500 ms.
+- **Readings were carried forward by the monotonic clock alone.** The simulation makes that leap too, and a commit was dated 17 minutes ahead.
+- **Leaders 200 ms apart made a time come twice.** A new leader now goes on from the last time in the log, unless that is far ahead.
+- **One candidate was not enough.** In a torture run the clocks were 3 s fast, then right, then slow. A time that only the fast ones had shown led to their commit. It is now refused if a later epoch began before it.
+- **While all clocks were ahead, tomorrow had an answer,** which changed later. For 30 s after a jump forward, the times since are now refused.

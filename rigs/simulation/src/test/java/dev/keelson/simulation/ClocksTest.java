@@ -1,0 +1,177 @@
+package dev.keelson.simulation;
+
+import static dev.keelson.simulation.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.Snapshot;
+import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Cluster;
+import dev.keelson.simulation.world.Machine;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A time gives the right commit or an error, whatever the nodes' clocks do. */
+class ClocksTest {
+  private static final long MINUTE = 60_000;
+  private static final long DAY = 1440 * MINUTE;
+
+  private final Scene scene = new Scene();
+  private final User user = scene.connectAnywhere();
+  private final long counter = user.create(1)[0];
+
+  @ParameterizedTest
+  @ValueSource(longs = {5 * MINUTE, -5 * MINUTE, 10 * DAY, 1500})
+  void oneWrongClockMisdatesNothingWhoeverLeads(long error) {
+    Machine wrong = scene.leader();
+    Map<Instant, Long> truth = work();
+    wrong.setClockError(error);
+    truth.putAll(work());
+    wrong.crash();
+    truth.putAll(work());
+    wrong.start();
+    truth.putAll(work());
+    truth.forEach(this::assertGives);
+    assertGives(now(), user.call(db -> db.history().newest()));
+  }
+
+  @Test
+  void aNodeWithAWrongClockDatesRightlyFromItsFirstCommitAsLeader() {
+    Map<Instant, Long> truth = work();
+    Machine wrong = scene.followers().getFirst();
+    wrong.setClockError(5 * MINUTE);
+    while (!scene.leader().equals(wrong)) {
+      Machine leader = scene.leader();
+      leader.crash();
+      truth.putAll(work());
+      leader.start();
+      truth.putAll(work());
+    }
+    truth.forEach(this::assertGives);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {10 * DAY, -10 * DAY, 5 * MINUTE, -5 * MINUTE})
+  void clocksThatAreAllWrongForAWhileEraseNothingAndSpoilNoOtherTime(long error) {
+    scene.cluster.limitHistory(2 * MINUTE, 1 << 24);
+    scene.world.run(12 * SECONDS);
+    NavigableMap<Instant, Long> truth = work();
+    setAllClocks(error);
+    Map<Instant, Long> misdated = work();
+    // Nothing tells how long after the last rightly dated commit the next one came.
+    misdated.put(truth.pollLastEntry().getKey(), 0L);
+    setAllClocks(0);
+    scene.world.run(SECONDS);
+    assertGives(now(), user.call(db -> db.history().newest()));
+    truth.putAll(work());
+    scene.leader().crash();
+    truth.putAll(work());
+
+    truth.forEach(this::assertGives);
+    misdated.keySet().forEach(time -> assertRefused(time, "set back"));
+    assertThat(user.<Long>call(db -> db.history().oldest())).isZero();
+    byte first =
+        user.call(
+            db -> {
+              try (Snapshot past = db.history().asOf(1)) {
+                return past.get(counter)[0];
+              }
+            });
+    assertThat(first).isZero();
+  }
+
+  @Test
+  void aRestartWithClocksFarAheadErasesNothing() {
+    scene.cluster.limitHistory(2 * MINUTE, 1 << 24);
+    work();
+    scene.cluster.machines().forEach(Machine::crash);
+    setAllClocks(10 * DAY);
+    scene.cluster.machines().forEach(Machine::start);
+    scene.world.run(30 * SECONDS);
+    assertThat(user.<Long>call(db -> db.history().oldest())).isZero();
+  }
+
+  @Test
+  void clocksThatAreSetForwardAreBelievedOnlyOnceTheyStaySo() {
+    scene.world.run(SECONDS);
+    setAllClocks(10 * DAY);
+    Instant tomorrow = now().plus(Duration.ofDays(1));
+    user.increment(counter);
+    assertRefused(tomorrow, "set forward");
+    scene.world.run(40 * SECONDS);
+    assertGives(tomorrow, 1);
+  }
+
+  @Test
+  void aTimeThatCameTwiceIsRefused() {
+    setAllClocks(10_000);
+    Instant twice = work().keySet().iterator().next().plusSeconds(10);
+    setAllClocks(0);
+    for (int i = 0; i < 4; i++) {
+      work();
+    }
+    assertRefused(twice, "may mean any of commits");
+  }
+
+  @Test
+  void aTimeThatOnlyAFastClockShowedIsRefusedOnceItHasTrulyCome() {
+    work();
+    setAllClocks(8000);
+    Instant shown = work().lastKey().plusSeconds(6);
+    setAllClocks(0);
+    work();
+    setAllClocks(-5 * MINUTE);
+    work();
+    work();
+    setAllClocks(0);
+    assertRefused(shown, "no sure commit");
+  }
+
+  @Test
+  void aTimeToComeIsRefusedOrWaitedFor() {
+    assertRefused(now().plus(Duration.ofDays(1)), "has not come yet");
+    Instant soon = now().plusSeconds(2);
+    Supplier<Long> answer = scene.connectAnywhere().start(db -> db.history().commitAt(soon));
+    scene.world.run(SECONDS);
+    long meanwhile = user.increment(counter);
+    assertThat(answer.get()).isEqualTo(meanwhile);
+  }
+
+  /** Makes commits for about three seconds. By true time, the last commit by then. */
+  private NavigableMap<Instant, Long> work() {
+    NavigableMap<Instant, Long> truth = new TreeMap<>();
+    for (int i = 0; i < 6; i++) {
+      long number = user.increment(counter);
+      scene.world.run(SECONDS / 4);
+      truth.put(now(), number);
+      scene.world.run(SECONDS / 4);
+    }
+    return truth;
+  }
+
+  private void setAllClocks(long error) {
+    scene.cluster.machines().forEach(machine -> machine.setClockError(error));
+    scene.world.run(SECONDS);
+  }
+
+  private void assertGives(Instant time, long commit) {
+    assertThat(user.<Long>call(db -> db.history().commitAt(time))).as("%s", time).isEqualTo(commit);
+  }
+
+  private void assertRefused(Instant time, String words) {
+    assertThatThrownBy(() -> user.call(db -> db.history().commitAt(time)))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(words);
+  }
+
+  private Instant now() {
+    return Instant.ofEpochMilli(Cluster.START_MILLIS + scene.world.nowMicros() / 1000);
+  }
+}

@@ -1,0 +1,148 @@
+package dev.keelson.server.support;
+
+import dev.keelson.server.host.Host;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The time of day as most of this node's peers have it, so that a leader with a wrong clock still
+ * dates commits rightly. Every node hears their times with their pulses, and so knows it as soon as
+ * it leads.
+ */
+public final class ClusterClock {
+  /** Clocks that are this close agree. A reading that took longer to arrive says too little. */
+  private static final long TOLERANCE_MILLIS = 500;
+
+  /**
+   * A clock that moves by more than this has been set. It moves by less when this node's own clock
+   * is just outvoted, or just agrees again.
+   */
+  public static final long STEP_MILLIS = 4 * TOLERANCE_MILLIS;
+
+  /** A clock that has been set is believed once it has stayed so for this long. */
+  private static final long SETTLING_MILLIS = 30_000;
+
+  /** A peer's time of day, and the steady time at which it arrived. */
+  private record Reading(long millis, long atMillis) {}
+
+  private final Host host;
+
+  private final Map<Integer, Reading> readings = new HashMap<>();
+
+  /** Whether most readings were fresh at the last tick. */
+  private boolean wasInTouch;
+
+  // The last reading that was believed, and the steady time of it.
+  private long believedMillis;
+  private long believedAtMillis;
+
+  private long steadyMillis;
+  private long lastMonotonicMillis;
+  private long lastWallMillis;
+  private long loggedMillis;
+
+  ClusterClock(Host host) {
+    this.host = host;
+    lastMonotonicMillis = host.nowMicros() / 1000;
+    lastWallMillis = host.wallMillis();
+    believe();
+  }
+
+  /**
+   * Notes a peer's time of day.
+   *
+   * @param transitMicros the longest that it can have been on its way, or MAX_VALUE if unknown
+   */
+  public void onReading(int peer, long millis, long transitMicros) {
+    Reading reading = new Reading(millis, steadyMillis());
+    if (readings.putIfAbsent(peer, reading) == null) {
+      believe(); // A new vote may move the time, though no clock has been set.
+    } else if (transitMicros <= TOLERANCE_MILLIS * 1000) {
+      readings.put(peer, reading);
+    }
+  }
+
+  /**
+   * Time that passes steadily, from an arbitrary origin. It is the monotonic clock's, but a leap of
+   * that counts only as far as the time of day bears it out. So neither clock alone can move it.
+   */
+  public long steadyMillis() {
+    long monotonic = host.nowMicros() / 1000;
+    long wall = host.wallMillis();
+    long passed = monotonic - lastMonotonicMillis;
+    steadyMillis +=
+        passed <= TOLERANCE_MILLIS ? passed : Math.clamp(wall - lastWallMillis, 0, passed);
+    lastMonotonicMillis = monotonic;
+    lastWallMillis = wall;
+    return steadyMillis;
+  }
+
+  /** Notes a time that a leader has put in the log. */
+  public void onLogged(long millis) {
+    loggedMillis = millis;
+  }
+
+  /** The last such time that this node has seen since it started, or 0. */
+  public long loggedMillis() {
+    return loggedMillis;
+  }
+
+  /** Called several times a second, with the nodes that are its peers now. */
+  public void tick(Set<Integer> peers) {
+    readings.keySet().retainAll(peers);
+    boolean regainsTouch = !wasInTouch && isInTouch();
+    wasInTouch = isInTouch();
+    if (regainsTouch
+        || Math.abs(jumpMillis()) <= STEP_MILLIS
+        || steadyMillis() - believedAtMillis > SETTLING_MILLIS) {
+      believe();
+    }
+  }
+
+  /** This node's own time, which is the most exact, unless it is outvoted. Then the median. */
+  public long millis() {
+    long own = host.wallMillis();
+    if (!isInTouch()) {
+      return own;
+    }
+    long steady = steadyMillis();
+    long[] times = new long[readings.size() + 1];
+    int count = 0;
+    for (Reading reading : readings.values()) {
+      times[count++] = reading.millis + steady - reading.atMillis;
+    }
+    times[count] = own;
+    Arrays.sort(times);
+    long median = Math.clamp(own, times[count / 2], times[(count + 1) / 2]);
+    return Math.abs(median - own) <= TOLERANCE_MILLIS ? own : median;
+  }
+
+  /**
+   * If the clock has just been set forward, the time that it was set from. Later times may yet turn
+   * out to be still to come. Otherwise {@link Long#MAX_VALUE}.
+   */
+  public long doubtfulFromMillis() {
+    return jumpMillis() > STEP_MILLIS ? believedMillis : Long.MAX_VALUE;
+  }
+
+  /** A silent peer's last reading still breaks a tie. But old readings alone outvote nobody. */
+  private boolean isInTouch() {
+    long since = steadyMillis() - STEP_MILLIS;
+    int fresh = 1;
+    for (Reading reading : readings.values()) {
+      fresh += reading.atMillis >= since ? 1 : 0;
+    }
+    return 2 * fresh > readings.size() + 1;
+  }
+
+  private long jumpMillis() {
+    return millis() - believedMillis - (steadyMillis() - believedAtMillis);
+  }
+
+  private void believe() {
+    believedMillis = millis();
+    believedAtMillis = steadyMillis();
+  }
+}
