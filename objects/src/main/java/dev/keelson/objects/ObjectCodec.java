@@ -7,8 +7,11 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Turns whole objects of one type into bytes and back. One per type, since it keys the cache. */
-final class ObjectCodec<T> {
+/**
+ * Turns whole objects of one type into bytes and back. One per type, since it keys the cache. Every
+ * {@link Ref} points at one, and as a {@link Decoder} it does not count towards the value's size.
+ */
+final class ObjectCodec<T> implements Decoder<T> {
   private static final ClassValue<ObjectCodec<?>> CODECS =
       new ClassValue<>() {
         @Override
@@ -26,6 +29,11 @@ final class ObjectCodec<T> {
     public Object decode(byte[] bytes) {
       Object value = type.cast(ObjectCodec.this.decode(bytes));
       return Sharing.isImmutable(family(), value) ? value : new Unshared(bytes);
+    }
+
+    @Override
+    public long heapBytes(Object value) {
+      return ValueSize.of(value);
     }
 
     @Override
@@ -65,7 +73,8 @@ final class ObjectCodec<T> {
     return cached instanceof Unshared unshared ? decode(unshared.bytes) : type.cast(cached);
   }
 
-  T decode(byte[] bytes) {
+  @Override
+  public T decode(byte[] bytes) {
     Document document = Document.decode(bytes);
     return type.cast(Origins.read(family().named(document.type()), document.fields(), bytes));
   }

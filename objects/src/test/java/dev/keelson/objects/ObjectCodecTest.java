@@ -89,6 +89,13 @@ class ObjectCodecTest {
   }
 
   @Test
+  void aReferencesTypeDoesNotCountTowardsTheSizeOfAValue() {
+    Everything read = decode(Everything.class, encode(EVERYTHING));
+    assertThat(ValueSize.of(read.next())).isLessThanOrEqualTo(32);
+    assertThat(ValueSize.of(read.valves())).isLessThanOrEqualTo(48);
+  }
+
+  @Test
   void numbersAreExact() {
     var huge = BigInteger.TEN.pow(2000);
     for (Numbers numbers :
