@@ -17,6 +17,7 @@
     <module>cli</module>
     <module>rigs/bench</module>
     <module>rigs/microbench</module>
+    <module>rigs/records</module>
     <module>rigs/torture</module>
     <module>rigs/simulation</module>
   </modules>
