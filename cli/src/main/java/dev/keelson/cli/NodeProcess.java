@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The process of one local node. A file with its id lets a later command find it again. */
-final class NodeProcess {
+public final class NodeProcess {
   private static final Duration GRACE = Duration.ofSeconds(20);
 
   /** Exit codes from here up stand for signals. */
@@ -75,7 +75,8 @@ final class NodeProcess {
     return command;
   }
 
-  private static List<String> options(String resource) throws IOException {
+  /** The JVM options in one of the launcher's files. */
+  public static List<String> options(String resource) throws IOException {
     try (InputStream in = Objects.requireNonNull(NodeProcess.class.getResourceAsStream(resource))) {
       return new String(in.readAllBytes(), StandardCharsets.UTF_8)
           .lines()

@@ -1,6 +1,7 @@
 package dev.keelson.bench;
 
 import dev.keelson.bench.features.FeaturesCommand;
+import dev.keelson.bench.floor.Outcome;
 import dev.keelson.bench.keelson.KeelsonStore;
 import dev.keelson.bench.load.Audit;
 import dev.keelson.bench.load.Caches;
@@ -22,6 +23,7 @@ import dev.keelson.bench.store.Driver;
 import dev.keelson.bench.store.NodeFault;
 import dev.keelson.bench.store.Store;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -37,6 +39,7 @@ import picocli.CommandLine.Option;
     abbreviateSynopsis = true,
     subcommands = {
       FeaturesCommand.class,
+      FloorCommand.class,
       JoinCommand.class,
       LoadCommand.class,
       RunCommand.class,
@@ -62,6 +65,11 @@ final class BenchCommand implements Callable<Integer> {
           "With --rate max: speed all workstations up (the default), or put more of them to work, each at its own rate.")
   Raise raise = Raise.RATE;
 
+  @Option(
+      names = "--floor",
+      description = "First run the floor on the same cores, and print it beside the run.")
+  boolean withFloor;
+
   @Mixin ShipOptions shipOptions = new ShipOptions();
   @Mixin WorkerOptions workers = new WorkerOptions();
   @Mixin ServerOptions serverOptions = new ServerOptions();
@@ -86,7 +94,7 @@ final class BenchCommand implements Callable<Integer> {
         "oo7 goes with neither a node's fault nor another --store");
     Oo7 oo7;
     try (var cleanup = new Cleanup(console::progress)) {
-      Site site = site(new KeelsonStore(), cleanup);
+      Site site = site(new KeelsonStore(), serverCores(), cleanup);
       console.progress("Loading the design");
       oo7 =
           new Oo7(
@@ -100,10 +108,15 @@ final class BenchCommand implements Callable<Integer> {
     return console.show(oo7);
   }
 
-  private Site site(Store store, Cleanup cleanup) throws IOException, InterruptedException {
+  private List<Integer> serverCores() throws InterruptedException {
+    return cluster.isGiven() ? List.of() : Site.setAsideCores(serverOptions, console);
+  }
+
+  private Site site(Store store, List<Integer> serverCores, Cleanup cleanup)
+      throws IOException, InterruptedException {
     return cluster.isGiven()
         ? Site.given(cluster, serverOptions, workers.prefetch, cleanup)
-        : Site.start(store, serverOptions, workers.prefetch, console, cleanup);
+        : Site.start(store, serverOptions, serverCores, workers.prefetch, console, cleanup);
   }
 
   private Report run(Cleanup cleanup) throws IOException, InterruptedException {
@@ -123,7 +136,13 @@ final class BenchCommand implements Callable<Integer> {
     roster(wanted, traffic)
         .assign(workers.processes(1), workers.caches(roster(wanted, traffic), size.coldPages()));
 
-    Site site = site(store, cleanup);
+    Require.that(!withFloor || !cluster.isGiven(), "Beside a given cluster, use `bench floor`");
+    List<Integer> serverCores = serverCores();
+    Outcome floor =
+        withFloor
+            ? FloorCommand.runHere(size, trafficOptions, serverOptions, serverCores, console)
+            : null;
+    Site site = site(store, serverCores, cleanup);
     Optional<Ship> found =
         cluster.isGiven() ? KeelsonStore.findShip(site.endpoint(), size.seed) : Optional.empty();
     Ship ship = found.map(size::checked).orElse(wanted);
@@ -138,7 +157,14 @@ final class BenchCommand implements Callable<Integer> {
     double fillRate =
         workers.start(fleet, site.endpoint(), roster, caches, site.workerCores(), console);
     var conductor =
-        new Conductor(size.workload, fleet, site.servers(), site.meter(), fault, console::progress);
+        new Conductor(
+            size.workload,
+            serverOptions.roundTripMillis > 0 || site.endpoint().isDistant(),
+            fleet,
+            site.servers(),
+            site.meter(),
+            fault,
+            console::progress);
     Measurement measurement = measure(conductor, traffic, load, saturation, warmUpSeconds);
     site.checkAlive();
     fleet.close();
@@ -150,6 +176,9 @@ final class BenchCommand implements Callable<Integer> {
       report.add("server_cores", site.serverCores());
       report.add("load_objects_per_s", loadRate);
       report.add("cold_fill_mb_per_s", fillRate);
+      if (floor != null) {
+        report.addFloor(floor);
+      }
       if (fault != null) {
         report.addRecovery();
       }

@@ -1,5 +1,6 @@
 package dev.keelson.bench;
 
+import dev.keelson.bench.floor.Outcome;
 import dev.keelson.bench.run.Figures;
 import dev.keelson.bench.run.Json;
 import java.util.Locale;
@@ -35,6 +36,13 @@ final class Console {
           .getOut()
           .println(Json.write(Map.of(name, Math.round(value))));
     }
+  }
+
+  void show(Outcome floor) {
+    Objects.requireNonNull(command)
+        .commandLine()
+        .getOut()
+        .println(json ? Json.write(floor) : floor.summary());
   }
 
   /** Prints the report, and returns the exit status. */

@@ -43,7 +43,7 @@ final class MergeCommand implements Callable<Integer> {
 
   /** Audits the ship against one result of each slice, and reports on them. */
   static Report audit(Endpoint endpoint, List<SliceResult> slices, Console console) {
-    Measurement whole = SliceResult.merge(slices);
+    Measurement whole = SliceResult.merge(slices, endpoint.isDistant());
     Roster roster = slices.getFirst().roster();
     int processes = slices.stream().mapToInt(SliceResult::processes).sum();
     console.progress("Auditing the ship");

@@ -1,6 +1,7 @@
 package dev.keelson.bench;
 
 import dev.keelson.bench.keelson.KeelsonStore;
+import dev.keelson.bench.keelson.Wires;
 import dev.keelson.bench.run.Machine;
 import dev.keelson.bench.store.NodeFault;
 import dev.keelson.bench.store.ServerSpec;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -34,6 +36,15 @@ final class ServerOptions {
 
   @Option(names = "--tls", description = "Secure the cluster.")
   boolean tls;
+
+  @Option(
+      names = "--round-trip-ms",
+      paramLabel = "N",
+      description = "Add this much to the round trip of every link, the workstations' included.")
+  double roundTripMillis;
+
+  @Option(names = "--node-mbit", paramLabel = "N", description = "Cap what each node sends.")
+  double nodeMbit;
 
   @Option(
       names = "--server-cores",
@@ -117,7 +128,24 @@ final class ServerOptions {
         : Require.within("--server-cores", serverCores, 0, Math.max(0, available - 1));
   }
 
-  ServerSpec spec(List<Integer> cores) {
+  /** Gives each new server the address at which it is reached, through a proxy if one is needed. */
+  UnaryOperator<String> wiring(Cleanup cleanup) {
+    if (roundTripMillis == 0 && nodeMbit == 0) {
+      return UnaryOperator.identity();
+    }
+    Require.that(
+        store.equals(KeelsonStore.NAME) && !(slowNode != null && slowdown().needsProxies()),
+        "--round-trip-ms and --node-mbit go with neither another --store nor a slow network");
+    Require.that(!tls || nodeMbit == 0, "--node-mbit does not go with --tls");
+    return cleanup.add(
+            new Wires(
+                new Wires.Shape(
+                    Require.within("--round-trip-ms", roundTripMillis, 0, 1000),
+                    Require.within("--node-mbit", nodeMbit, 0, 1_000_000))))
+        ::proxy;
+  }
+
+  ServerSpec spec(List<Integer> cores, Cleanup cleanup) {
     Require.that(!tls || store.equals(KeelsonStore.NAME), "--tls needs --store keelson");
     return new ServerSpec(
         Require.within("--nodes", nodes, 1, 100),
@@ -130,7 +158,8 @@ final class ServerOptions {
         jvmArguments,
         Require.within("--connections", connections, 1, 2000),
         programs,
-        fault() instanceof NodeFault fault ? fault.slowdown() : null);
+        fault() instanceof NodeFault fault ? fault.slowdown() : null,
+        wiring(cleanup));
   }
 
   @Nullable NodeFault fault() {

@@ -42,19 +42,28 @@ record Site(
         Runtime.getRuntime().availableProcessors());
   }
 
-  /** Starts servers on the last cores, and confines this process and its workers to the others. */
-  static Site start(
-      Store store, ServerOptions options, boolean prefetch, Console console, Cleanup cleanup)
-      throws IOException, InterruptedException {
-    int available = Runtime.getRuntime().availableProcessors();
+  /** Confines this process and its workers to the first cores, and returns the rest. */
+  static List<Integer> setAsideCores(ServerOptions options, Console console)
+      throws InterruptedException {
     List<Integer> cores = Machine.cores();
     int split = cores.size() - options.serverCores(cores.size());
     if (split < cores.size() && !Machine.pinSelf(cores.subList(0, split))) {
       console.progress("There is no taskset, so servers and workstations share all cores");
       split = cores.size();
     }
-    List<Integer> serverCores = cores.subList(split, cores.size());
-    ServerSpec spec = options.spec(serverCores);
+    return cores.subList(split, cores.size());
+  }
+
+  /** Starts servers on these cores, or on any if there are none. */
+  static Site start(
+      Store store,
+      ServerOptions options,
+      List<Integer> serverCores,
+      boolean prefetch,
+      Console console,
+      Cleanup cleanup)
+      throws IOException, InterruptedException {
+    ServerSpec spec = options.spec(serverCores, cleanup);
 
     Path folder = Files.createTempDirectory(options.folder, "keelson-bench");
     if (options.keep) {
@@ -73,7 +82,7 @@ record Site(
         new ServerMeter(servers, folder),
         spec.nodes(),
         serverCores.size(),
-        serverCores.isEmpty() ? available : Math.min(available, split));
+        Runtime.getRuntime().availableProcessors());
   }
 
   /** A run that lost a server on the way has not measured what it says. */

@@ -72,7 +72,13 @@ final class SliceRun {
             fleet, endpoint, roster, caches, Runtime.getRuntime().availableProcessors(), console);
     var conductor =
         new Conductor(
-            size.workload, fleet, servers, new ServerMeter(servers, null), null, console::progress);
+            size.workload,
+            endpoint.isDistant(),
+            fleet,
+            servers,
+            new ServerMeter(servers, null),
+            null,
+            console::progress);
     return new Ready(conductor, roster, caches, fillRate);
   }
 }

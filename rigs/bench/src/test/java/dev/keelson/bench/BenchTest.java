@@ -104,6 +104,41 @@ class BenchTest {
   }
 
   @Test
+  void aLongAndNarrowNetworkSlowsTheRunAndItsFloor() throws IOException {
+    JsonNode result =
+        keelson(
+                "bench --seconds 2 --objects 8000 --server-cores 0 --server-heap-mb 256 --round-trip-ms 20 --node-mbit 40 --floor --json"
+                    + SMALL
+                    + " --folder",
+                folder.toString())
+            .json();
+    assertThat(result.get("correct").asBoolean()).isTrue();
+    assertThat(result.get("read_p50_ms").asDouble()).isGreaterThan(20);
+    assertThat(result.get("cold_fill_mb_per_s").asDouble()).isLessThan(3 * 40 / 8.0);
+    assertThat(result.at("/waits/sync/per_s").asDouble()).isPositive();
+    assertThat(result.has("floor_server_cpu_us_per_tx")).isTrue();
+    assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
+  void slicesJoinInOneMeasurement() throws IOException {
+    try (TestDatabase database = TestDatabase.start()) {
+      String join =
+          "bench join --name one --workload peak-b --objects 4000 --seconds 1 --json --cluster "
+              + String.join(",", database.addresses())
+              + SMALL
+              + " --slice";
+      var other = CompletableFuture.supplyAsync(() -> keelson(join, "1/2"));
+      JsonNode result = keelson(join, "0/2").json();
+
+      assertThat(other.join().status).isZero();
+      assertThat(result.get("correct").asBoolean()).isTrue();
+      assertThat(result.get("processes").asInt()).isEqualTo(2);
+      assertThat(keelson(join, "0/2").err).contains("Choose another --name");
+    }
+  }
+
+  @Test
   void slicesLoadRunAndMerge() throws IOException {
     try (TestDatabase database = TestDatabase.start()) {
       String cluster = " --json --cluster " + String.join(",", database.addresses());

@@ -50,6 +50,7 @@ public final class KeelsonStore implements Store {
             .withHeapMegabytes(wanted.heapMegabytes())
             .withTls(wanted.tls())
             .withCpus(wanted.cpus())
+            .withAdvertise(wanted.advertise())
             .withJvmOptions(wanted.jvmArguments());
     if (wanted.shards() > 0) {
       spec = spec.withShards(wanted.shards());

@@ -11,8 +11,10 @@ public enum Kind {
   /** A transaction that takes longer, a report aside, is starved. */
   static final long STARVED_MICROS = 10_000_000;
 
-  /** The limit for reads on a linked ship, where some misses cannot be avoided. */
-  private static final long LINKED_READ_MICROS = 25_000;
+  /**
+   * The limit for reads over a network, and on a linked ship, where some misses cannot be avoided.
+   */
+  private static final long FAR_READ_MICROS = 25_000;
 
   private final long limitMicros;
 
@@ -20,7 +22,7 @@ public enum Kind {
     this.limitMicros = limitMicros;
   }
 
-  public long limitMicros(Workload workload) {
-    return this == READ && workload.isLinked() ? LINKED_READ_MICROS : limitMicros;
+  public long limitMicros(boolean farReads) {
+    return this == READ && farReads ? FAR_READ_MICROS : limitMicros;
   }
 }

@@ -55,8 +55,8 @@ public record Result(
   }
 
   /** The limits that were missed, in words; empty if they all held. */
-  public List<String> missedLimits(Workload workload) {
-    List<String> missed = new ArrayList<>(slowKinds(latencies, workload));
+  public List<String> missedLimits(boolean farReads) {
+    List<String> missed = new ArrayList<>(slowKinds(latencies, farReads));
     for (Count count : List.of(Count.STARVED, Count.REFUSED, Count.IN_DOUBT, Count.UNSERVED)) {
       if (count(count) > 0) {
         missed.add(count(count) + " " + words(count));
@@ -66,10 +66,10 @@ public record Result(
   }
 
   /** The kinds whose 99th percentile is over its limit, in words. */
-  public static List<String> slowKinds(Map<Kind, Histogram> latencies, Workload workload) {
+  public static List<String> slowKinds(Map<Kind, Histogram> latencies, boolean farReads) {
     return latencies.entrySet().stream()
         .filter(
-            kind -> kind.getValue().getValueAtPercentile(99) >= kind.getKey().limitMicros(workload))
+            kind -> kind.getValue().getValueAtPercentile(99) >= kind.getKey().limitMicros(farReads))
         .map(kind -> words(kind.getKey()) + " p99")
         .toList();
   }

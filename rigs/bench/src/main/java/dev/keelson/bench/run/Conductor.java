@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Conductor {
 
   private final Workload workload;
+  private final boolean distant;
   private final Fleet fleet;
   private final Servers servers;
   private final ServerMeter meter;
@@ -24,12 +25,14 @@ public final class Conductor {
 
   public Conductor(
       Workload workload,
+      boolean distant,
       Fleet fleet,
       Servers servers,
       ServerMeter meter,
       @Nullable NodeFault nodeFault,
       Consumer<String> progress) {
     this.workload = workload;
+    this.distant = distant;
     this.fleet = fleet;
     this.servers = servers;
     this.meter = meter;
@@ -57,7 +60,7 @@ public final class Conductor {
     CompletableFuture<Void> fault =
         CompletableFuture.runAsync(() -> injectFault(step), Thread::startVirtualThread);
     ServerUse use = meter.measure(step);
-    var measurement = new Measurement(workload, step, fleet.finish(), use);
+    var measurement = new Measurement(workload, step, fleet.finish(), use, distant);
     fault.join();
     evidence = measurement.result().evidence();
     return measurement;

@@ -9,8 +9,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 
-/** One step, and what the workstations and the servers made of it. */
-public record Measurement(Workload workload, Step step, Result result, ServerUse servers) {
+/**
+ * One step, and what the workstations and the servers made of it.
+ *
+ * @param distant whether a network, real or not, lay between them
+ */
+public record Measurement(
+    Workload workload, Step step, Result result, ServerUse servers, boolean distant) {
+  boolean hasFarReads() {
+    return distant || workload.isLinked();
+  }
+
   public double committedPerSecond() {
     return (double) result.count(Count.COMMITTED) / step.seconds();
   }
@@ -27,7 +36,7 @@ public record Measurement(Workload workload, Step step, Result result, ServerUse
 
   /** The limits that were missed, in words. */
   public List<String> missedLimits() {
-    return result.missedLimits(workload);
+    return result.missedLimits(hasFarReads());
   }
 
   private String p99(Kind kind) {

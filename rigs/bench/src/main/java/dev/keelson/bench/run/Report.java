@@ -19,6 +19,7 @@ import static dev.keelson.bench.load.Count.REQUESTS;
 import static dev.keelson.bench.load.Count.STARVED;
 import static dev.keelson.bench.load.Count.UNSERVED;
 
+import dev.keelson.bench.floor.Outcome;
 import dev.keelson.bench.load.Caches;
 import dev.keelson.bench.load.Count;
 import dev.keelson.bench.load.Evidence;
@@ -43,6 +44,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** A run's figures, as JSON and for people. A run with a wrong answer has none. */
 public final class Report implements Figures {
@@ -53,6 +55,7 @@ public final class Report implements Figures {
   private final Result result;
   private final Evidence evidence;
   private final Map<String, Object> fields = new LinkedHashMap<>();
+  private @Nullable Outcome floor;
 
   /** The evidence is that of the whole run, the audit's included. */
   public Report(
@@ -89,6 +92,18 @@ public final class Report implements Figures {
   /** Adds a figure from outside the measured step. */
   public void add(String name, double value) {
     fields.put(name, rounded(value));
+  }
+
+  /** Adds the floor's figures, and how many times its CPU the servers used. */
+  public void addFloor(Outcome floor) {
+    fields.put("floor_carried", floor.carried());
+    floor.figures().forEach((name, value) -> add("floor_" + name, value));
+    add(
+        "cpu_against_floor",
+        ratio(
+            ratio(1e6 * run.serverCores(), run.committedPerSecond()),
+            floor.figures().getOrDefault("server_cpu_us_per_tx", 0.0)));
+    this.floor = floor;
   }
 
   /** Adds how the run got over its fault. */
@@ -183,6 +198,9 @@ public final class Report implements Figures {
                 out.printf(
                     "  waits: %-18s p50 %s ms, p99 %s ms, %s a second%n",
                     name, wait.get("p50_ms"), wait.get("p99_ms"), wait.get("per_s")));
+    if (floor != null) {
+      row(out, "floor", "the servers used {cpu_against_floor} times its CPU; " + floor.summary());
+    }
     row(out, "limits", limits());
     result.failures().forEach(failure -> out.println("    " + failure));
     row(
@@ -338,7 +356,7 @@ public final class Report implements Figures {
   }
 
   private boolean isSlow(int second) {
-    return !Result.slowKinds(result.timeline().get(second), run.workload()).isEmpty();
+    return !Result.slowKinds(result.timeline().get(second), run.hasFarReads()).isEmpty();
   }
 
   private double millis(Kind kind, double percentile) {

@@ -43,7 +43,7 @@ public record SliceResult(
   }
 
   /** The whole run, from exactly one result of each slice. */
-  public static Measurement merge(List<SliceResult> slices) {
+  public static Measurement merge(List<SliceResult> slices, boolean distant) {
     SliceResult first = slices.getFirst();
     var missing = new BitSet();
     missing.set(0, first.roster.slice().count());
@@ -68,7 +68,8 @@ public record SliceResult(
         first.roster.traffic().workload(),
         first.step,
         Result.merge(slices.stream().map(SliceResult::result).toList()),
-        servers);
+        servers,
+        distant);
   }
 
   private List<Object> identity() {

@@ -1,5 +1,6 @@
 package dev.keelson.bench.store;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,5 +19,12 @@ public record Endpoint(
     boolean prefetch) {
   public Endpoint withConnections(int connections) {
     return new Endpoint(store, addresses, credentials, connections, prefetch);
+  }
+
+  /** Whether a server is on another machine. */
+  @JsonIgnore
+  public boolean isDistant() {
+    return !addresses.stream()
+        .allMatch(address -> address.matches("(127\\..*|localhost|\\[::1]):\\d+"));
   }
 }

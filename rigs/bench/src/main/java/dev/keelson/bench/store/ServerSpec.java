@@ -3,6 +3,7 @@ package dev.keelson.bench.store;
 import dev.keelson.torture.fault.Slowdown;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,4 +25,5 @@ public record ServerSpec(
     List<String> jvmArguments,
     int connections,
     @Nullable Path programs,
-    @Nullable Slowdown slowdown) {}
+    @Nullable Slowdown slowdown,
+    UnaryOperator<String> advertise) {}

@@ -63,7 +63,9 @@ class ShippingTest {
             Count.BYTES_UNCACHED, 200L);
     var result = new Result(counts, Map.of(), Map.of(), List.of(), List.of(), Evidence.NONE);
     var servers = new ServerUse(List.of(), List.of(), List.of(), Map.of(), Map.of());
-    var run = new Measurement(Workload.DRIFT, Load.open(1, 10).at(0, 0, 1, false), result, servers);
+    var run =
+        new Measurement(
+            Workload.DRIFT, Load.open(1, 10).at(0, 0, 1, false), result, servers, false);
     var roster = new Roster(1, SHIP, Fixtures.traffic(Workload.DRIFT, 1, 0), Slice.WHOLE, 0);
     var report = new Report("keelson", roster, new Caches(0, false, 0, 0), 1, run, Evidence.NONE);
     JsonNode json = Json.read(report.json(), JsonNode.class);

@@ -18,7 +18,7 @@ class TallyTest {
     Result result = tally.result(Evidence.NONE);
     assertThat(Result.millis(result.latencies(), Kind.UPDATE, 100)).isBetween(300e3, 499e3);
     assertThat(result.timeline().get(500)).containsOnlyKeys(Kind.UPDATE);
-    assertThat(result.missedLimits(Workload.PEAK_A)).containsExactly("update p99", "1 starved");
+    assertThat(result.missedLimits(false)).containsExactly("update p99", "1 starved");
   }
 
   @Test
@@ -32,7 +32,7 @@ class TallyTest {
     tally.failed(Kind.READ, start - 1, StoreException.refused("Too busy"));
     tally.failed(Kind.UPDATE, start - 1, StoreException.inDoubt(new IOException()));
     tally.unserved(Kind.READ, start - 1);
-    assertThat(tally.result(Evidence.NONE).missedLimits(Workload.PEAK_A))
+    assertThat(tally.result(Evidence.NONE).missedLimits(false))
         .containsExactly("1 refused", "1 in doubt", "1 unserved");
   }
 }

@@ -63,7 +63,8 @@ class RateSearchTest {
                   List.of(),
                   List.of(),
                   Evidence.NONE),
-              new ServerUse(List.of(), List.of(), List.of(), Map.of(), Map.of()));
+              new ServerUse(List.of(), List.of(), List.of(), Map.of(), Map.of()),
+              false);
         },
         Load.closed(10, 10),
         rate -> Load.open(10, rate),

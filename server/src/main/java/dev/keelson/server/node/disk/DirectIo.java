@@ -12,7 +12,7 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 
 /** Writing past the page cache, where the file system allows. It must be in whole blocks. */
-final class DirectIo {
+public final class DirectIo {
   private DirectIo() {}
 
   /** A buffer of this size, a multiple of the block's. */
@@ -21,7 +21,7 @@ final class DirectIo {
   }
 
   /** Opens a file that exists. */
-  static FileChannel open(Path file) throws IOException {
+  public static FileChannel open(Path file) throws IOException {
     // Direct writes must be whole blocks of the file system too, and ZFS's are 128 KiB.
     if (BLOCK_BYTES % Files.getFileStore(file).getBlockSize() != 0) {
       return FileChannel.open(file, READ, WRITE);
