@@ -38,7 +38,7 @@ A transaction that wrote nothing returned its snapshot's number, which is somebo
 | Log an empty commit | Every number is real. But a viewer's `begin` and `commit` would need the right to write, room on the disks and an fsync, and would fill the log |
 | Return an `OptionalLong` | The honest type, and it breaks every program that keeps the number |
 | Have `undo` check the author | The last commit may be one's own, and undoing that is as wrong |
-| **Return 0, and undoing 0 does nothing** | Chosen. Commits are numbered from 1, and `version` already gives 0 for none. A program that gave the number to `asOf` must ask `newest()` |
+| **Return 0, which `undo` already refuses** | Chosen. Commits are numbered from 1, and `version` already gives 0 for none. A program that gave the number to `asOf` must ask `newest()` |
 
 ## An edit computed from the display
 

@@ -21,7 +21,7 @@ public record Commit(
     boolean changesRoots) {
   /**
    * What a transaction that wrote nothing returns, since it made no commit. Commits are numbered
-   * from 1. {@linkplain History#undo Undoing} this does nothing.
+   * from 1. {@linkplain History#undo Undoing} this is refused.
    */
   public static final long NONE = 0;
 }

@@ -84,8 +84,9 @@ public interface History {
   Stream<Revision> versions(long id);
 
   /**
-   * Puts back what a commit changed, in an ordinary transaction, and returns that one's number.
-   * Deleted objects return under their own ids, and created ones are deleted.
+   * Puts back what a commit changed, in an ordinary transaction, and returns that one's number, or
+   * {@link Commit#NONE} if there was nothing to put back. Deleted objects return under their own
+   * ids, and created ones are deleted.
    *
    * @throws UndoRefusedException if any of its objects or roots is no longer as it left it
    */

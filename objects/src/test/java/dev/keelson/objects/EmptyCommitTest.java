@@ -1,6 +1,7 @@
 package dev.keelson.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.testkit.TestDatabase;
 import java.util.List;
@@ -38,6 +39,8 @@ class EmptyCommitTest {
     }
 
     assertThat(numbers).containsOnly(0L);
+    assertThatThrownBy(() -> ann.history().undo(numbers.getFirst()))
+        .hasMessageContaining("wrote nothing");
     assertThat(bob.read(view -> view.get(pipe)).bore()).isEqualTo(4);
   }
 }

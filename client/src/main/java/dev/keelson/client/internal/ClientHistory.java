@@ -79,6 +79,10 @@ final class ClientHistory implements History {
   @Override
   public long undo(long commit) {
     client.bodies.checkOutside("undo");
+    if (commit == Commit.NONE) {
+      throw new IllegalArgumentException(
+          "There is no commit 0 to undo. A write or save returns 0 if it wrote nothing.");
+    }
     PastReads reads = reads();
     List<Change> changes = changes(reads, commit);
     return client
