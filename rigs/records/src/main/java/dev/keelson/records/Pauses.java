@@ -19,7 +19,7 @@ final class Pauses {
     for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
       ((NotificationEmitter) collector)
           .addNotificationListener(
-              (note, unused) -> {
+              (note, _) -> {
                 var info =
                     GarbageCollectionNotificationInfo.from((CompositeData) note.getUserData());
                 if (!info.getGcCause().equals("System.gc()")

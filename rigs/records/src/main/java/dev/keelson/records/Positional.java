@@ -166,7 +166,8 @@ final class Positional {
             switch (event) {
               case Note note -> {
                 put(out.put((byte) 0), note.author());
-                out.putLong(note.at().getEpochSecond()).putInt(note.at().getNano());
+                Instant at = note.at();
+                out.putLong(at.getEpochSecond()).putInt(at.getNano());
                 out.put((byte) (note.text().isPresent() ? 1 : 0));
                 note.text().ifPresent(text -> put(out, text));
               }
