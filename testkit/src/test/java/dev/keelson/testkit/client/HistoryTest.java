@@ -108,7 +108,10 @@ class HistoryTest {
     assertThatThrownBy(() -> history.asOf(-1)).isInstanceOf(IllegalArgumentException.class);
     assertThatThrownBy(() -> history.undo(0)).isInstanceOf(IllegalArgumentException.class);
     assertThatThrownBy(() -> history.asOf(Instant.MIN)).isInstanceOf(SnapshotTooOldException.class);
-    assertThat(history.commitAt(Instant.MAX)).isEqualTo(created);
+    assertThat(history.commitAt(Instant.now())).isEqualTo(created);
+    assertThatThrownBy(() -> history.commitAt(Instant.MAX))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("has not come yet");
     assertThat(history.versions(id + 1)).isEmpty();
     assertThatThrownBy(() -> ANN.write(tx -> tx.setMessage("x".repeat(Limits.MESSAGE_CHARS + 1))))
         .isInstanceOf(LimitExceededException.class);

@@ -69,15 +69,15 @@ public record Timeline(PastReads reads) {
     while (true) {
       Reply.Now now = reads.call(earliest, new Request.Now(earliest), Reply.Now.class);
       Instant present = Instant.ofEpochMilli(now.millis());
-      if (time.isAfter(Instant.ofEpochMilli(now.doubtfulFromMillis()))) {
+      if (present.plus(LONGEST_WAIT).isBefore(time)) {
+        throw new IllegalArgumentException(
+            "%s has not come yet. The servers' time is %s.".formatted(time, present));
+      } else if (time.isAfter(Instant.ofEpochMilli(now.doubtfulFromMillis()))) {
         throw new IllegalArgumentException(
             "The servers' clocks have just been set forward to %s, so %s may not have come yet."
                 .formatted(present, time));
       } else if (present.isAfter(time)) {
         return now;
-      } else if (present.plus(LONGEST_WAIT).isBefore(time)) {
-        throw new IllegalArgumentException(
-            "%s has not come yet. The servers' time is %s.".formatted(time, present));
       }
       long waitNanos = Duration.between(present, time).plusMillis(1).toNanos();
       platform.newSignal().await(platform.nanoTime() + waitNanos);
