@@ -14,6 +14,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
 /**
@@ -71,12 +72,27 @@ public final class Main {
 
   /** Another picocli command, with the same error messages and exit codes. */
   public static CommandLine commandLine(Object root) {
+    StandardOutput out = new StandardOutput();
     return new CommandLine(root)
+        .setOut(out)
+        .setExecutionStrategy(parsed -> execute(parsed, out))
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
         .setParameterExceptionHandler((e, arguments) -> misused(e))
         .setExecutionExceptionHandler((e, command, parsed) -> failed(e, command));
+  }
+
+  private static int execute(ParseResult parsed, StandardOutput out) {
+    int exitCode = new CommandLine.RunLast().execute(parsed);
+    if (out.failure() instanceof IOException cause) {
+      String message =
+          "Cannot write to standard output: %s. Any change that the command made stands.";
+      return failed(
+          new CommandException(message.formatted(cause.getMessage())),
+          parsed.commandSpec().commandLine());
+    }
+    return exitCode;
   }
 
   private static int misused(ParameterException e) {

@@ -1,9 +1,11 @@
 package dev.keelson.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.keelson.testkit.TestDatabase;
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.Writer;
 import java.lang.ProcessBuilder.Redirect;
@@ -56,6 +58,31 @@ class CommandStreamsTest {
 
     Run.keelson("import", at, folder.resolve("export")).succeeds();
     assertThat(export().lines().filter(line -> line.contains(kept))).hasSize(2);
+  }
+
+  @Test
+  void aCommandWhoseOutputCannotBeWrittenFailsWithTheCause() throws Exception {
+    File full = new File("/dev/full");
+    assumeTrue(full.exists());
+    Path file =
+        Files.writeString(folder.resolve("in"), object(1, "{}") + "{\"root\":\"r\",\"id\":1}");
+    Run.keelson("import", at, file).succeeds();
+    for (String command :
+        List.of(
+            "log --json",
+            "log --follow",
+            "get r",
+            "roots",
+            "claims --json",
+            "status",
+            "export",
+            "log --help")) {
+      List<String> arguments = new ArrayList<>(List.of(command.split(" ", -1)));
+      arguments.add(at);
+      Run run = inProcessOfItsOwn(Redirect.to(full), arguments);
+      assertThat(run.exitCode()).as(command).isOne();
+      run.failsWith("No space left on device");
+    }
   }
 
   @Test

@@ -32,7 +32,11 @@ class StarvedReplicasTest {
     delete(other);
     delete(missedByFirst);
 
-    scene.await("recovery", () -> scene.cluster.machines().stream().allMatch(machine -> machine.status().waiting().isEmpty()));
+    scene.await(
+        "recovery",
+        () ->
+            scene.cluster.machines().stream()
+                .allMatch(machine -> machine.status().waiting().isEmpty()));
     assertThat(second.disk().liveBytes()).isLessThan(VALUE_BYTES);
   }
 
