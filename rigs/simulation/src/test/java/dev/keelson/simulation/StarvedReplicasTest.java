@@ -20,16 +20,21 @@ class StarvedReplicasTest {
   void twoFullReplicasThatLackDifferentWritesBothReachTheDeletions() {
     long one = create();
     long other = create();
+    long kept = create();
     scene.world.run(3 * SECONDS);
     first.setCapacity(VALUE_BYTES / 2);
     long missedByFirst = create();
     scene.world.run(3 * SECONDS);
 
     second.crash();
-    second.setCapacity(VALUE_BYTES / 2);
+    second.setCapacity(VALUE_BYTES * 3 / 2);
     delete(one);
     second.start();
     delete(other);
+    scene.await("the deletions", () -> second.disk().liveBytes() < 3 * VALUE_BYTES);
+    assertThat(first.isOverCapacity()).isTrue();
+
+    delete(kept);
     delete(missedByFirst);
 
     scene.await(

@@ -48,9 +48,12 @@ final class Checkpointer {
   void tick() {
     Tuning tuning = context.tuning();
     long period = tuning.checkpointMicros() * (shards.unsavedBytes() > 0 ? 1 : IDLE_PERIODS);
+    // Halfway to where a disk with little room would have writes wait.
+    long mostUnstored = context.host().diskSpace().mostUnstoredBytes();
     boolean due =
         shards.needsCheckpoint()
             || shards.unsavedBytes() >= tuning.checkpointBytes() * share
+            || (mostUnstored > 0 && shards.unsavedBytes() > mostUnstored / 2)
             || context.now() - lastMicros > period * share
             || context.loggedBytes() - lastLoggedBytes > 2 * tuning.checkpointBytes();
     if (!due || running || raft.appliedIndex() == 0) {

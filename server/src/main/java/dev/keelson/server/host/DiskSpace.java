@@ -12,6 +12,9 @@ public record DiskSpace(State state, long headroomBytes, long spareBytes) {
   public static final DiskSpace ENOUGH = new DiskSpace(State.ENOUGH, false);
   public static final DiskSpace FULL = new DiskSpace(State.FULL, 0, 0);
 
+  /** A write is in the log, perhaps in it again after a cut, in the history and in the store. */
+  private static final int COPIES_ON_THE_WAY = 4;
+
   public enum State {
     ENOUGH,
     /** The reserve is in use, and files are still being deleted or merged. */
@@ -34,7 +37,12 @@ public record DiskSpace(State state, long headroomBytes, long spareBytes) {
 
   /** Whether more may be taken in, beside so many bytes that are on their way to the store. */
   public boolean hasRoomBeside(long unstoredBytes) {
-    return !isFull() && unstoredBytes <= headroomBytes;
+    return !isFull() && !overdrawn() && unstoredBytes <= mostUnstoredBytes();
+  }
+
+  /** How much may be on its way to the store at once. */
+  public long mostUnstoredBytes() {
+    return headroomBytes / COPIES_ON_THE_WAY;
   }
 
   /** Whether so many more bytes fit, at once or after the clearing. */

@@ -2,13 +2,16 @@ package dev.keelson.server.shard;
 
 import dev.keelson.server.flow.Credits;
 import dev.keelson.server.flow.Credits.Claim;
+import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.PeerMessage.CreditResult;
 import dev.keelson.server.wire.PeerMessage.StageCredit;
+import dev.keelson.server.wire.PeerMessage.Status;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /**
@@ -28,7 +31,7 @@ final class StageCredits {
     final Claim claim;
     final long bytes;
     long renewedMicros;
-    boolean fits;
+    boolean admitted;
 
     Lease(Claim claim, long bytes) {
       this.claim = claim;
@@ -68,12 +71,22 @@ final class StageCredits {
    * Whether the disk has room for all of a commit, which its log and its store both hold for a
    * while. Once it has, it is not asked again, since the commit's own pieces take that room.
    */
-  boolean fitsDisk(long key) {
-    Lease lease = leases.get(key);
-    if (lease != null && !lease.fits) {
-      lease.fits = context.host().diskSpace().couldHold(2 * lease.bytes);
+  Status admitToDisk(long key, BooleanSupplier outrunsDisk) {
+    if (leases.get(key) instanceof Lease lease && !lease.admitted) {
+      DiskSpace space = context.host().diskSpace();
+      long others =
+          leases.values().stream()
+              .filter(each -> each.admitted)
+              .mapToLong(each -> each.bytes)
+              .sum();
+      if (!space.couldHold(2 * lease.bytes)) {
+        return Status.DISK_FULL;
+      } else if (outrunsDisk.getAsBoolean() || !space.hasRoomBeside(others)) {
+        return Status.BUSY;
+      }
+      lease.admitted = true;
     }
-    return lease == null || lease.fits;
+    return Status.OK;
   }
 
   void onRequest(int from, StageCredit request) {

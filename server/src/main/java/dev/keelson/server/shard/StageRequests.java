@@ -49,7 +49,6 @@ final class StageRequests {
   void onStage(int from, PeerMessage.Stage stage) {
     boolean makesRoom = stage.makesRoom() || onlyDeletes(stage.staged());
     Status status = admit(stage.identity(), stage.staged(), makesRoom);
-    // Bulk writes have waited for this already, with their credit.
     if (status == Status.OK && !makesRoom && outrunsDisk.getAsBoolean()) {
       status = Status.BUSY;
     }
@@ -64,9 +63,10 @@ final class StageRequests {
     Staged staged = piece.staged();
     boolean makesRoom = message.makesRoom() || onlyDeletes(staged);
     Status status = admit(message.identity(), staged, makesRoom);
-    if (status == Status.OK && !makesRoom && !credits.fitsDisk(staged.key())) {
-      status = Status.DISK_FULL;
-    } else if (status == Status.OK && !(credits.isLeased(staged.key()) && staging.write(piece))) {
+    if (status == Status.OK && !makesRoom) {
+      status = credits.admitToDisk(staged.key(), outrunsDisk);
+    }
+    if (status == Status.OK && !(credits.isLeased(staged.key()) && staging.write(piece))) {
       status = Status.NOT_READY;
     }
     if (status != Status.OK || piece.isLast()) {

@@ -41,11 +41,12 @@ public final class Disk implements Closeable {
    */
   public record Settings(
       Path folder, int node, long database, long limitBytes, HistoryLimits history) {
-    /** The log's preallocated files take a modest share of a small limit. */
-    private WriteAheadLog.Layout layout() {
-      int segmentBytes = Math.clamp(Long.highestOneBit(limitBytes / 32), 64 << 10, 16 << 20);
+    /** The log's preallocated files take a modest share of a small limit or disk. */
+    private WriteAheadLog.Layout layout() throws IOException {
+      long totalBytes = Math.min(limitBytes, Files.getFileStore(folder).getTotalSpace());
+      int segmentBytes = Math.clamp(Long.highestOneBit(totalBytes / 32), 64 << 10, 16 << 20);
       return new WriteAheadLog.Layout(
-          segmentBytes, Math.clamp(limitBytes / 8 / segmentBytes, 0, 32));
+          segmentBytes, Math.clamp(totalBytes / 8 / segmentBytes, 0, 32));
     }
   }
 
