@@ -3,6 +3,8 @@ package dev.keelson.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.Database;
 import dev.keelson.testkit.TestDatabase;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
@@ -67,6 +69,9 @@ class CommandStreamsTest {
     Path file =
         Files.writeString(folder.resolve("in"), object(1, "{}") + "{\"root\":\"r\",\"id\":1}");
     Run.keelson("import", at, file).succeeds();
+    try (Database db = Database.connect(ClientOptions.of(database.addresses().getFirst()))) {
+      db.claim("mine", db.<Long>update(tx -> tx.create(new byte[1])));
+    }
     for (String command :
         List.of(
             "log --json",
