@@ -85,12 +85,12 @@ public final class Main {
 
   private static int execute(ParseResult parsed, StandardOutput out) {
     int exitCode = new CommandLine.RunLast().execute(parsed);
-    if (out.failure() instanceof IOException cause) {
+    IOException cause = out.failure();
+    if (cause != null) {
       String message =
-          "Cannot write to standard output: %s. Any change that the command made stands.";
-      return failed(
-          new CommandException(message.formatted(cause.getMessage())),
-          parsed.commandSpec().commandLine());
+          "Cannot write to standard output: %s. Any change that the command made stands."
+              .formatted(cause.getMessage());
+      return failed(new CommandException(message), parsed.commandSpec().commandLine());
     }
     return exitCode;
   }
