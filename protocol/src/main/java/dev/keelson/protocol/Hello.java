@@ -11,7 +11,17 @@ public sealed interface Hello {
    *
    * @param address where it can be called back
    * @param bulk whether this is its connection for large messages
+   * @param run a random number that names this start of the node's process
    */
   @Tag(2)
-  record Peer(int node, String address, boolean bulk) implements Hello {}
+  record Peer(int node, String address, boolean bulk, long run) implements Hello {}
+
+  /**
+   * A node that calls its own address, to learn whether another process runs as that node. It is
+   * answered in kind, and nothing follows.
+   *
+   * @param database the identity of its database, or 0 while it has none
+   */
+  @Tag(3)
+  record Namesake(int node, long database, long run) implements Hello {}
 }

@@ -1,5 +1,6 @@
 package dev.keelson.server.node;
 
+import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Agent;
 import dev.keelson.server.host.Batching;
@@ -47,6 +48,8 @@ final class RealHost implements Host, Closeable {
   private final AgentRunner core;
   private final Consumer<Throwable> halt;
   private final boolean usesTls;
+  private final String advertised;
+  private final long configuredDatabase;
   private final ClusterHealth health;
   private final Jvm jvm = new Jvm();
   private final Disk disk;
@@ -65,6 +68,8 @@ final class RealHost implements Host, Closeable {
     core = scheduler.runner(Agent.CORE);
     this.halt = halt;
     usesTls = port.tls() != null;
+    advertised = port.advertise();
+    configuredDatabase = folder.database();
     health = new ClusterHealth(port);
     disk = Disk.open(folder, ticket -> core.submit(() -> logic().onDurable(ticket)), halt);
     network = new Network(port, core, this::logic);
@@ -81,6 +86,11 @@ final class RealHost implements Host, Closeable {
     List<? extends GatewayLogic> gateways = logic.gateways();
     for (int i = 0; i < gateways.size(); i++) {
       network.addGateway(scheduler.runner(i + 1), gateways.get(i), gateways.size());
+    }
+    NodeStatus status = logic.status();
+    long database = status.identity() != 0 ? status.identity() : configuredDatabase;
+    if (database != 0) {
+      network.refuseIfCopy(database, addressIn(status));
     }
     network.listen(this::serveWeb);
   }
@@ -240,9 +250,22 @@ final class RealHost implements Host, Closeable {
   private void noteIdentity() {
     if (!joined && nowMicros() >= nextIdentityCheckMicros) {
       nextIdentityCheckMicros = nowMicros() + IDENTITY_CHECK_MICROS;
-      long identity = logic().status().identity();
+      NodeStatus status = logic().status();
+      long identity = status.identity();
       joined = identity != 0;
       disk.joined(identity);
+      if (joined) {
+        network.haltIfCopy(identity, addressIn(status), halt);
+      }
     }
+  }
+
+  /** Where the cluster knows this node, which the settings of a copy may not say. */
+  private String addressIn(NodeStatus status) {
+    return status.members().stream()
+        .filter(member -> member.node() == status.node())
+        .map(NodeStatus.Member::address)
+        .findFirst()
+        .orElse(advertised);
   }
 }

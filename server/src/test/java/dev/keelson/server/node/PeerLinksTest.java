@@ -90,6 +90,29 @@ class PeerLinksTest {
   }
 
   @Test
+  void aSecondProcessOfARunningNodeIsNotHeardAndDisplacesNothing() throws Exception {
+    one.order(host -> host.send(2, new AskPresent(1)));
+    two.messages.take();
+    two.order(host -> host.send(1, new AskPresent(2)));
+    one.messages.take();
+    try (Caller copy = new Caller(one).greet(new Hello.Peer(2, two.config.advertise(), false, 1))) {
+      copy.expectEnd();
+    }
+    two.order(host -> host.send(1, new AskPresent(3)));
+    assertThat(one.messages.take()).isEqualTo(new Puppet.Message(2, new AskPresent(3)));
+    assertThat(one.linksDown).isEmpty();
+  }
+
+  @Test
+  void aSecondProcessThatCameFirstIsPutOutWhenTheNodeAnswers() throws Exception {
+    try (Caller copy = new Caller(one).greet(new Hello.Peer(2, two.config.advertise(), false, 1))) {
+      copy.read(Wire.HELLO);
+      one.order(host -> host.send(2, new AskPresent(1)));
+      copy.expectEnd();
+    }
+  }
+
+  @Test
   void theLargestMessagePassesAndAFloodIsCutOff() throws Exception {
     byte[] bytes = new byte[Limits.FRAME_BYTES - 100];
     SnapshotPiece piece = new SnapshotPiece(1, 1, List.of(), bytes.length, 0, bytes);
@@ -107,8 +130,9 @@ class PeerLinksTest {
   }
 
   private Caller dialAsNodeNine(boolean bulk) throws IOException {
-    Caller caller = new Caller(one).greet(new Hello.Peer(9, two.config.advertise(), bulk));
-    assertThat(caller.read(Wire.HELLO)).isEqualTo(new Hello.Peer(1, one.config.advertise(), bulk));
+    Caller caller = new Caller(one).greet(new Hello.Peer(9, two.config.advertise(), bulk, 1));
+    Hello.Peer answer = (Hello.Peer) caller.read(Wire.HELLO);
+    assertThat(answer).isEqualTo(new Hello.Peer(1, one.config.advertise(), bulk, answer.run()));
     return caller;
   }
 }

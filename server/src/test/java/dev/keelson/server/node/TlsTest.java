@@ -87,7 +87,7 @@ class TlsTest {
     for (Path posing :
         List.of(authority.issue("node-2", "admin"), authority.issue("node-3", "node"))) {
       try (Caller caller = callWith(posing)) {
-        caller.greet(new Hello.Peer(2, node.config.advertise(), false)).expectEnd();
+        caller.greet(new Hello.Peer(2, node.config.advertise(), false, 1)).expectEnd();
       }
     }
     try (Puppet two = start(2)) {

@@ -149,6 +149,7 @@ public final class Network implements AutoCloseable {
             switch (hello) {
               case Hello.Client client -> client.name();
               case Hello.Peer peer -> node(peer.node());
+              case Hello.Namesake namesake -> node(namesake.node());
             };
         Output frame = new Output();
         Wire.HELLO.writeFrame(hello, frame);

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 public final class UnusableFolderException extends IOException {
   private static final long serialVersionUID = 1;
 
-  UnusableFolderException(String message) {
+  public UnusableFolderException(String message) {
     super(message);
   }
 

@@ -22,15 +22,19 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where connections are accepted and dialed, on threads of its own. None passes before each side
@@ -42,6 +46,9 @@ final class Acceptor implements AutoCloseable {
   interface Inside {
     /** On an acceptor thread. */
     Greeting.Arrival addClient(Channel channel, Principal principal);
+
+    /** On the core's thread. Why the caller is not the node that it names, or null if it may be. */
+    @Nullable String objection(Hello.Peer hello);
 
     /** On the core's thread. */
     Connection addPeer(Channel channel, Hello.Peer hello);
@@ -60,6 +67,8 @@ final class Acceptor implements AutoCloseable {
   private final Complaints complaints;
   private final ConnectionLimit limit;
   private final EventLoopGroup threads;
+  private final long run = new SecureRandom().nextLong();
+  private volatile long database;
 
   Acceptor(
       Network.Settings settings, AgentRunner core, Complaints complaints, ConnectionLimit limit) {
@@ -106,7 +115,7 @@ final class Acceptor implements AutoCloseable {
       String address,
       boolean bulk,
       int failures,
-      Function<Channel, Connection> onConnected,
+      BiFunction<Channel, Hello.Peer, Connection> onConnected,
       Consumer<String> onFailed) {
     Dialing greeting = new Dialing(node, bulk, onConnected);
     Consumer<String> onClosed =
@@ -117,6 +126,40 @@ final class Acceptor implements AutoCloseable {
                     onFailed.accept(why);
                   }
                 });
+    lookUpAndConnect(address, failures, greeting, onClosed);
+  }
+
+  /** Notes the node's database, and returns what it tells its namesakes from now on. */
+  Hello.Namesake belongTo(long identity) {
+    database = identity;
+    return ownNamesake();
+  }
+
+  /** Makes one attempt to learn who answers at an address. Unless closed, it always completes. */
+  CompletableFuture<Optional<Hello.Namesake>> callNamesake(
+      Hello.Namesake own, String address, int failures) {
+    CompletableFuture<Optional<Hello.Namesake>> answer = new CompletableFuture<>();
+    Greeting greeting =
+        new Calling(own) {
+          @Override
+          @Nullable Arrival onHello(Channel channel, Hello hello) throws IOException {
+            checkCertified(channel, own.node());
+            if (hello instanceof Hello.Namesake other) {
+              answer.complete(Optional.of(other));
+            }
+            return null;
+          }
+        };
+    lookUpAndConnect(address, failures, greeting, _ -> answer.complete(Optional.empty()));
+    return answer;
+  }
+
+  boolean isClosed() {
+    return threads.isShuttingDown();
+  }
+
+  private void lookUpAndConnect(
+      String address, int failures, Greeting greeting, Consumer<String> onClosed) {
     // Looking a name up may take seconds, so no event loop does it.
     Thread.startVirtualThread(
         () -> {
@@ -140,7 +183,7 @@ final class Acceptor implements AutoCloseable {
 
   /** Runs on the thread that will own the channel, which thus cannot stop half way through. */
   private void connect(
-      EventLoop thread, InetSocketAddress target, Dialing greeting, Consumer<String> onClosed) {
+      EventLoop thread, InetSocketAddress target, Greeting greeting, Consumer<String> onClosed) {
     if (thread.isShuttingDown()) {
       return;
     }
@@ -179,7 +222,11 @@ final class Acceptor implements AutoCloseable {
   }
 
   private Hello.Peer ownHello(boolean bulk) {
-    return new Hello.Peer(settings.node(), settings.advertise(), bulk);
+    return new Hello.Peer(settings.node(), settings.advertise(), bulk, run);
+  }
+
+  private Hello.Namesake ownNamesake() {
+    return new Hello.Namesake(settings.node(), database, run);
   }
 
   private static void checkCertified(Channel channel, int node) throws IOException {
@@ -226,8 +273,18 @@ final class Acceptor implements AutoCloseable {
     }
 
     @Override
-    Arrival onHello(Channel channel, Hello hello) throws IOException {
+    @Nullable Arrival onHello(Channel channel, Hello hello) throws IOException {
       return switch (hello) {
+        case Hello.Namesake other -> {
+          checkCertified(channel, other.node());
+          send(channel, ownNamesake());
+          if (other.node() == settings.node()
+              && other.database() == database
+              && other.run() != run) {
+            complaints.note(channel, "it is a copy of this node, and has been told to stop");
+          }
+          yield null;
+        }
         case Hello.Client client -> {
           Principal principal = principalOf(channel, client.name());
           limit.onGreeted(channel);
@@ -244,6 +301,10 @@ final class Acceptor implements AutoCloseable {
           yield new Arrival(
               core,
               () -> {
+                if (inside.objection(peer) instanceof String why) {
+                  complaints.close(channel, why);
+                  return null;
+                }
                 // Only now, so that of two connections the one that carries messages is the later.
                 send(channel, ownHello(peer.bulk()));
                 return inside.addPeer(channel, peer);
@@ -253,30 +314,38 @@ final class Acceptor implements AutoCloseable {
     }
   }
 
-  private final class Dialing extends Greeting {
-    private final int node;
-    private final boolean bulk;
-    private final Function<Channel, Connection> onConnected;
+  /** The greeting of a connection that this node has made. */
+  private abstract class Calling extends Greeting {
+    private final Hello own;
 
-    /** Of the core's thread. */
-    boolean connected;
-
-    Dialing(int node, boolean bulk, Function<Channel, Connection> onConnected) {
+    Calling(Hello own) {
       super(complaints, DIALER_PATIENCE);
-      this.node = node;
-      this.bulk = bulk;
-      this.onConnected = onConnected;
+      this.own = own;
     }
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
       send(context.channel(), Wire.preamble());
-      send(context.channel(), ownHello(bulk));
+      send(context.channel(), own);
     }
 
     @Override
     boolean onPreamble(ChannelHandlerContext context, ByteBuf received) {
       return true;
+    }
+  }
+
+  private final class Dialing extends Calling {
+    private final int node;
+    private final BiFunction<Channel, Hello.Peer, Connection> onConnected;
+
+    /** Of the core's thread. */
+    boolean connected;
+
+    Dialing(int node, boolean bulk, BiFunction<Channel, Hello.Peer, Connection> onConnected) {
+      super(ownHello(bulk));
+      this.node = node;
+      this.onConnected = onConnected;
     }
 
     @Override
@@ -289,7 +358,7 @@ final class Acceptor implements AutoCloseable {
           core,
           () -> {
             connected = true;
-            return onConnected.apply(channel);
+            return onConnected.apply(channel, peer);
           });
     }
   }

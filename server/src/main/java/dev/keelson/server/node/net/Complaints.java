@@ -31,9 +31,14 @@ final class Complaints {
 
   /** Closes a connection. Any thread may call this. */
   void close(Channel channel, String why) {
-    if (!channel.isOpen()) {
-      return;
+    if (channel.isOpen()) {
+      note(channel, why);
+      abort(channel);
     }
+  }
+
+  /** Counts and logs a connection that the caller is about to close. */
+  void note(Channel channel, String why) {
     count.incrementAndGet();
     long now = System.nanoTime();
     long last = lastNanos.get();
@@ -45,7 +50,6 @@ final class Complaints {
           channel.remoteAddress(),
           printable.replaceAll("\\p{Cntrl}", "?"));
     }
-    abort(channel);
   }
 
   /** Closes a connection whose handler threw. One that merely broke is nobody's fault. */

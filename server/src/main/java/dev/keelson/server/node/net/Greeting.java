@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -28,8 +29,11 @@ import org.jspecify.annotations.Nullable;
 abstract class Greeting extends ChannelInboundHandlerAdapter {
   private static final int MAX_HELLO_BYTES = 2048;
 
-  /** The agent that takes a connection, and what makes the connection on that agent's thread. */
-  record Arrival(AgentRunner agent, Supplier<Connection> connection) {}
+  /**
+   * The agent that takes a connection, and what makes the connection on that agent's thread. That
+   * may instead close the channel and give null.
+   */
+  record Arrival(AgentRunner agent, Supplier<@Nullable Connection> connection) {}
 
   private final Complaints complaints;
   private final Duration patience;
@@ -46,8 +50,8 @@ abstract class Greeting extends ChannelInboundHandlerAdapter {
   /** The other side's first bytes are here. Returns false if they were given to another handler. */
   abstract boolean onPreamble(ChannelHandlerContext context, ByteBuf received) throws IOException;
 
-  /** Throws to refuse the other side. */
-  abstract Arrival onHello(Channel channel, Hello hello) throws IOException;
+  /** Throws to refuse the other side. Returns null if the hellos are all that is to be said. */
+  abstract @Nullable Arrival onHello(Channel channel, Hello hello) throws IOException;
 
   static void send(Channel channel, byte[] bytes) {
     var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(bytes));
@@ -112,6 +116,11 @@ abstract class Greeting extends ChannelInboundHandlerAdapter {
     byte[] frame = ByteBufUtil.getBytes(received.skipBytes(Integer.BYTES).readSlice(length));
     Arrival arrival = onHello(channel, Wire.HELLO.decode(frame));
     heardHello = true;
+    if (arrival == null) {
+      channel.config().setAutoRead(false);
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      return;
+    }
     Objects.requireNonNull(deadline).cancel(false);
     channel.config().setAutoRead(false);
     arrival.agent.adopt(channel, () -> arrive(channel, arrival));
@@ -119,8 +128,7 @@ abstract class Greeting extends ChannelInboundHandlerAdapter {
 
   /** On the agent's thread. What came behind the hello is the connection's first input. */
   private void arrive(Channel channel, Arrival arrival) {
-    if (channel.isActive()) {
-      Connection opened = arrival.connection.get();
+    if (channel.isActive() && arrival.connection.get() instanceof Connection opened) {
       channel.pipeline().replace(this, null, opened);
       channel.config().setAutoRead(true);
       Tls.onExpiry(channel, why -> arrival.agent.submit(() -> opened.onExpired(why)));

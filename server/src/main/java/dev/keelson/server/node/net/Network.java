@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,11 @@ public final class Network implements AutoCloseable {
           }
 
           @Override
+          public @Nullable String objection(Hello.Peer hello) {
+            return peers.objection(hello);
+          }
+
+          @Override
           public Connection addPeer(Channel channel, Hello.Peer hello) {
             return peers.add(channel, hello);
           }
@@ -75,6 +81,20 @@ public final class Network implements AutoCloseable {
             web.accept(channel, principal);
           }
         });
+  }
+
+  /**
+   * Throws if another process answers as this node of this database. It waits a second at most.
+   *
+   * @param address where the cluster knows the node
+   */
+  public void refuseIfCopy(long database, String address) throws IOException {
+    new Namesakes(acceptor, acceptor.belongTo(database), address).checkAtStart();
+  }
+
+  /** Like {@link #refuseIfCopy}, but goes on asking in the background once the port is open. */
+  public void haltIfCopy(long database, String address, Consumer<Throwable> halt) {
+    new Namesakes(acceptor, acceptor.belongTo(database), address).watch(halt);
   }
 
   public void send(int to, PeerMessage message) {

@@ -7,10 +7,11 @@ import dev.keelson.server.wire.PeerMessage;
 import io.netty.channel.Channel;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +47,18 @@ final class Peers {
     peer.moveTo(address);
   }
 
+  /**
+   * Why a caller is not the node that it names, or null if it may be. The node is the process that
+   * answers at its address. A restarted one gets in once the links to its last run have broken.
+   */
+  @Nullable String objection(Hello.Peer hello) {
+    Peer peer = peer(hello.node());
+    return peer.isAnotherThan(hello.run())
+        ? "it calls as node %d of %s, but may be a copy: another process has answered as that node at %s"
+            .formatted(peer.node, hello.address(), peer.address)
+        : null;
+  }
+
   /** Takes a node's connection in place of its last, from which nothing more is heard. */
   Connection add(Channel channel, Hello.Peer hello) {
     Transport.breakAfterSilence(channel, NetworkLimits.PEER_SILENCE_SECONDS);
@@ -53,7 +66,7 @@ final class Peers {
     if (!peer.located) {
       peer.moveTo(hello.address());
     }
-    Inbound connection = new Inbound(channel, peer);
+    Inbound connection = new Inbound(channel, peer, hello.run());
     Inbound old = peer.inbound.put(hello.bulk(), connection);
     if (old != null) {
       old.end();
@@ -98,6 +111,9 @@ final class Peers {
     /** Whether the logic gave the address, which then overrides the node's own word. */
     boolean located;
 
+    /** The run of the process that last answered at the address. */
+    long run;
+
     /** Whether the last dial failed. Only a change is logged. */
     boolean unreachable;
 
@@ -115,9 +131,30 @@ final class Peers {
       }
     }
 
+    boolean isAnotherThan(long claimed) {
+      return located
+          && claimed != run
+          && (control.connection().isPresent() || bulk.connection().isPresent());
+    }
+
+    /** Ends the links with every other process that has passed for this node. */
+    void onAnsweredBy(long answering) {
+      if (answering != run) {
+        run = answering;
+        control.disconnect();
+        bulk.disconnect();
+      }
+      for (Inbound link : List.copyOf(inbound.values())) {
+        if (link.run != run) {
+          link.end();
+        }
+      }
+    }
+
     void dial(PeerLane lane) {
-      Function<Channel, Connection> onConnected =
-          channel -> {
+      BiFunction<Channel, Hello.Peer, Connection> onConnected =
+          (channel, answer) -> {
+            onAnsweredBy(answer.run());
             Transport.breakAfterSilence(channel, NetworkLimits.PEER_SILENCE_SECONDS);
             if (unreachable) {
               LOG.info("Node {} can be reached", node);
@@ -144,10 +181,12 @@ final class Peers {
 
   private final class Inbound extends Connection {
     private final Peer peer;
+    private final long run;
 
-    Inbound(Channel channel, Peer peer) {
+    Inbound(Channel channel, Peer peer, long run) {
       super(channel, Peers.this.traffic);
       this.peer = peer;
+      this.run = run;
     }
 
     @Override
