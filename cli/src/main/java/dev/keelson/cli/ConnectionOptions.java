@@ -32,6 +32,11 @@ public final class ConnectionOptions {
       description = "How long a call to the cluster may take, such as 90s or 5m. Default: 30s.")
   private Duration timeout = Duration.ofSeconds(30);
 
+  @Option(
+      names = "--rehearsal",
+      description = "Use a restored database that has not been promoted, and no other.")
+  private boolean rehearsal;
+
   /** Whether a cluster was named. If not, the local one is meant. */
   public boolean isClusterGiven() {
     return addresses != null && !addresses.isEmpty();
@@ -43,7 +48,8 @@ public final class ConnectionOptions {
             ? runningLocalCluster().clientOptions()
             : ClientOptions.of(addresses.toArray(String[]::new));
     return (credentials == null ? options : options.withCredentials(credentials))
-        .withTimeout(timeout);
+        .withTimeout(timeout)
+        .withRehearsal(rehearsal);
   }
 
   public Database connect() {

@@ -44,28 +44,33 @@ final class GetCommand extends Subcommand {
 
   private List<Found> findAll(Database database) {
     if (at == null) {
-      return database.read(this::findAll);
+      return database.read(view -> findAll(database, view));
     }
     try (Snapshot past = database.history().asOf(at.commitIn(database.history()))) {
-      return findAll(past);
+      return findAll(database, past);
     }
   }
 
-  private List<Found> findAll(View view) {
-    return names.stream().map(name -> find(view, name)).toList();
+  private List<Found> findAll(Database database, View view) {
+    return names.stream().map(name -> find(database, view, name)).toList();
   }
 
-  private static Found find(View view, String name) {
+  private static Found find(Database database, View view, String name) {
     long id = ObjectNames.idOf(view, name);
     byte[] bytes = view.get(id);
     if (bytes == null) {
-      long version = view.version(id);
-      throw new CommandException(
-          "Object "
-              + id
-              + (version > 0 ? " was deleted by commit " + version : " does not exist")
-              + ".");
+      throw new CommandException("Object " + id + " " + absence(database, view.version(id)) + ".");
     }
     return new Found(id, bytes);
+  }
+
+  /** A version older than the history may be that of a restore, which only copied the deletion. */
+  private static String absence(Database database, long version) {
+    if (version <= 0) {
+      return "does not exist";
+    }
+    return version > database.history().oldest()
+        ? "was deleted by commit " + version
+        : "was deleted before the history begins";
   }
 }

@@ -139,6 +139,7 @@ final class InitCommand extends Subcommand {
       out()
           .println(
               "4. Run `keelson restore FILE` with the same options. Until then it serves nobody.");
+      out().println("5. Unless this is a rehearsal, run `keelson promote` to let workstations in.");
     }
   }
 }

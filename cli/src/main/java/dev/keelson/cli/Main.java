@@ -38,6 +38,7 @@ import picocli.CommandLine.ScopeType;
       ClaimsCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      PromoteCommand.class,
       RootsCommand.class,
       GetCommand.class,
       LogCommand.class,

@@ -7,12 +7,14 @@ import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "restore",
     description = "Load a backup into a new, empty cluster of any size.",
-    footer = "%nIf it is interrupted, run it again.")
+    footer =
+        "%nIf it is interrupted, run it again. The result is a rehearsal until it is promoted.")
 final class RestoreCommand extends Subcommand {
   @Mixin ConnectionOptions connection;
 
@@ -22,12 +24,23 @@ final class RestoreCommand extends Subcommand {
       description = "A full backup, and then any incremental ones in order.")
   List<Path> files;
 
+  @Option(names = "--promote", description = "Then do as `keelson promote` does.")
+  boolean promote;
+
   @Override
   public Integer call() throws IOException {
     ClientOptions cluster = connection.clientOptions();
     Restore restore = Restore.of(files, progress().meter("Checked"));
-    restore.into(cluster, progress().meter("Restored"));
+    boolean rehearsal = restore.into(cluster, progress().meter("Restored"));
     restore.chain().forEach(each -> out().println("Restored " + BackupCommand.describe(each)));
+    if (promote) {
+      out().println(PromoteCommand.promote(cluster, false));
+    } else if (rehearsal) {
+      out()
+          .println(
+              "It is a rehearsal, which serves only commands with --rehearsal."
+                  + " If it replaces the original, run `keelson promote`.");
+    }
     return 0;
   }
 }

@@ -53,7 +53,7 @@ class RecoveryTest {
     assertThat(keelson("backup", "verify", file).succeeds()).contains("65 objects", "65 roots");
 
     try (LocalCluster fresh = Clusters.started(scratch.resolve("fresh"), small(1))) {
-      keelson("restore", file, at(fresh)).succeeds();
+      keelson("restore", "--promote", file, at(fresh)).succeeds();
       try (Database database = Database.connect(fresh.clientOptions())) {
         // Commit numbers overtake those that the old cache knows, with its objects untouched.
         for (long number = 0; number <= counter; ) {
@@ -91,7 +91,7 @@ class RecoveryTest {
     try (LocalCluster fresh = Clusters.started(scratch.resolve("fresh"), small(1));
         Database database = Database.connect(fresh.clientOptions());
         Database early = Database.connect(fresh.clientOptions());
-        AdminClient operator = AdminClient.connect(fresh.clientOptions())) {
+        AdminClient operator = AdminClient.connect(fresh.clientOptions()).ofEitherKind()) {
       Restore restore = Restore.of(List.of(file), (_, _) -> {});
       assertThatThrownBy(
               () ->
@@ -108,15 +108,17 @@ class RecoveryTest {
       assertThat(keelson("status", at(fresh)).succeeds()).contains("serves nobody");
       assertThat(everything(operator.database()).size()).isBetween(2, objects.size());
       assertThat(operator.database().read(View::roots)).containsOnlyKeys(Restore.UNFINISHED);
-      keelson("backup", scratch.resolve("partial"), at(fresh)).failsWith("partly restored");
+      keelson("promote", at(fresh)).failsWith("unfinished");
+      keelson("backup", "--rehearsal", scratch.resolve("partial"), at(fresh))
+          .failsWith("partly restored");
 
-      keelson("restore", file, at(fresh)).succeeds();
+      keelson("restore", "--promote", file, at(fresh)).succeeds();
       assertThat(everything(database)).isEqualTo(objects);
       assertThat(database.read(View::roots)).isEqualTo(roots);
 
       // As if it had been killed just after its last commit.
-      operator.beginRestore(database.read(View::commitNumber));
-      keelson("restore", file, at(fresh)).succeeds();
+      operator.beginRestore(database.read(View::commitNumber), operator.describe().source());
+      keelson("restore", "--promote", file, at(fresh)).succeeds();
       for (int i = 0; i < 200; i++) {
         assertThat(database.<Long>update(tx -> tx.createApart(new byte[0]))).isNotEqualTo(deleted);
       }
@@ -139,7 +141,7 @@ class RecoveryTest {
       keelson("salvage", "--out", file, old.dataFolder(3)).succeeds();
     }
     try (LocalCluster fresh = Clusters.started(scratch.resolve("fresh"), small(1))) {
-      keelson("restore", file, at(fresh)).succeeds();
+      keelson("restore", "--promote", file, at(fresh)).succeeds();
       try (Database database = Database.connect(fresh.clientOptions())) {
         assertThat(database.read(Bank::audit)).isGreaterThanOrEqualTo(transfers);
       }

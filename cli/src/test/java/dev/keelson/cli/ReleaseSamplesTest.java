@@ -117,7 +117,7 @@ class ReleaseSamplesTest {
   void backupsAreRestoredWhole(Release release) {
     List<Path> chain = release.backups.stream().map(release::sample).toList();
     chain.forEach(backup -> keelson("backup", "verify", backup).succeeds());
-    assertLoadedWhole(List.of("restore"), chain);
+    assertLoadedWhole(List.of("restore", "--promote"), chain);
   }
 
   @ParameterizedTest

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.cli.backup.Meter;
 import dev.keelson.cli.backup.Restore;
+import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.History;
 import dev.keelson.client.SnapshotTooOldException;
@@ -78,6 +79,7 @@ class RestoreResumingTest {
 
       AtomicInteger repeated = new AtomicInteger();
       restore.into(fresh.clientOptions(), (_, _) -> repeated.incrementAndGet());
+      keelson("promote", at(fresh)).succeeds();
       assertThat(repeated.get()).isBetween(1, batches.get() - 1);
       assertThat(valueOf(db, ids[0])).containsExactly(1);
       assertThat(valueOf(db, ids[1])).isNull();
@@ -100,19 +102,21 @@ class RestoreResumingTest {
   @Test
   void aRunThatWasOvertakenWritesNothingMore() throws IOException {
     Restore restore = Restore.of(List.of(full, changes), SILENT);
-    try (LocalCluster fresh = Clusters.started(scratch, small(1));
-        Database db = Database.connect(fresh.clientOptions())) {
+    try (LocalCluster fresh = Clusters.started(scratch, small(1))) {
+      ClientOptions rehearsal = fresh.clientOptions().withRehearsal(true);
       Meter overtaking =
           (objects, _) -> {
             if (objects > OBJECTS) {
               keelson("restore", full, changes, at(fresh)).succeeds();
-              db.write(tx -> tx.put(ids[0], new byte[] {2}));
+              try (Database db = Database.connect(rehearsal)) {
+                db.write(tx -> tx.put(ids[0], new byte[] {2}));
+              }
             }
           };
       assertThatThrownBy(() -> restore.into(fresh.clientOptions(), overtaking))
           .hasMessageContaining("taken over");
-      assertThat(valueOf(db, ids[0])).containsExactly(2);
-      try (AdminClient admin = AdminClient.connect(fresh.clientOptions())) {
+      try (AdminClient admin = AdminClient.connect(rehearsal)) {
+        assertThat(valueOf(admin.database(), ids[0])).containsExactly(2);
         assertThatThrownBy(() -> admin.skipTo(1L << 35)).hasMessageContaining("Only a restore");
       }
     }

@@ -21,10 +21,14 @@ import dev.keelson.server.node.Node;
 import dev.keelson.server.node.NodeConfig;
 import dev.keelson.server.node.net.LoopbackPorts;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -33,6 +37,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What references, running clients and revocations become across a restore. */
@@ -110,7 +116,7 @@ class RestoreTest {
     real.nodes.getLast().close();
     Cluster rehearsal = successor(real, List.of(real.addresses.getLast()));
     keelson("restore", file, rehearsal.at()).succeeds();
-    Database observer = connect(rehearsal.options());
+    Database observer = connect(rehearsal.options().withRehearsal(true));
     long restored = observer.read(View::commitNumber);
 
     List<Database> clients = new ArrayList<>();
@@ -130,6 +136,135 @@ class RestoreTest {
         .as("a new client, while no real node answers")
         .isInstanceOf(UnavailableException.class);
     assertThat(observer.<Long>read(View::commitNumber)).isEqualTo(restored);
+  }
+
+  @Test
+  void noStartingProgramUsesARehearsalWhateverItsAddressesAndCacheFile() throws Exception {
+    Cluster real = cluster(1);
+    ClientOptions cached = real.options().withCacheFile(scratch.resolve("cache"));
+    long id;
+    try (Database database = Database.connect(cached)) {
+      id = database.update(tx -> tx.createApart(VALUE));
+    }
+    Path file = backup(real);
+    real.stop();
+    Cluster rehearsal = successor(real, real.addresses);
+    keelson("restore", file, rehearsal.at()).succeeds();
+
+    for (ClientOptions options : List.of(cached, real.options())) {
+      assertThatThrownBy(() -> connect(options.withTimeout(BRIEF)).write(tx -> tx.create(VALUE)))
+          .isInstanceOf(UnavailableException.class);
+    }
+    try (Admin admin = Admin.connect(real.options().withTimeout(BRIEF))) {
+      assertThatThrownBy(() -> admin.revoke("eve")).isInstanceOf(UnavailableException.class);
+    }
+    keelson("backup", scratch.resolve("nightly"), "--timeout=2s", rehearsal.at()).exitsWith(1);
+    assertThat(keelson("status", rehearsal.at()).succeeds()).contains("rehearsal");
+    keelson("get", id, "--rehearsal", rehearsal.at()).succeeds();
+    keelson("promote", rehearsal.at()).succeeds();
+    keelson("promote", rehearsal.at()).succeeds();
+    connect(real.options()).write(tx -> tx.put(id, VALUE));
+  }
+
+  @Test
+  void aRunningProgramFollowsARestoreOnlyOnceItIsPromoted() throws Exception {
+    Cluster old = cluster(1);
+    Database client = connect(old.options());
+    long id = client.update(tx -> tx.createApart(VALUE));
+    Path file = backup(old);
+    keelson("promote", old.at()).failsWith("no rehearsal");
+    old.stop();
+    Cluster target = successor(old, old.addresses);
+    keelson("restore", file, target.at()).succeeds();
+    restart(target);
+    assertThrownWithin(Duration.ofSeconds(4), () -> client.read(view -> view.get(id)))
+        .isInstanceOf(UnavailableException.class);
+    keelson("promote", target.at()).succeeds();
+    restart(target);
+    assertThat(client.<byte[]>read(view -> view.get(id))).isEqualTo(VALUE);
+  }
+
+  @Test
+  void whatIsTriedOnARehearsalReachesNoLiveDatabaseUnasked() throws Exception {
+    Cluster real = cluster(1);
+    long id = connect(real.options()).update(tx -> tx.createApart(VALUE));
+    assertThatThrownBy(() -> connect(real.options().withRehearsal(true).withTimeout(BRIEF)))
+        .isInstanceOf(UnavailableException.class);
+    Cluster rehearsal = successor(real, addresses(1));
+    keelson("restore", backup(real), rehearsal.at()).succeeds();
+    Path cache = scratch.resolve("cache");
+    Database trial = connect(rehearsal.options().withRehearsal(true).withCacheFile(cache));
+    trial.write(tx -> tx.put(id, new byte[] {2}));
+    assertThat(cache).doesNotExist();
+
+    keelson("promote", rehearsal.at()).failsWith("--keep-changes");
+    keelson("promote", "--keep-changes", rehearsal.at()).succeeds();
+    assertThrownWithin(BRIEF, () -> trial.write(tx -> tx.put(id, new byte[] {3})))
+        .isInstanceOf(KeelsonException.class);
+    assertThat(connect(rehearsal.options()).<byte[]>read(view -> view.get(id))).containsExactly(2);
+  }
+
+  @Test
+  void noNumberOfTheOriginalOrOfAnotherRestoreIsUsedAgain() throws Exception {
+    Cluster old = cluster(1);
+    Database original = connect(old.options());
+    long kept = original.update(tx -> tx.createApart(VALUE));
+    long gone = original.update(tx -> tx.createApart(VALUE));
+    Path full = backup(old);
+    original.write(tx -> tx.delete(gone));
+    Path changes = scratch.resolve("changes");
+    keelson("backup", changes, "--since", full, old.at()).succeeds();
+    long last = 0;
+    for (int i = 0; i < 20; i++) {
+      last = original.write(tx -> tx.put(kept, VALUE));
+    }
+
+    List<Long> numbers = new ArrayList<>();
+    for (int i = 0; i < 2; i++) {
+      Cluster target = successor(old, addresses(1));
+      keelson("restore", "--promote", full, changes, target.at()).succeeds();
+      Database database = connect(target.options());
+      numbers.add(database.read(view -> view.version(kept)));
+      numbers.add(database.read(view -> view.version(gone)));
+      numbers.add(database.write(tx -> tx.put(kept, VALUE)));
+      keelson("get", gone, target.at()).failsWith("deleted before the history begins");
+    }
+    assertThat(numbers).doesNotHaveDuplicates();
+    assertThat(Collections.min(numbers)).isGreaterThan(last);
+  }
+
+  @Test
+  void aFinishedRestoreSucceedsAgainAndAnotherBackupDoesNot() throws Exception {
+    Cluster old = cluster(1);
+    Database original = connect(old.options());
+    long id = original.update(tx -> tx.createApart(VALUE));
+    Path file = backup(old);
+    original.write(tx -> tx.put(id, new byte[] {2}));
+    Path later = scratch.resolve("later");
+    keelson("backup", later, old.at()).succeeds();
+
+    Cluster target = successor(old, addresses(1));
+    keelson("restore", file, target.at()).succeeds();
+    keelson("restore", file, target.at()).succeeds();
+    keelson("restore", later, target.at()).failsWith("not empty");
+    keelson("restore", "--promote", file, target.at()).succeeds();
+    keelson("restore", file, target.at()).succeeds();
+    connect(target.options()).write(tx -> tx.delete(id));
+    keelson("restore", file, target.at()).failsWith("not empty");
+  }
+
+  @Test
+  @EnabledOnOs({OS.LINUX, OS.MAC})
+  void aBackupIsPrivateWhateverPartialFileWasThere() throws Exception {
+    Cluster cluster = cluster(1);
+    connect(cluster.options()).write(tx -> tx.create(VALUE));
+    Path partial = Files.createFile(scratch.resolve("backup.partial"));
+    Files.setPosixFilePermissions(partial, PosixFilePermissions.fromString("rw-rw-rw-"));
+    try (InputStream openedEarlier = Files.newInputStream(partial)) {
+      assertThat(Files.getPosixFilePermissions(backup(cluster)))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+      assertThat(openedEarlier).isEmpty();
+    }
   }
 
   @Test
@@ -154,7 +289,7 @@ class RestoreTest {
     }
     client.read(View::commitNumber);
     real.stop();
-    keelson("restore", file, successor(real, real.addresses).at()).succeeds();
+    keelson("restore", "--promote", file, successor(real, real.addresses).at()).succeeds();
     assertThrownWithin(BRIEF, () -> client.write(tx -> tx.create(VALUE)))
         .isInstanceOf(UnavailableException.class);
   }
@@ -177,7 +312,7 @@ class RestoreTest {
         .isInstanceOf(UnavailableException.class);
     assertThatThrownBy(() -> connect(old.options().withTimeout(BRIEF)))
         .isInstanceOf(UnavailableException.class);
-    keelson("restore", file, target.at()).succeeds();
+    keelson("restore", "--promote", file, target.at()).succeeds();
 
     assertThat(changes.take()).map(Watch.Change::value).containsExactly(VALUE);
     assertThatThrownBy(open::commit)
@@ -251,7 +386,7 @@ class RestoreTest {
     Path file = backup(old);
     keelson("restore", file, successor(old, addresses(1)).at()).failsWith("--first-node 8");
     Cluster target = start(addresses(1), "--authority-from=" + old.folder.path(), "--first-node=8");
-    keelson("restore", file, target.at()).succeeds();
+    keelson("restore", "--promote", file, target.at()).succeeds();
   }
 
   /** Objects both near one and on pages of their own, which reach every shard. */
@@ -286,7 +421,7 @@ class RestoreTest {
 
   private Cluster restored(Cluster earlier, Path file) throws IOException {
     Cluster target = successor(earlier, addresses(1));
-    keelson("restore", file, target.at()).succeeds();
+    keelson("restore", "--promote", file, target.at()).succeeds();
     return target;
   }
 
@@ -306,6 +441,14 @@ class RestoreTest {
     }
     keelson("status", "--wait", cluster.at()).succeeds();
     return cluster;
+  }
+
+  private static void restart(Cluster cluster) throws IOException {
+    cluster.stop();
+    for (int node : cluster.folder.nodes()) {
+      cluster.nodes.add(Node.start(cluster.folder.config(node), Tuning.forHeap(256 << 20)));
+    }
+    keelson("status", "--wait", cluster.at()).succeeds();
   }
 
   private static List<String> addresses(int count) {

@@ -155,7 +155,7 @@ class ValuesSurviveTest {
     try (TestDatabase imported = TestDatabase.start();
         TestDatabase restored = TestDatabase.start()) {
       keelson("import", export, at(imported)).succeeds();
-      keelson("restore", backup, at(restored)).succeeds();
+      keelson("restore", "--promote", backup, at(restored)).succeeds();
       for (TestDatabase copy : List.of(database, imported, restored)) {
         try (var view = Keelson.of(copy.connect()).snapshot()) {
           List<T> expected = values.apply(view.root(TARGET));

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param cacheFile where the cache is kept between runs, or null for nowhere
  * @param timeout how long a call waits and retries in all, outside its body; and each fetch inside
  * @param credentials the folder with this workstation's certificate, or null on loopback
+ * @param rehearsal whether to use only a restored database that has not been promoted. Otherwise
+ *     the client never uses one. A rehearsal's client leaves the cache file alone
  */
 public record ClientOptions(
     List<String> addresses,
@@ -22,7 +24,8 @@ public record ClientOptions(
     long cacheBytes,
     @Nullable Path cacheFile,
     Duration timeout,
-    @Nullable Path credentials) {
+    @Nullable Path credentials,
+    boolean rehearsal) {
   public ClientOptions {
     addresses = List.copyOf(addresses);
     if (addresses.isEmpty()) {
@@ -31,6 +34,17 @@ public record ClientOptions(
     if (cacheBytes < 0 || !timeout.isPositive()) {
       throw new IllegalArgumentException("cacheBytes must not be negative, and timeout positive");
     }
+  }
+
+  /** Options for a live database. */
+  public ClientOptions(
+      List<String> addresses,
+      String name,
+      long cacheBytes,
+      @Nullable Path cacheFile,
+      Duration timeout,
+      @Nullable Path credentials) {
+    this(addresses, name, cacheBytes, cacheFile, timeout, credentials, false);
   }
 
   /** The defaults: a cache of half the heap up to 2 GiB, no cache file, and 30 seconds. */
@@ -42,22 +56,32 @@ public record ClientOptions(
   }
 
   public ClientOptions withName(String name) {
-    return new ClientOptions(addresses, name, cacheBytes, cacheFile, timeout, credentials);
+    return new ClientOptions(
+        addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal);
   }
 
   public ClientOptions withCacheBytes(long cacheBytes) {
-    return new ClientOptions(addresses, name, cacheBytes, cacheFile, timeout, credentials);
+    return new ClientOptions(
+        addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal);
   }
 
   public ClientOptions withCacheFile(@Nullable Path cacheFile) {
-    return new ClientOptions(addresses, name, cacheBytes, cacheFile, timeout, credentials);
+    return new ClientOptions(
+        addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal);
   }
 
   public ClientOptions withTimeout(Duration timeout) {
-    return new ClientOptions(addresses, name, cacheBytes, cacheFile, timeout, credentials);
+    return new ClientOptions(
+        addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal);
+  }
+
+  public ClientOptions withRehearsal(boolean rehearsal) {
+    return new ClientOptions(
+        addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal);
   }
 
   public ClientOptions withCredentials(@Nullable Path credentials) {
-    return new ClientOptions(addresses, name, cacheBytes, cacheFile, timeout, credentials);
+    return new ClientOptions(
+        addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal);
   }
 }

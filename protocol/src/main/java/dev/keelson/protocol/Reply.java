@@ -16,11 +16,9 @@ public sealed interface Reply {
    * @param trusted whether the cache's place lies in this database's history. If not, the cache,
    *     open transactions, the incarnation and allocated pages are all void.
    * @param gateways every node's address
-   * @param restored whether the database came from a restore
    */
   @Tag(2)
-  record Welcome(long identity, boolean trusted, List<String> gateways, boolean restored)
-      implements Reply {}
+  record Welcome(long identity, boolean trusted, List<String> gateways) implements Reply {}
 
   /** The answer's changes are what was asked for. */
   sealed interface Moved extends Reply {
@@ -103,12 +101,18 @@ public sealed interface Reply {
    * Part of the gateway's ledger.
    *
    * @param restoring whether a restore is awaited or under way
+   * @param rehearsal whether it has not been promoted since a restore was awaited or begun
+   * @param source names the backup that it came from, or is empty
+   * @param restoredAt the last commit of its restore, or 0
    * @param nextPages by shard, the first page that was never handed out
    */
   @Tag(28)
   record Described(
       long identity,
       boolean restoring,
+      boolean rehearsal,
+      String source,
+      long restoredAt,
       List<Integer> nodes,
       List<String> gateways,
       List<Long> nextPages,

@@ -15,9 +15,20 @@ public sealed interface Request {
    * @param operator whether it is an operator's tool, which a restore does not shut out
    */
   @Tag(1)
-  record Open(long identity, long epoch, long number, boolean operator) implements Request {
+  record Open(long identity, long epoch, long number, boolean operator, Wanted wanted)
+      implements Request {
+    /** The kind of database that the client means to use. Any other turns it away. */
+    public enum Wanted {
+      /** One that was never restored, or has been promoted since. */
+      LIVE,
+      /** One that has not been promoted since a restore was awaited or begun. */
+      REHEARSAL,
+      /** For the commands that turn one kind into the other. */
+      EITHER
+    }
+
     public Open(long identity, long epoch, long number) {
-      this(identity, epoch, number, false);
+      this(identity, epoch, number, false, Wanted.LIVE);
     }
   }
 
@@ -392,12 +403,14 @@ public sealed interface Request {
     record Provision(int shard, long nextPage) implements Change {}
 
     /**
-     * Shuts out all but operators until {@link EndRestore}.
+     * Shuts out all but operators until {@link EndRestore}, and makes the database a rehearsal
+     * until {@link Promote}.
      *
      * @param commitNumber it is refused if anything has been committed after this
+     * @param source names the backup. It is refused while another's restore is unfinished
      */
     @Tag(38)
-    record BeginRestore(long commitNumber) implements Change {}
+    record BeginRestore(long commitNumber, String source) implements Change {}
 
     /** During a restore, has the next commit follow this number, unless the last already does. */
     @Tag(84)
@@ -405,5 +418,13 @@ public sealed interface Request {
 
     @Tag(39)
     record EndRestore() implements Change {}
+
+    /**
+     * Declares that a restored database replaces its original, so that it serves workstations.
+     *
+     * @param commitNumber it is refused if anything has been committed after this
+     */
+    @Tag(76)
+    record Promote(long commitNumber) implements Change {}
   }
 }

@@ -9,9 +9,12 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -22,7 +25,7 @@ import java.util.stream.Collectors;
  *
  * <p>The cluster serves only operators from the restore's first step to its last. The first commit
  * sets the root {@link #UNFINISHED} to a {@link RestoreMark}, from which a second run goes on. The
- * last commit swaps it for the real roots.
+ * last commit swaps it for the real roots. The database is then a rehearsal until it is promoted.
  */
 public final class Restore {
   /** The only root while a restore is under way, or after it was interrupted. */
@@ -31,11 +34,11 @@ public final class Restore {
   /** Enough to spread the load evenly over the nodes. More would make their stores merge. */
   private static final int SHARDS_PER_NODE = 2;
 
-  /**
-   * The restored database's numbers start this far past the backup's. A number that somebody kept
-   * from the original is then older than the history, and never names another commit.
-   */
+  /** More commits than the original can plausibly have made since its backup. */
   private static final long SKIPPED_COMMITS = 1_000_000_000;
+
+  /** A restore's random leap is at most this fraction of the numbers that are left to skip. */
+  private static final int LEAP_DIVISOR = 16;
 
   private final List<Contents> chain = new ArrayList<>();
   private final List<BackupIndex> indexes = new ArrayList<>();
@@ -67,29 +70,53 @@ public final class Restore {
     return chain.getLast();
   }
 
-  /** Restores the backups, or finishes an earlier run. */
-  public void into(ClientOptions cluster, Meter meter) throws IOException {
-    try (AdminClient admin = AdminClient.connect(cluster)) {
+  /**
+   * Restores the backups, or does what an earlier run has left undone.
+   *
+   * @return whether the database is a rehearsal, as it is unless it was promoted after such a run
+   */
+  public boolean into(ClientOptions cluster, Meter meter) throws IOException {
+    try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind()) {
       Database database = admin.database();
       Reply.Described target = admin.describe();
-      // An earlier run may have been killed just after its last commit.
-      if (!(target.restoring() && database.read(this::isLoaded))) {
+      if (!database.read(view -> isLoaded(view, target))) {
         RestoreMark start = RestoreMark.atStart(chain, SHARDS_PER_NODE * target.nodes().size());
         List<String> revocations = revocationsFor(target);
-        admin.beginRestore(database.read(view -> checkTarget(view, start)));
+        admin.beginRestore(database.read(view -> checkTarget(view, start)), source());
         revocations.forEach(admin::revoke);
         if (database.read(view -> view.root(UNFINISHED).isEmpty())) {
           provision(admin);
         }
         Loading loading = takeOver(database, start, meter);
-        loading.run(cluster, target);
-        admin.skipTo(
-            Math.min(
-                contents().header().commitNumber() + SKIPPED_COMMITS,
-                Limits.HIGHEST_SKIPPED_COMMIT));
+        leap(admin);
+        loading.run(cluster.withRehearsal(true), target);
         finish(database, loading);
       }
       admin.endRestore();
+      return admin.describe().rehearsal();
+    }
+  }
+
+  private String source() {
+    Section.Header header = contents().header();
+    return String.format(
+        Locale.ROOT,
+        "database %016x as of commit %d, backed up at %s",
+        header.database(),
+        header.commitNumber(),
+        Instant.ofEpochMilli(header.takenAtMillis()));
+  }
+
+  /**
+   * Moves the commit numbers past the original's before any object gets one as its version. A
+   * number that somebody kept from the original is then older than the history. The random part
+   * keeps two restores of one backup apart.
+   */
+  private void leap(AdminClient admin) {
+    long highest = Limits.HIGHEST_SKIPPED_COMMIT;
+    long lowest = Math.min(contents().header().commitNumber() + SKIPPED_COMMITS, highest);
+    if (admin.database().read(View::commitNumber) < lowest) {
+      admin.skipTo(lowest + new SecureRandom().nextLong((highest - lowest) / LEAP_DIVISOR + 1));
     }
   }
 
@@ -132,8 +159,12 @@ public final class Restore {
     return view.commitNumber();
   }
 
-  private boolean isLoaded(View view) {
-    return view.commitNumber() > 0 && view.roots().equals(roots());
+  /** Whether an earlier run made the last commit of this restore, and no commit has followed. */
+  private boolean isLoaded(View view, Reply.Described target) {
+    return target.source().equals(source())
+        && (target.restoring()
+            ? view.commitNumber() > 0 && view.root(UNFINISHED).isEmpty()
+            : view.commitNumber() == target.restoredAt());
   }
 
   private static RestoreMark markIn(View view, RestoreMark start) {

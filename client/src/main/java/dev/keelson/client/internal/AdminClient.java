@@ -60,6 +60,12 @@ public final class AdminClient implements Admin {
     return this;
   }
 
+  /** Has it take a rehearsal and a live database alike, to turn one into the other. */
+  public AdminClient ofEitherKind() {
+    client.session.acceptEitherKind();
+    return this;
+  }
+
   @Override
   public NodeStatus status(String address) {
     return Caller.expect(ask(address, new Request.Admin.Status()), Reply.Status.class).status();
@@ -171,8 +177,8 @@ public final class AdminClient implements Admin {
   }
 
   /** Shuts out all but operators, provided that nothing has been committed after this number. */
-  public void beginRestore(long commitNumber) {
-    call(new Request.Admin.BeginRestore(commitNumber), Reply.Done.class);
+  public void beginRestore(long commitNumber, String source) {
+    call(new Request.Admin.BeginRestore(commitNumber, source), Reply.Done.class);
   }
 
   /** Has a restore's next commit come after this number. */
@@ -182,6 +188,11 @@ public final class AdminClient implements Admin {
 
   public void endRestore() {
     call(new Request.Admin.EndRestore(), Reply.Done.class);
+  }
+
+  /** Makes a rehearsal live, provided that nothing has been committed after this number. */
+  public void promote(long commitNumber) {
+    call(new Request.Admin.Promote(commitNumber), Reply.Done.class);
   }
 
   @Override

@@ -86,7 +86,8 @@ public final class Client implements Database {
     session.addTenant(locks);
     session.addTenant(watches);
     session.addTenant(revalidator);
-    Path path = options.cacheFile();
+    // A later run could take a rehearsal's objects for the live database's, and read them offline.
+    Path path = options.rehearsal() ? null : options.cacheFile();
     cacheFile = path == null ? null : CacheFile.open(path, session);
   }
 

@@ -285,7 +285,7 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
       case Request.Open open -> {
         from.session = model.open();
         boolean trusted = open.identity() == model.identity && open.number() <= model.number;
-        yield new Reply.Welcome(model.identity, trusted, List.of(ADDRESSES), false);
+        yield new Reply.Welcome(model.identity, trusted, List.of(ADDRESSES));
       }
       case Request.Sync sync -> new Reply.Synced(newest(from, sync.wanted()));
       case Request.Refresh refresh -> new Reply.Refreshed(newest(from, refresh.wanted()));

@@ -134,7 +134,7 @@ final class SyntheticGateway implements Platform {
 
   private Reply reply(Request request) {
     return switch (request) {
-      case Request.Open _ -> new Reply.Welcome(1, true, List.of(), false);
+      case Request.Open _ -> new Reply.Welcome(1, true, List.of());
       case Request.Sync _ -> new Reply.Synced(List.of());
       case Request.Refresh _ -> new Reply.Refreshed(List.of());
       case Request.Fetch fetch ->

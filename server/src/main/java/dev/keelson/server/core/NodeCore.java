@@ -249,6 +249,7 @@ public final class NodeCore implements NodeLogic {
     List<NodeStatus.Measure> gauges = new ArrayList<>(gateways.gauges());
     gauges.addAll(shards.gauges());
     gauges.add(new NodeStatus.Measure("restoring", ledger.isRestoring() ? 1 : 0));
+    gauges.add(new NodeStatus.Measure("rehearsal", ledger.isRehearsal() ? 1 : 0));
     gauges.add(new NodeStatus.Measure("unsettled_batches", feed.unsettledBatches()));
     gauges.add(new NodeStatus.Measure("core_lag_micros", context.ticker.lagMicros()));
     gauges.addAll(context.host().gauges());

@@ -12,6 +12,7 @@ import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.Principal.Role;
 import dev.keelson.server.wire.Topology;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens sessions, tells them which database and nodes they have reached, and closes them when the
@@ -58,6 +59,9 @@ final class Openings implements LedgerView.Listener {
     return new Reply.Described(
         ledger.identity(),
         ledger.isRestoring(),
+        ledger.isRehearsal(),
+        ledger.source(),
+        ledger.restoredAt(),
         feed.members(),
         gateways(),
         ledger.nextPages(),
@@ -90,8 +94,9 @@ final class Openings implements LedgerView.Listener {
   }
 
   @Override
-  public void onRestoring() {
-    sessions.closeAll(session -> session.open && !session.operator, Counter.SESSIONS_DROPPED);
+  public void onAudienceChanged() {
+    sessions.closeAll(
+        session -> session.open && objection(session) != null, Counter.SESSIONS_DROPPED);
   }
 
   private void welcome(Session session, long call, Request.Open request) {
@@ -101,8 +106,9 @@ final class Openings implements LedgerView.Listener {
     }
     Ledger ledger = feed.ledger();
     session.operator = request.operator() && session.link.principal().may(Role.ADMIN);
-    if (ledger.isRestoring() && !session.operator) {
-      turnAway(session, call, Reason.UNAVAILABLE, "its database waits for a restore to finish");
+    session.wanted = request.wanted();
+    if (objection(session) instanceof String why) {
+      turnAway(session, call, Reason.UNAVAILABLE, why);
       return;
     }
     revocations.inform(session);
@@ -111,10 +117,24 @@ final class Openings implements LedgerView.Listener {
     boolean trusted =
         request.identity() == ledger.identity()
             && ledger.descendsFrom(request.epoch(), request.number());
-    sessions.answer(
-        session,
-        call,
-        new Reply.Welcome(ledger.identity(), trusted, gateways(), ledger.isRestored()));
+    sessions.answer(session, call, new Reply.Welcome(ledger.identity(), trusted, gateways()));
+  }
+
+  /** Why this database is not for the session, or null if it is. */
+  private @Nullable String objection(Session session) {
+    Ledger ledger = feed.ledger();
+    if (ledger.isRestoring() && !session.operator) {
+      return "its database waits for a restore to finish";
+    }
+    return switch (session.wanted) {
+      case LIVE ->
+          ledger.isRehearsal()
+              ? "it holds a restored database, which is a rehearsal until `keelson promote`."
+                  + " To look at it, give --rehearsal or ClientOptions.withRehearsal"
+              : null;
+      case REHEARSAL -> ledger.isRehearsal() ? null : "it holds a live database, not a rehearsal";
+      case EITHER -> null;
+    };
   }
 
   private void turnAway(Session session, long call, Reason reason, String why) {

@@ -1,6 +1,7 @@
 package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Request;
 import dev.keelson.server.host.ClientLink;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ final class Session {
   final String name;
   boolean open;
   boolean closed;
+
+  /** The kind of database that its client asked for. */
+  Request.Open.Wanted wanted = Request.Open.Wanted.LIVE;
 
   /** Whether it is an admin's tool, which is served during a restore. */
   boolean operator;

@@ -47,6 +47,11 @@ public final class Claims {
     return lastNumber + 1;
   }
 
+  /** Leaves the numbers up to this one unused. */
+  void skipTo(long number) {
+    lastNumber = Math.max(lastNumber, number);
+  }
+
   public @Nullable Claim numbered(long number) {
     return byNumber.get(number);
   }

@@ -26,8 +26,11 @@ public final class Ledger {
    */
   private static final String EVERYONE = "*".repeat(Limits.NAME_CHARS + 1);
 
-  /** In the same way, this says that the database came from a restore. */
+  /** In the same way, this says that the database came from a restore. Its source follows. */
   private static final String RESTORED = "+".repeat(Limits.NAME_CHARS + 1);
+
+  /** And this, that it has not been promoted since. */
+  private static final String UNPROMOTED = "?".repeat(Limits.NAME_CHARS + 1);
 
   /** A leader's term, and the commit number that it started from. */
   public record Epoch(long epoch, long startNumber) {}
@@ -88,7 +91,8 @@ public final class Ledger {
   private Claims claims;
   private boolean restoring;
   private long restoredAt;
-  private boolean restored;
+  private String source = "";
+  private boolean unpromoted;
   private Topology topology;
   private long timeMillis;
   private long commitNumber;
@@ -106,7 +110,13 @@ public final class Ledger {
     revoked = new TreeSet<>(image.revoked);
     restoring = revoked.remove(EVERYONE);
     restoredAt = image.restoredAt;
-    restored = revoked.remove(RESTORED);
+    unpromoted = revoked.remove(UNPROMOTED);
+    for (String name : image.revoked) {
+      if (name.startsWith(RESTORED)) {
+        revoked.remove(name);
+        source = name.substring(RESTORED.length());
+      }
+    }
     image.deferred.forEach(defer -> deferred.put(defer.commit().stageKey(), defer));
   }
 
@@ -131,8 +141,11 @@ public final class Ledger {
     if (restoring) {
       names.add(EVERYONE);
     }
-    if (restored) {
-      names.add(RESTORED);
+    if (unpromoted) {
+      names.add(UNPROMOTED);
+    }
+    if (!source.isEmpty()) {
+      names.add(RESTORED + source);
     }
     return List.copyOf(names);
   }
@@ -208,9 +221,14 @@ public final class Ledger {
     return restoring;
   }
 
-  /** Whether this is a restored copy, whose original may still be the one in use. */
-  public boolean isRestored() {
-    return restored;
+  /** Whether its original may still be in use, since no operator has said that this replaces it. */
+  public boolean isRehearsal() {
+    return restoring || unpromoted;
+  }
+
+  /** Names the backup that the database came from. Empty if there is none, or before 0.3.0. */
+  public String source() {
+    return source;
   }
 
   /** Whether the page has been handed out, so that objects may live there. */
@@ -280,15 +298,22 @@ public final class Ledger {
       case Command.Restoring(boolean begins) -> {
         restoredAt = restoring && !begins ? commitNumber : restoredAt;
         restoring = begins;
-        restored |= begins;
         if (begins) {
-          // A commit that is still on its way now comes from an unknown client, and is refused.
-          clients = new Clients(List.of());
-          locks = new Locks(List.of(), clients);
-          claims = new Claims(new Claims.Image(claims.nextNumber(), List.of()));
+          forgetClients();
         }
       }
-      case Command.SkipTo skip -> commitNumber = skip.commitNumber();
+      case Command.RestoreFrom from -> {
+        source = from.source();
+        unpromoted = true;
+      }
+      case Command.Promote _ -> {
+        unpromoted = false;
+        forgetClients();
+      }
+      case Command.SkipTo skip -> {
+        commitNumber = skip.commitNumber();
+        claims.skipTo(commitNumber);
+      }
       case Command.Revoke revoke -> {
         revoked.add(revoke.name());
         claims.removeAllOf(revoke.name());
@@ -297,5 +322,12 @@ public final class Ledger {
       case Command.ReleaseClaim release -> claims.remove(release.claim());
       case Command.BreakClaim(long claim, String admin) -> claims.breakOne(claim, admin);
     }
+  }
+
+  /** A commit that is still on its way then comes from an unknown client, and is refused. */
+  private void forgetClients() {
+    clients = new Clients(List.of());
+    locks = new Locks(List.of(), clients);
+    claims = new Claims(new Claims.Image(claims.nextNumber(), List.of()));
   }
 }

@@ -21,8 +21,8 @@ public class LedgerView {
     /** The topology has changed. */
     default void onRearranged() {}
 
-    /** A restore has begun. */
-    default void onRestoring() {}
+    /** A restore has begun, or the database has been promoted, so it serves other clients. */
+    default void onAudienceChanged() {}
 
     /** A snapshot has replaced the ledger, so decisions after this number were missed. */
     default void onGap(long lastNumber) {}
@@ -71,8 +71,8 @@ public class LedgerView {
         for (Listener listener : listeners) {
           listener.onDecision(decision);
         }
-      } else if (command instanceof Command.Restoring && ledger.isRestoring()) {
-        listeners.forEach(Listener::onRestoring);
+      } else if (command instanceof Command.Restoring || command instanceof Command.Promote) {
+        listeners.forEach(Listener::onAudienceChanged);
       }
       rearranged |= command instanceof Command.Rearrange;
     }

@@ -265,7 +265,8 @@ public final class Sequencer {
       case Admin.AddNode add -> placer.addNode(add);
       case Admin.DrainNode drain -> placer.drainNode(drain.node());
       case Admin.Provision provision -> placer.provision(provision);
-      case Admin.BeginRestore begin -> beginRestore(begin.commitNumber());
+      case Admin.BeginRestore begin -> beginRestore(begin);
+      case Admin.Promote promote -> promote(promote.commitNumber());
       case Admin.SkipTo skip -> skipTo(skip.commitNumber());
       case Admin.EndRestore _ -> {
         speculative.log(new Command.Restoring(false));
@@ -287,13 +288,37 @@ public final class Sequencer {
     return Reply.DONE;
   }
 
-  private Reply beginRestore(long commitNumber) {
-    if (!speculative.ledger().isRestoring()) {
-      if (speculative.ledger().commitNumber() != commitNumber) {
+  private Reply beginRestore(Admin.BeginRestore begin) {
+    Ledger ledger = speculative.ledger();
+    if (begin.source().isEmpty() || begin.source().length() > Limits.NAME_CHARS) {
+      return new Refused(Reason.INVALID, "A restore must name its backup, and briefly");
+    } else if (!ledger.source().isEmpty() && !ledger.source().equals(begin.source())) {
+      return new Refused(
+          Reason.INVALID,
+          "This cluster holds part of another backup. Finish that restore, or use a new cluster");
+    } else if (!ledger.isRestoring()) {
+      if (ledger.commitNumber() != begin.commitNumber()) {
         return new Refused(
             Reason.INVALID, "This cluster is not empty: a client has just committed");
       }
       speculative.log(new Command.Restoring(true));
+    }
+    speculative.log(new Command.RestoreFrom(begin.source()));
+    return Reply.DONE;
+  }
+
+  private Reply promote(long commitNumber) {
+    Ledger ledger = speculative.ledger();
+    if (ledger.isRestoring()) {
+      return new Refused(Reason.INVALID, "The restore is unfinished. Run `keelson restore` first");
+    } else if (ledger.isRehearsal()) {
+      if (ledger.commitNumber() != commitNumber) {
+        return new Refused(
+            Reason.INVALID,
+            "The rehearsal has changed since its restore. Restore into a new cluster, or run"
+                + " `keelson promote --keep-changes` while nothing writes");
+      }
+      speculative.log(new Command.Promote());
     }
     return Reply.DONE;
   }

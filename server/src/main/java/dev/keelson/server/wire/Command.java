@@ -74,7 +74,15 @@ public sealed interface Command {
   @Tag(15)
   record Restoring(boolean restoring) implements Command {}
 
-  /** Leaves the commit numbers up to this one unused. No commit shares its batch. */
+  /** The database is a copy of this backup, and so a rehearsal until it is promoted. */
+  @Tag(76)
+  record RestoreFrom(String source) implements Command {}
+
+  /** An operator has said that this restored database replaces its original. */
+  @Tag(77)
+  record Promote() implements Command {}
+
+  /** Leaves the commit and claim numbers up to this one unused. No commit shares its batch. */
   @Tag(42)
   record SkipTo(long commitNumber) implements Command {}
 

@@ -178,7 +178,7 @@ class DeferralGuardsTest {
   void operatorsChangeComesAfterADeferredCommit() {
     var _ = defer(ann, change(ann, put(a, "1")));
     Client admin = cluster.connect(1, "admin");
-    assertRefused(admin.ask(new Request.Admin.BeginRestore(created)), Reason.INVALID);
+    assertRefused(admin.ask(new Request.Admin.BeginRestore(created, "a backup")), Reason.INVALID);
   }
 
   @Test

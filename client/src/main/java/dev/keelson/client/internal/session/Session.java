@@ -17,6 +17,7 @@ import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Request.Open.Wanted;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -98,6 +99,7 @@ public final class Session {
   private long lastTick;
   private boolean resting;
   private boolean operator;
+  private Wanted wanted;
   private boolean started;
   private boolean closed;
   private String trouble = "no node has answered yet";
@@ -109,6 +111,7 @@ public final class Session {
     this.gateways = new Gateways(platform, options.addresses());
     this.succession = new Succession(options.addresses());
     this.cache = cache;
+    this.wanted = options.rehearsal() ? Wanted.REHEARSAL : Wanted.LIVE;
   }
 
   /** Takes the client's lock, for a try-with-resources. */
@@ -120,6 +123,13 @@ public final class Session {
   public void openAsOperator() {
     try (var held = lock()) {
       operator = true;
+    }
+  }
+
+  /** Takes a rehearsal and a live database alike. Call it before the first call. */
+  public void acceptEitherKind() {
+    try (var held = lock()) {
+      wanted = Wanted.EITHER;
     }
   }
 
@@ -380,7 +390,8 @@ public final class Session {
           };
       send(new Exchange(new Request.Admin.Status(), null, identify, null));
     }
-    Request open = new Request.Open(cache.identity(), cache.epoch(), cache.through(), operator);
+    Request open =
+        new Request.Open(cache.identity(), cache.epoch(), cache.through(), operator, wanted);
     send(new Exchange(open, null, null, null));
     flushLater();
   }
@@ -506,8 +517,7 @@ public final class Session {
             from.address,
             welcome.identity(),
             welcome.gateways(),
-            changes.through(),
-            welcome.restored());
+            changes.through());
     if (objection != null) {
       drop(from, objection, false);
       return;

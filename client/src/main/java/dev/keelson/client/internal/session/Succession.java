@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether the database that answers at an address is the client's. Another one may stand at
- * a node's address, such as a rehearsed restore, and commits sent there would be lost.
+ * a node's address, and commits sent there would be lost. A rehearsed restore never gets this far:
+ * its nodes open no session that did not ask for one.
  *
  * <p>A client that has had a session follows another database only once it has tried every node
  * that it knew, and a majority of them have answered as that database. It never follows one that is
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Before its first session a client knows only the addresses that it was given. It takes the
  * database of its cache file, or one that lists or answers at a majority of those addresses. With
  * no cache file and no majority, it takes the only database that answers, since its list may be
- * outdated; but not a restored one, which may be a rehearsal while the real nodes are out of reach.
+ * outdated.
  */
 final class Succession {
   private final Set<String> given;
@@ -44,12 +45,7 @@ final class Succession {
    * @param listed the members of the database that has answered
    */
   @Nullable String objection(
-      long own,
-      String address,
-      long identity,
-      List<String> listed,
-      long commitNumber,
-      boolean restored) {
+      long own, String address, long identity, List<String> listed, long commitNumber) {
     if (identity == own) {
       return null;
     }
@@ -59,7 +55,7 @@ final class Succession {
     tried.add(address);
     answers.put(address, identity);
     return members.isEmpty()
-        ? objectionAtStart(own, identity, listed, restored && couldBeRehearsal(address, listed))
+        ? objectionAtStart(own, identity, listed)
         : objectionToMoving(identity, commitNumber);
   }
 
@@ -86,22 +82,13 @@ final class Succession {
     tried.clear();
   }
 
-  /** If the nodes go by other names here, their number is all that can be compared. */
-  private boolean couldBeRehearsal(String address, List<String> listed) {
-    return listed.contains(address) || listed.size() < given.size();
-  }
-
-  private @Nullable String objectionAtStart(
-      long own, long identity, List<String> listed, boolean suspect) {
+  private @Nullable String objectionAtStart(long own, long identity, List<String> listed) {
     boolean unrivalled =
         own == 0
             && tried.containsAll(given)
             && answers.values().stream().allMatch(one -> one == identity);
     if (isMajority(listed, given) || isMajority(answeredBy(identity), given)) {
       return null;
-    } else if (unrivalled && suspect) {
-      return "it holds a restored database, which has no nodes at most of the given addresses."
-          + " To use it, give its own addresses";
     }
     return unrivalled
         ? null

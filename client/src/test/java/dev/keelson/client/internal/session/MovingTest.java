@@ -154,6 +154,6 @@ class MovingTest {
   }
 
   private static void welcome(ManualLink link) {
-    link.answer(Request.Open.class, CHANGES, new Reply.Welcome(7, true, NODES, false));
+    link.answer(Request.Open.class, CHANGES, new Reply.Welcome(7, true, NODES));
   }
 }

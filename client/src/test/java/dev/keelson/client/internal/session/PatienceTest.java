@@ -43,7 +43,7 @@ class PatienceTest {
 
   private void welcome(String... gateways) {
     liveness.onConnecting();
-    liveness.onReply(new Reply.Welcome(1, true, List.of(gateways), false));
+    liveness.onReply(new Reply.Welcome(1, true, List.of(gateways)));
   }
 
   private int ticksUntilFailure() {

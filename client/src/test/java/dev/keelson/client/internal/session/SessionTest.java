@@ -111,7 +111,7 @@ class SessionTest {
   }
 
   private void welcome(long identity, boolean trusted) {
-    answer(Request.Open.class, new Reply.Welcome(identity, trusted, NODES, false));
+    answer(Request.Open.class, new Reply.Welcome(identity, trusted, NODES));
   }
 
   private void answer(Class<? extends Request> kind, Reply reply) {

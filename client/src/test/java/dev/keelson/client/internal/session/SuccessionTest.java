@@ -17,48 +17,46 @@ final class SuccessionTest {
   void aMinorityOfTheKnownNodesIsNeverFollowedEvenIfTheRestAreDown() {
     succession.onOpened(NODES);
     NODES.forEach(succession::onFailed);
-    assertThat(succession.objection(OWN, "c:1", OTHER, NODES, 5, false)).contains("majority");
-    assertThat(succession.objection(OWN, "c:1", OTHER, NODES, 5, false)).contains("majority");
+    assertThat(succession.objection(OWN, "c:1", OTHER, NODES, 5)).contains("majority");
+    assertThat(succession.objection(OWN, "c:1", OTHER, NODES, 5)).contains("majority");
   }
 
   @Test
   void aMajorityIsFollowedOnceTheRestHaveBeenTried() {
     succession.onOpened(NODES);
-    assertThat(succession.objection(OWN, "a:1", OTHER, NODES, 5, false)).isNotNull();
-    assertThat(succession.objection(OWN, "b:1", OTHER, NODES, 5, false)).isNotNull();
+    assertThat(succession.objection(OWN, "a:1", OTHER, NODES, 5)).isNotNull();
+    assertThat(succession.objection(OWN, "b:1", OTHER, NODES, 5)).isNotNull();
     succession.onFailed("c:1");
-    assertThat(succession.objection(OWN, "a:1", OTHER, NODES, 5, false)).isNull();
+    assertThat(succession.objection(OWN, "a:1", OTHER, NODES, 5)).isNull();
   }
 
   @Test
   void twoOtherDatabasesDoNotAddUpToAMajority() {
     succession.onOpened(NODES);
     succession.onFailed("c:1");
-    assertThat(succession.objection(OWN, "a:1", OTHER, NODES, 5, false)).isNotNull();
-    assertThat(succession.objection(OWN, "b:1", OTHER + 1, NODES, 5, false)).isNotNull();
+    assertThat(succession.objection(OWN, "a:1", OTHER, NODES, 5)).isNotNull();
+    assertThat(succession.objection(OWN, "b:1", OTHER + 1, NODES, 5)).isNotNull();
   }
 
   @Test
   void anEmptyDatabaseIsNeverFollowed() {
     succession.onOpened(NODES);
     NODES.forEach(
-        node ->
-            assertThat(succession.objection(OWN, node, OTHER, NODES, 0, false)).contains("empty"));
+        node -> assertThat(succession.objection(OWN, node, OTHER, NODES, 0)).contains("empty"));
   }
 
   @Test
   void aNewClientTakesTheDatabaseThatListsMostOfItsAddresses() {
-    assertThat(succession.objection(NONE, "c:1", OTHER, List.of("c:1"), 5, false)).isNotNull();
-    assertThat(succession.objection(NONE, "a:1", OWN, NODES, 5, false)).isNull();
+    assertThat(succession.objection(NONE, "c:1", OTHER, List.of("c:1"), 5)).isNotNull();
+    assertThat(succession.objection(NONE, "a:1", OWN, NODES, 5)).isNull();
   }
 
   @Test
   void aNewClientTakesTheOnlyDatabaseThatAnswersUnlessItsCacheFileHasAnother() {
-    assertThat(succession.objection(NONE, "c:1", OTHER, List.of("c:1"), 5, false)).isNotNull();
+    assertThat(succession.objection(NONE, "c:1", OTHER, List.of("c:1"), 5)).isNotNull();
     succession.onFailed("a:1");
     succession.onFailed("b:1");
-    assertThat(succession.objection(OWN, "c:1", OTHER, List.of("c:1"), 5, false))
-        .contains("cache file");
-    assertThat(succession.objection(NONE, "c:1", OTHER, List.of("c:1"), 5, false)).isNull();
+    assertThat(succession.objection(OWN, "c:1", OTHER, List.of("c:1"), 5)).contains("cache file");
+    assertThat(succession.objection(NONE, "c:1", OTHER, List.of("c:1"), 5)).isNull();
   }
 }

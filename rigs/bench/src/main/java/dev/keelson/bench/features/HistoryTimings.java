@@ -141,7 +141,7 @@ final class HistoryTimings {
               throw new UncheckedIOException(e);
             }
           });
-      try (Database restored = Database.connect(target.clientOptions());
+      try (Database restored = Database.connect(target.clientOptions().withRehearsal(true));
           Snapshot all = restored.snapshot()) {
         LongStream.Builder rounds = LongStream.builder();
         all.scan((_, value) -> rounds.add(roundOf(value)));

@@ -9,6 +9,7 @@ import dev.keelson.cli.backup.Restore;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.KeelsonException;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -26,7 +27,8 @@ import java.util.stream.LongStream;
 
 /**
  * Takes a secured cluster through a backup, a rehearsed restore at one node's address, the loss of
- * all nodes, and an interrupted restore at their addresses, while its clients stay up.
+ * all nodes, and an interrupted restore at their addresses and its promotion, while its clients
+ * stay up.
  *
  * <p>A restore takes back acknowledged commits, which the history's checker would rightly report.
  * So the drill has a cluster and a checker, {@link Register}, of its own.
@@ -94,8 +96,14 @@ public final class RestoreDrill {
     Thread.sleep(EXPOSURE);
     restoreHalf(successor, restore);
     Thread.sleep(EXPOSURE);
-    long lostAt = register.tick();
     restore.into(successor.clientOptions(), SILENT);
+    Thread.sleep(EXPOSURE);
+    long lostAt = register.tick();
+    keelson(
+        List.of(
+            "promote",
+            "--cluster=" + String.join(",", successor.addresses()),
+            "--credentials=" + successor.credentials()));
     register.onRestored(backupBegan, backupEnded, lostAt);
     awaitCommits();
     awaitCommits();
@@ -113,9 +121,10 @@ public final class RestoreDrill {
     original.stop(nodes.get(0));
     try (LocalCluster rehearsal = successor(original, List.of(original.address(nodes.get(0))))) {
       restore.into(rehearsal.clientOptions(), SILENT);
-      try (Database database = Database.connect(rehearsal.clientOptions())) {
+      try (Database database = Database.connect(rehearsal.clientOptions().withRehearsal(true))) {
         long restored = database.read(View::commitNumber);
         original.kill(nodes.get(1));
+        startBeside(rehearsal, original);
         Thread.sleep(EXPOSURE.multipliedBy(3));
         long strays = database.read(View::commitNumber) - restored;
         if (strays > 0) {
@@ -125,6 +134,20 @@ public final class RestoreDrill {
     }
     original.start();
     original.awaitReady(PATIENCE);
+  }
+
+  /** A workstation that starts now, and knows only the address at which the rehearsal stands. */
+  private void startBeside(LocalCluster rehearsal, LocalCluster original) {
+    ClientOptions options =
+        ClientOptions.of(rehearsal.addresses().getFirst())
+            .withCredentials(original.credentials())
+            .withTimeout(EXPOSURE);
+    try {
+      Database.connect(options).close();
+      violations.add("A starting workstation was served by the rehearsal");
+    } catch (UnavailableException expected) {
+      // No live node answers at that address.
+    }
   }
 
   private static void restoreHalf(LocalCluster target, Restore restore) throws IOException {
@@ -171,13 +194,17 @@ public final class RestoreDrill {
         new ArrayList<>(
             List.of("init", "--folder=" + path, "--authority-from=" + earlier.folder().path()));
     arguments.addAll(addresses);
+    keelson(arguments);
+    return start(LocalCluster.open(path, spec()));
+  }
+
+  private static void keelson(List<String> arguments) {
     StringWriter output = new StringWriter();
     PrintWriter writer = new PrintWriter(output, true);
     if (Main.commandLine().setOut(writer).setErr(writer).execute(arguments.toArray(String[]::new))
         != 0) {
       throw new CommandException(output.toString());
     }
-    return start(LocalCluster.open(path, spec()));
   }
 
   private LocalCluster start(LocalCluster cluster) {

@@ -90,13 +90,21 @@ public record Health(
   @JsonProperty
   public String headline() {
     return switch (state) {
-      case HEALTHY ->
-          nodes.stream().anyMatch(node -> node.measures.getOrDefault("restoring", 0L) != 0)
-              ? "Healthy, but it serves nobody until `keelson restore` has finished."
-              : "Healthy: every group counts every node.";
+      case HEALTHY -> {
+        if (anyReports("restoring")) {
+          yield "Healthy, but it serves nobody until `keelson restore` has finished.";
+        }
+        yield anyReports("rehearsal")
+            ? "Healthy, but it is a rehearsal, and serves no workstation until `keelson promote`."
+            : "Healthy: every group counts every node.";
+      }
       case DEGRADED -> "Degraded: the cluster serves, but do not stop another node.";
       case UNAVAILABLE -> "Unavailable: some or all transactions cannot commit.";
     };
+  }
+
+  private boolean anyReports(String gauge) {
+    return nodes.stream().anyMatch(node -> node.measures.getOrDefault(gauge, 0L) != 0);
   }
 
   /** The upper bounds of the buckets of each node's latencies. A last bucket has the rest. */
