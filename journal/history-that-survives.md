@@ -57,4 +57,5 @@ So a cluster that is mostly switched off keeps more than `history_days`, within 
 - **Readings were carried forward by the monotonic clock alone.** The simulation makes that leap too, and a commit was dated 17 minutes ahead.
 - **Leaders 200 ms apart made a time come twice.** A new leader now goes on from the last time in the log, unless that is far ahead.
 - **One candidate was not enough.** In a torture run the clocks were 3 s fast, then right, then slow. A time that only the fast ones had shown led to their commit. It is now refused if a later epoch began before it.
+- **Every pin got a copy.** In a torture run with unequal disks, short reads of old commits kept two nodes fetching, and a move unfinished, for over a minute. Only a pin that is held for 3.5 s now gets one.
 - **While all clocks were ahead, tomorrow had an answer,** which changed later. For 30 s after a jump forward, the times since are now refused.

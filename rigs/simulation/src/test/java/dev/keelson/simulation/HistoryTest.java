@@ -136,6 +136,30 @@ class HistoryTest {
   }
 
   @Test
+  void shortReadsOfOldCommitsMakeNoNodeFetch() {
+    scene.cluster.limitHistory(2000, 1 << 20);
+    work(20);
+    int[] asked = {0};
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            if (message instanceof PeerMessage.Read read
+                && read.query() instanceof PeerMessage.RangeAt) {
+              asked[0]++;
+            }
+            return true;
+          }
+        });
+    for (long number = 1; number < 20; number++) {
+      long old = number;
+      assertThatThrownBy(() -> read(user, old)).isInstanceOf(SnapshotTooOldException.class);
+      scene.world.run(SECONDS / 2);
+    }
+    assertThat(asked[0]).isZero();
+  }
+
+  @Test
   void versionsEndWithWhatIsKeptWhileANodeIsDead() {
     scene.cluster.limitHistory(10_000, 1 << 20);
     work(30);

@@ -156,7 +156,7 @@ final class Backfill {
       wants.add(new Hole(shard, range.from()));
     }
     if (shard.shard != CommitLog.SHARD) {
-      for (long pin : pins.all()) {
+      for (long pin : pins.lasting()) {
         if (pin >= 0 && pin <= newest && !ranges.covers(pin, pin) && shard.copyAt(pin) == null) {
           wants.add(new Pinned(shard, pin));
         }

@@ -114,7 +114,8 @@ final class Fetch {
     return history.shards().contains(shard)
         && switch (want) {
           case Pinned _ ->
-              pins.all().contains(want.number()) && (stretch == null || retention.hasRoomForPins());
+              pins.lasting().contains(want.number())
+                  && (stretch == null || retention.hasRoomForPins());
           case Hole _ ->
               want.number() > shard.forgotten
                   && retention.wants(stretch == null ? Long.MAX_VALUE : stretch.closedMillis());

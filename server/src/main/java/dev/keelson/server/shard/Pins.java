@@ -5,10 +5,12 @@ import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.PeerMessage;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** The snapshots that clients are still reading, each under a lease that their gateways renew. */
 final class Pins {
@@ -23,6 +25,11 @@ final class Pins {
   /** By snapshot, when its pin expires. */
   private final Map<Long, Long> expiries = new TreeMap<>();
 
+  /** By snapshot, when this node first heard of its pin. */
+  private final Map<Long, Long> starts = new HashMap<>();
+
+  private final Set<Long> lasting = new TreeSet<>();
+
   Pins(CoreContext context, LedgerView feed) {
     this.context = context;
     this.feed = feed;
@@ -35,6 +42,9 @@ final class Pins {
   void renew(PeerMessage.Pins wanted) {
     for (long snapshot : wanted.snapshots()) {
       expiries.put(snapshot, context.now() + LEASE_MICROS);
+      if (context.now() - starts.computeIfAbsent(snapshot, _ -> context.now()) > RENEWED_MICROS) {
+        lasting.add(snapshot);
+      }
     }
     if (wanted.relay()) {
       PeerMessage.Pins relayed = new PeerMessage.Pins(wanted.snapshots(), false);
@@ -49,7 +59,7 @@ final class Pins {
   void tell(int peer) {
     long[] renewed =
         expiries.entrySet().stream()
-            .filter(pin -> pin.getValue() > unrenewedExpiry())
+            .filter(pin -> lasting.contains(pin.getKey()) && pin.getValue() > unrenewedExpiry())
             .mapToLong(Map.Entry::getKey)
             .toArray();
     if (renewed.length > 0) {
@@ -60,15 +70,22 @@ final class Pins {
   void onTold(PeerMessage.KnownPins known) {
     for (long snapshot : known.snapshots()) {
       expiries.merge(snapshot, unrenewedExpiry(), Math::max);
+      lasting.add(snapshot);
     }
   }
 
-  Set<Long> all() {
-    return expiries.keySet();
+  /**
+   * Those that have been held for some seconds, and so are worth a copy of a shard. A steady run of
+   * short reads of old commits would otherwise keep a node copying, and the cluster degraded.
+   */
+  Set<Long> lasting() {
+    return lasting;
   }
 
   void expire() {
     expiries.values().removeIf(expiry -> expiry < context.now());
+    starts.keySet().retainAll(expiries.keySet());
+    lasting.retainAll(expiries.keySet());
   }
 
   /** Those still being renewed come first, and of them the oldest, which has the most to lose. */
