@@ -38,6 +38,7 @@ class TortureTest {
       assertThat(coverage.path("ways").path(way).path("hot").asLong()).as(way).isPositive();
       assertThat(coverage.path("ways").path(way).path("ordinary").asLong()).as(way).isPositive();
     }
+    assertThat(coverage.get("past_reads").asLong()).isPositive();
   }
 
   @Test

@@ -31,6 +31,12 @@ public enum Anomaly {
   CLAIM_LOST,
   /** A claim stood after its end, or its holder committed on it after it was broken. */
   CLAIM_OUTLIVED,
+  /** History was gone that had room, or that {@code oldest} said was there. */
+  HISTORY_LOST,
+  /** A read of the past, or an entry in the log of commits, differs from what was committed. */
+  WRONG_PAST,
+  /** A commit has a time at which it was not made, or a time led to the wrong commit. */
+  WRONG_TIME,
   WATCH_DISORDER,
   WATCH_MISSED,
   /** An error reached a caller with no fault to excuse it. */

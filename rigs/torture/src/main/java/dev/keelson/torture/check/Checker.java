@@ -37,6 +37,8 @@ public final class Checker {
     VersionOrder.establish(history, findings);
     Serializability.check(history, findings);
     Watches.check(history, findings);
+    Pasts.check(history, findings);
+    Times.check(history, findings);
     Claims.check(history, findings);
     long longestLapse = new Leases(history, findings).check();
     Availability availability = new Availability(history);

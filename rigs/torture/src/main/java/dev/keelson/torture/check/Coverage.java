@@ -15,8 +15,11 @@ import java.util.stream.Collectors;
  *
  * @param ways acknowledged commits, by the way of writing that was drawn for them
  * @param hottestPerSecond the changes of the most changed list, in the median second that had any
+ * @param pastReads snapshots of the past that were held against the record
+ * @param loggedCommits entries of the log of commits that were held against the record
  */
-public record Coverage(Map<String, Commits> ways, long hottestPerSecond) {
+public record Coverage(
+    Map<String, Commits> ways, long hottestPerSecond, long pastReads, long loggedCommits) {
   /** How many wrote a hot object, and how many only ordinary ones. */
   public record Commits(long hot, long ordinary) {
     Commits plus(Commits other) {
@@ -30,7 +33,11 @@ public record Coverage(Map<String, Commits> ways, long hottestPerSecond) {
       ways.merge(
           covered.way(), covered.hot() ? new Commits(1, 0) : new Commits(0, 1), Commits::plus);
     }
-    return new Coverage(ways, hottestPerSecond(committed));
+    return new Coverage(
+        ways,
+        hottestPerSecond(committed),
+        history.events(Event.ReadAsOf.class).size(),
+        history.events(Event.Logged.class).size());
   }
 
   private static long hottestPerSecond(List<Run> committed) {
@@ -54,6 +61,8 @@ public record Coverage(Map<String, Commits> ways, long hottestPerSecond) {
     String row = "%-26s %8s %9s%n";
     out.printf(row, "way of writing", "hot", "ordinary");
     ways.forEach((way, commits) -> out.printf(row, way, commits.hot, commits.ordinary));
-    out.printf("The hottest object changed %,d times a second%n", hottestPerSecond);
+    out.printf(
+        "The hottest object changed %,d times a second; %,d past reads and %,d logged commits checked%n",
+        hottestPerSecond, pastReads, loggedCommits);
   }
 }

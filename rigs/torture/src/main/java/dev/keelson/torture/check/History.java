@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Every file's events in memory. Reads are left in the files until all writes are known. */
@@ -42,6 +44,15 @@ final class History {
 
   @Nullable Run run(long id) {
     return byId.get(id);
+  }
+
+  /** The commits whose numbers are known, once the versions have been put in order. */
+  NavigableMap<Long, Run> byNumber() {
+    NavigableMap<Long, Run> commits = new TreeMap<>();
+    runs.stream()
+        .filter(run -> run.tookEffect() && run.number != 0)
+        .forEach(run -> commits.put(run.number, run));
+    return commits;
   }
 
   long skewBetween(Run one, Run other) {

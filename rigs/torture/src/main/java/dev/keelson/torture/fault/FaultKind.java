@@ -32,10 +32,18 @@ public enum FaultKind {
   /** A gateway and its clients lose each other, one way or both. */
   CUT_GATEWAY(Target.NODE),
   WIPE(Target.DISK),
+  /** Every node gets an empty disk in turn, each as soon as the cluster is whole. */
+  REPLACE_DISKS(Target.ALONE),
   /** A node restarts from an old copy of its disk. */
   ROLL_BACK(Target.DISK),
   CORRUPT(Target.DISK),
   FULL_DISK(Target.NODE),
+  /** A minority's disks are small and fill up. After deletions, another node is killed. */
+  SMALL_DISKS(Target.ALONE),
+  /** A node's time of day jumps and comes back, or the node is killed first. */
+  CLOCK_STEP(Target.NODE),
+  /** Every node's time of day is wrong, all by the same or each by its own amount. */
+  CLOCK_SKEW(Target.CLUSTER),
   KILL_CLIENT(Target.CLIENT),
   PAUSE_CLIENT(Target.CLIENT),
   /** A client loses every node, one way or both. */
@@ -55,13 +63,20 @@ public enum FaultKind {
     CLIENT,
     /** Every node that no other fault has. */
     CLUSTER,
-    MEMBERSHIP
+    MEMBERSHIP,
+    /** The whole episode. */
+    ALONE
   }
 
   final Target target;
 
   FaultKind(Target target) {
     this.target = target;
+  }
+
+  /** Whether nodes may answer it by dropping their history. */
+  boolean fillsDisks() {
+    return this == FULL_DISK || this == SMALL_DISKS;
   }
 
   /** Its name on the command line and in reports. */

@@ -84,6 +84,14 @@ public final class Nemesis {
         record(strike, span, leader, strikes.size() > 1);
       }
     }
+    scene.supervisor().auditHistory(roomForHistory(strikes));
+  }
+
+  private Supervisor.Room roomForHistory(List<Strike> strikes) {
+    if (strikes.stream().anyMatch(strike -> strike.kind.fillsDisks())) {
+      return Supervisor.Room.NONE;
+    }
+    return rig.isHistoryNearItsShare() ? Supervisor.Room.SHORT : Supervisor.Room.AMPLE;
   }
 
   /** Takes each fault's victim from the list, which leaves the bystanders. */
@@ -110,10 +118,14 @@ public final class Nemesis {
 
   /** The promises hold while only a minority of each group has lost its disk. */
   private boolean fits(FaultKind kind, List<Strike> others) {
+    if (others.stream().anyMatch(other -> other.kind.target == Target.ALONE)) {
+      return false;
+    }
     long alike = others.stream().filter(other -> other.kind.target == kind.target).count();
     boolean sharesBystanders = others.stream().anyMatch(other -> touchesBystanders(other.kind));
     return switch (kind.target) {
       case DISK -> hasDiskToSpare(others);
+      case ALONE -> others.isEmpty();
       case CLIENT -> alike == 0;
       case NODE, CLUSTER, MEMBERSHIP -> !(touchesBystanders(kind) && sharesBystanders);
     };
@@ -162,9 +174,8 @@ public final class Nemesis {
   }
 
   private void awaitRecovery() throws InterruptedException {
-    Rig.await("the cluster to recover", rig::complaints);
-    long whole = scene.history().now();
-    Rig.await("workstations to commit", () -> scene.fleet().idleSince(whole));
+    rig.awaitWhole();
+    scene.awaitCommits();
   }
 
   private void record(Strike strike, Span span, int leader, boolean overlapped) {

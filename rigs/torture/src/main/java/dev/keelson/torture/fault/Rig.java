@@ -5,6 +5,7 @@ import dev.keelson.client.Admin;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.protocol.NodeStatus;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ public final class Rig implements AutoCloseable {
 
   final Network network = new Network();
   final LocalCluster cluster;
+  final Clocks clocks;
   final Admin admin;
   final Path folder;
   final int founders;
@@ -45,6 +47,7 @@ public final class Rig implements AutoCloseable {
     this.folder = folder;
     this.founders = nodes;
     this.replication = replication;
+    clocks = new Clocks(folder.resolve("clocks"));
     cluster =
         LocalCluster.create(
             folder.resolve("cluster"),
@@ -52,7 +55,8 @@ public final class Rig implements AutoCloseable {
                 .withReplication(replication)
                 .withHeapMegabytes(HEAP_MEGABYTES)
                 .withDiskLimitBytes(DISK_LIMIT_BYTES)
-                .withJvmOptions(List.of(Slowdown.jvmOption(folder.resolve("cluster"))))
+                .withJvmOptions(
+                    List.of(Slowdown.jvmOption(folder.resolve("cluster")), clocks.jvmOption()))
                 .withAdvertise(network::proxy));
     members.addAll(cluster.nodes());
     admin =
@@ -76,6 +80,35 @@ public final class Rig implements AutoCloseable {
     } catch (KeelsonException e) {
       return Optional.empty();
     }
+  }
+
+  /** One of a node's gauges, or 0 if it does not answer. */
+  long gauge(int node, String name) {
+    return status(node).stream()
+        .flatMap(status -> status.gauges().stream())
+        .filter(gauge -> gauge.name().equals(name))
+        .mapToLong(NodeStatus.Measure::value)
+        .sum();
+  }
+
+  /** The share is a quarter of the limit, and a node that has just dropped some keeps over half. */
+  boolean isHistoryNearItsShare() {
+    return members.stream()
+        .anyMatch(node -> gauge(node, "history_disk_bytes") > DISK_LIMIT_BYTES / 8);
+  }
+
+  /** Restarts a node with a disk of this size, and waits until the cluster is whole. */
+  void resizeDisk(int node, long bytes) throws IOException, InterruptedException {
+    cluster.stop(node);
+    Files.writeString(
+        cluster.folder().configFile(node),
+        cluster.folder().config(node).withDiskLimitBytes(bytes).toToml());
+    cluster.start(node);
+    awaitWhole();
+  }
+
+  void awaitWhole() throws InterruptedException {
+    await("the cluster to recover", this::complaints);
   }
 
   /** The sequencer's leader in a healthy cluster, or else any member. */

@@ -6,14 +6,18 @@ import dev.keelson.torture.fault.Network.Effect;
 import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.Event.Span;
 import dev.keelson.torture.history.HistoryFile;
+import dev.keelson.torture.workload.Cargo;
 import dev.keelson.torture.workload.Fleet;
 import dev.keelson.torture.workload.Supervisor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +31,13 @@ import java.util.stream.Stream;
 /** One fault, from its start until its cause has been removed. */
 final class Strike {
   /** What faults act on. */
-  record Scene(Rig rig, Fleet fleet, Supervisor supervisor, HistoryFile history) {}
+  record Scene(Rig rig, Fleet fleet, Supervisor supervisor, HistoryFile history) {
+    /** Waits until every workstation has committed again. */
+    void awaitCommits() throws InterruptedException {
+      long now = history.now();
+      Rig.await("workstations to commit", () -> fleet.idleSince(now));
+    }
+  }
 
   /** Longer than a lease. */
   private static final long LONG_SILENCE_MILLIS = 11_500;
@@ -85,10 +95,14 @@ final class Strike {
       case DROP_REPLIES ->
           disturb((from, to) -> from.equals(node) && isWorkstation(to), new Effect.Drop());
       case CUT_GATEWAY -> cut(anyWay(node::equals, Strike::isWorkstation));
-      case WIPE -> wipe();
+      case WIPE -> wipe(victim);
       case ROLL_BACK -> rollBack();
       case CORRUPT -> corrupt();
       case FULL_DISK -> fillDisks();
+      case REPLACE_DISKS -> replaceDisks();
+      case SMALL_DISKS -> overfillSmallDisks();
+      case CLOCK_STEP -> stepClock();
+      case CLOCK_SKEW -> skewClocks();
       case KILL_CLIENT -> killClient();
       case PAUSE_CLIENT -> pauseClient();
       case CUT_CLIENT -> cutClient();
@@ -214,10 +228,17 @@ final class Strike {
 
   // Disks
 
-  private void wipe() throws IOException, InterruptedException {
-    cluster.kill(victim);
-    Disks.wipe(cluster.dataFolder(victim));
-    crash(victim);
+  private void wipe(int target) throws IOException, InterruptedException {
+    cluster.kill(target);
+    Disks.wipe(cluster.dataFolder(target));
+    crash(target);
+  }
+
+  private void replaceDisks() throws IOException, InterruptedException {
+    for (int target : everyNodeLeft()) {
+      wipe(target);
+      rig.awaitWhole();
+    }
   }
 
   private void rollBack() throws IOException, InterruptedException {
@@ -247,7 +268,7 @@ final class Strike {
       Thread.sleep(100);
     }
     notes.add(cluster.isRunning(victim) ? "ran" : "refused");
-    wipe();
+    wipe(victim);
   }
 
   private void fillDisks() throws IOException, InterruptedException {
@@ -261,6 +282,73 @@ final class Strike {
     for (int target : nodes) {
       Disks.makeRoom(cluster.dataFolder(target));
     }
+  }
+
+  /**
+   * The disks stay small until the cluster has come through the next failure. A minority of the
+   * nodes can be a majority of some shards' replicas, and then writes may be refused.
+   */
+  private void overfillSmallDisks() throws IOException, InterruptedException {
+    List<Integer> nodes = everyNodeLeft();
+    List<Integer> small = nodes.subList(0, random.nextInt((nodes.size() - 1) / 2) + 1);
+    tolerated = small.size() <= (rig.replication - 1) / 2;
+    notes.add("on " + small);
+    SmallDisks disks = new SmallDisks(scene, small);
+    disks.install();
+    Cargo cargo = scene.supervisor.cargo(rig.addresses(), random);
+    notes.add(disks.overfill(cargo));
+    Rig.await("deletions to pass", cargo::delete);
+    Rig.await("the small disks to have room", disks::full);
+    rig.awaitWhole();
+    scene.awaitCommits();
+    int other = nodes.getLast();
+    notes.add("then killing " + other);
+    cluster.kill(other);
+    Thread.sleep(shortWhile());
+    scene.awaitCommits();
+    cluster.start(other);
+    rig.awaitWhole();
+    disks.remove();
+  }
+
+  // Clocks
+
+  /** One wrong clock excuses no wrong time. */
+  private void stepClock() throws IOException, InterruptedException {
+    boolean kills = choose("then killed");
+    long pid = setClockWrong(victim, Clocks.drawError(random));
+    Thread.sleep(shortWhile());
+    if (kills) {
+      cluster.kill(victim);
+    }
+    rig.clocks.setRight(pid);
+    cluster.start(victim);
+  }
+
+  private void skewClocks() throws IOException, InterruptedException {
+    boolean alike = choose("all alike");
+    Duration shared = Clocks.drawError(random);
+    long from = scene.history.now();
+    Map<Long, Duration> errors = new HashMap<>();
+    for (int target : everyNodeLeft()) {
+      Duration error = alike ? shared : Clocks.drawError(random);
+      errors.put(setClockWrong(target, error), error);
+    }
+    Thread.sleep(2000 + shortWhile());
+    for (long pid : errors.keySet()) {
+      rig.clocks.setRight(pid);
+    }
+    Span span = new Span(from, scene.history.now());
+    for (Duration error : Set.copyOf(errors.values())) {
+      scene.history.add(new Event.ClocksWrong(span, error.toMillis() * 1000));
+    }
+  }
+
+  private long setClockWrong(int target, Duration error) throws IOException {
+    notes.add("%d by %+d s".formatted(target, error.toSeconds()));
+    long pid = cluster.pid(target);
+    rig.clocks.setWrong(pid, error);
+    return pid;
   }
 
   // Clients

@@ -85,6 +85,30 @@ public sealed interface Event {
   @Tag(30)
   record Covered(String way, boolean hot) implements Event {}
 
+  /** The run read the database as this commit left it. */
+  @Tag(31)
+  record ReadAsOf(long run, long commit) implements Event {}
+
+  /** What the log of commits said of one, with the objects that it wrote or deleted, in order. */
+  @Tag(32)
+  record Logged(long commit, long millis, long[] keys) implements Event {}
+
+  /** The cluster named this commit as the last by that time. */
+  @Tag(33)
+  record TimeFound(long millis, long commit) implements Event {}
+
+  /** Asked during the span, the cluster refused a time for another reason than its age. */
+  @Tag(34)
+  record TimeRefused(long millis, Span span, String detail) implements Event {}
+
+  /** Most nodes' clocks were wrong during the span, and one or more were ahead by this much. */
+  @Tag(35)
+  record ClocksWrong(Span span, long aheadMicros) implements Event {}
+
+  /** Some of the past was gone that should have been kept, or that {@code oldest} promised. */
+  @Tag(36)
+  record PastMissing(String description) implements Event {}
+
   /** The moments before and after the calls that end a claim. */
   enum ClaimStep {
     RELEASING,

@@ -40,6 +40,11 @@ public record Dataset(
         view -> CODEC.decode(Objects.requireNonNull(view.get(catalogue(view, name)))));
   }
 
+  /** The commit that created it. */
+  static long birth(Database database, String name) {
+    return database.read(view -> view.version(catalogue(view, name)));
+  }
+
   /** The object that lists the others. */
   private static long catalogue(View view, String name) {
     return view.root(name).orElseThrow(() -> new IllegalStateException("No dataset " + name));

@@ -10,14 +10,11 @@ import dev.keelson.client.SnapshotTooOldException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 
 /**
- * Follows the log, reads commits of any age, lists versions, and undoes its own. Each snapshot of
- * the past goes to the checker like any other read. History may be gone, since a full disk drops
- * it.
+ * Follows the log, reads commits of any age, lists versions, and undoes its own. What it learns of
+ * the past goes to the checker. History may be gone, since a full disk drops it.
  */
 final class Historian {
   private static final long PAUSE_MILLIS = 200;
@@ -25,17 +22,19 @@ final class Historian {
   private static final int LISTED_VERSIONS = 40;
 
   private final Recorder recorder;
+  private final Past past;
+  private final long started;
   private final Database database;
   private final Dataset data;
-  private final Set<Long> known;
   private final RandomGenerator random;
   private long position = -1;
 
-  Historian(Recorder recorder, Dataset data, RandomGenerator random) {
+  Historian(Recorder recorder, Dataset data, long birth, RandomGenerator random) {
     this.recorder = recorder;
     this.database = recorder.database;
     this.data = data;
-    this.known = Arrays.stream(data.all()).boxed().collect(Collectors.toSet());
+    this.past = new Past(recorder, data, birth);
+    this.started = recorder.history.now();
     this.random = random;
   }
 
@@ -44,9 +43,11 @@ final class Historian {
     History history = database.history();
     try {
       follow(history);
-      read(history, history.commit(random.nextLong(position) + 1));
+      past.findCommitAt(recorder.history.now());
       listVersions(history, data.hot()[random.nextInt(data.hot().length)]);
       undo(history);
+      past.readCommit(random.nextLong(past.birth, position + 1));
+      past.findCommitAt(random.nextLong(started, recorder.history.now()));
     } catch (SnapshotTooOldException e) {
       position = -1;
     }
@@ -59,25 +60,9 @@ final class Historian {
         i < FOLLOWED_COMMITS && follower.next(Duration.ZERO).orElse(null) instanceof Commit commit;
         i++) {
       require(commit.number() == ++position, "The log skips or repeats at " + commit);
-    }
-  }
-
-  /** What the commit wrote pins the snapshot to it, and the checker holds the rest against that. */
-  private void read(History history, Commit commit) {
-    long[] keys = commit.written().stream().filter(known::contains).mapToLong(id -> id).toArray();
-    try (Snapshot past = history.asOf(commit.number())) {
-      for (long key : keys) {
-        require(past.version(key) == commit.number(), key + " is not as of " + commit);
+      if (i == 0) {
+        past.note(commit);
       }
-      for (long key : data.hot()) {
-        require(past.version(key) <= commit.number(), key + " is newer than " + commit);
-      }
-      past.prefetch(keys);
-      recorder.observe(
-          attempt -> {
-            attempt.readMany(past, keys);
-            attempt.readMany(past, keys.length == 0 ? keys : data.hot());
-          });
     }
   }
 
@@ -96,9 +81,9 @@ final class Historian {
     if (versions.size() > 1) {
       int sampled = random.nextInt(1, versions.size());
       History.Revision earlier = versions.get(sampled);
-      try (Snapshot past = history.asOf(versions.get(sampled - 1).number() - 1)) {
+      try (Snapshot then = history.asOf(versions.get(sampled - 1).number() - 1)) {
         require(
-            past.version(key) == earlier.number() && Arrays.equals(past.get(key), earlier.value()),
+            then.version(key) == earlier.number() && Arrays.equals(then.get(key), earlier.value()),
             key + " has another version after " + earlier.number());
       }
     }

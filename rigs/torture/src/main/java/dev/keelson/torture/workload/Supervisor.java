@@ -5,25 +5,42 @@ import dev.keelson.cli.backup.BackupReader;
 import dev.keelson.cli.backup.Meter;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
+import dev.keelson.client.History;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Outcome;
+import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.objects.Keelson;
+import dev.keelson.torture.history.Clock;
 import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.Event.Result;
 import dev.keelson.torture.history.HistoryFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.random.RandomGenerator;
 
 /** The client that makes the dataset, resolves the workstations' doubts and audits at the end. */
 public final class Supervisor implements AutoCloseable {
+  /** How much room the nodes have had for their history. */
+  public enum Room {
+    /** None of it may go. */
+    AMPLE,
+    /** It has reached its share, so its older half may go. */
+    SHORT,
+    /** A disk was full, so all of it may go. */
+    NONE
+  }
+
   private static final int TRIES = 5;
+  private static final int SAMPLED_COMMITS = 8;
+  private static final Duration LOADING_TIMEOUT = Duration.ofSeconds(3);
 
   final ClientOptions options;
   final String datasetName;
@@ -32,6 +49,10 @@ public final class Supervisor implements AutoCloseable {
   private final Database database;
   private final Dataset data;
   private final List<Catalogue> catalogues;
+  private final Past past;
+
+  /** The commit from which on the history must be there. */
+  private long keptFrom;
 
   /** Connects, and creates the dataset with this name unless it is there. */
   public Supervisor(ClientOptions options, String datasetName, HistoryFile history) {
@@ -42,6 +63,7 @@ public final class Supervisor implements AutoCloseable {
     Dataset.createIfAbsent(recorder(database), datasetName);
     this.data = Dataset.find(database, datasetName);
     this.catalogues = Catalogue.find(database, datasetName);
+    this.past = new Past(recorder(database), data, Dataset.birth(database, datasetName));
   }
 
   void resolve(long run, String transactionId) {
@@ -91,6 +113,53 @@ public final class Supervisor implements AutoCloseable {
               Transactions.noteImage(attempt, data, image);
             });
     Files.deleteIfExists(file);
+  }
+
+  /** Objects to fill disks with, none of which is written yet. */
+  public Cargo cargo(List<String> addresses, RandomGenerator random) {
+    return new Cargo(
+        optionsFor("loader", addresses).withTimeout(LOADING_TIMEOUT), database, random);
+  }
+
+  /** Checks, on a whole cluster, how far back the history goes, and reads it from end to end. */
+  public void auditHistory(Room room) {
+    History kept = database.history();
+    try {
+      long oldest = kept.oldest();
+      long newest = kept.newest();
+      long allowed =
+          switch (room) {
+            case AMPLE -> keptFrom;
+            case SHORT -> (keptFrom + newest) / 2;
+            case NONE -> newest;
+          };
+      if (oldest > allowed) {
+        missing(
+            "It begins after commit %d of %d, and not by %d".formatted(oldest, newest, allowed));
+      }
+      keptFrom = room == Room.NONE ? newest : Math.max(keptFrom, oldest);
+      long first = Math.max(oldest + 1, past.birth);
+      for (int i = 0; i <= SAMPLED_COMMITS && first <= newest; i++) {
+        sample(first + (newest - first) * i / SAMPLED_COMMITS);
+      }
+    } catch (KeelsonException e) {
+      history.add(new Event.Incident("The audit of the history failed: " + e));
+    }
+  }
+
+  private void sample(long commit) {
+    try {
+      past.readCommit(commit);
+    } catch (SnapshotTooOldException e) {
+      long oldest = database.history().oldest();
+      if (oldest < commit) {
+        missing("It begins after commit %d, but for %d: %s".formatted(oldest, commit, e));
+      }
+    }
+  }
+
+  private void missing(String description) {
+    history.add(new Event.PastMissing(Clock.format(history.now()) + " " + description));
   }
 
   /** Reads everything through a new client, whose empty cache cannot stand in for the servers. */

@@ -100,7 +100,8 @@ public final class Workstation {
     Claimer claimer = new Claimer(recorder, admin, data, mix.get(), settings.name);
     repeat("claimer", claimer::round);
     repeat("editor", new Editor(recorder, data, mix.get())::round);
-    repeat("historian", new Historian(recorder, data, seeds.split())::round);
+    long birth = persist(() -> Dataset.birth(recorder.database, settings.dataset));
+    repeat("historian", new Historian(recorder, data, birth, seeds.split())::round);
     repeat("reporter", this::report);
     System.in.transferTo(OutputStream.nullOutputStream());
     stopping = true;

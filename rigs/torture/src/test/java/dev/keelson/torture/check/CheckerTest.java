@@ -333,6 +333,58 @@ class CheckerTest {
   }
 
   @Test
+  void findsAPastReadOfAnotherCommit() {
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 10, 20);
+    new Tx(3).appends(X, 2).ends(COMMITTED, 30, 40);
+    new Tx(4).reads(X, 2).ends(ABORTED, 50, 60);
+    add("ann", new Event.ReadAsOf(4, 2));
+    assertThat(audit(3, SETUP).violations()).isZero();
+    add("ann", new Event.ReadAsOf(4, SETUP));
+    add("ann", new Event.ReadAsOf(4, 3));
+    assertThat(check(Duration.ZERO).anomalies()).isEqualTo(Map.of(Anomaly.WRONG_PAST, 2L));
+  }
+
+  @Test
+  void findsALogThatListsOtherObjectsOrHasGone() {
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 10, 20);
+    add("ann", new Event.Logged(2, 0, new long[] {X}));
+    assertThat(audit(2, SETUP).violations()).isZero();
+    add("ann", new Event.Logged(2, 0, new long[] {Y}));
+    add("ann", new Event.Logged(2, 0, new long[] {X, Y}));
+    add("ann", new Event.PastMissing("It begins after commit 2"));
+    assertThat(check(Duration.ZERO).anomalies())
+        .isEqualTo(Map.of(Anomaly.WRONG_PAST, 2L, Anomaly.HISTORY_LOST, 1L));
+  }
+
+  @Test
+  void excusesUntrueTimesOnlyWhileMostClocksAreWrong() {
+    add("bob", new Event.Supervised());
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 10 * SECOND, 11 * SECOND);
+    add("ann", new Event.Logged(2, 10_500, new long[] {X}));
+    add("ann", new Event.TimeFound(5_000, SETUP));
+    add("ann", new Event.TimeFound(30_000, 2));
+    assertThat(audit(2, SETUP).violations()).isZero();
+    add("ann", new Event.Logged(2, 310_000, new long[] {X}));
+    add("ann", new Event.TimeFound(14_000, SETUP));
+    add("ann", new Event.TimeRefused(12_000, new Span(15 * SECOND, 16 * SECOND), "to come"));
+    assertThat(check(Duration.ZERO).anomalies()).isEqualTo(Map.of(Anomaly.WRONG_TIME, 3L));
+    add("bob", new Event.ClocksWrong(new Span(9 * SECOND, 20 * SECOND), 300 * SECOND));
+    add("ann", new Event.TimeRefused(310_000, new Span(400 * SECOND, 401 * SECOND), "twice"));
+    assertThat(check(Duration.ZERO).violations()).isZero();
+  }
+
+  @Test
+  void findsATimeWhoseAnswerChangesWhateverTheClocksDo() {
+    add("bob", new Event.ClocksWrong(new Span(0, 99 * SECOND), SECOND));
+    add("ann", new Event.TimeFound(5_000, 7));
+    add("ann", new Event.TimeFound(6_000, 9));
+    assertThat(audit(SETUP, SETUP).violations()).isZero();
+    add("ann", new Event.TimeFound(5_000, 8));
+    add("ann", new Event.TimeFound(7_000, 8));
+    assertThat(check(Duration.ZERO).anomalies()).isEqualTo(Map.of(Anomaly.WRONG_TIME, 2L));
+  }
+
+  @Test
   void excusesErrorsOnlyInOutagesOrForTheClientStruck() {
     add("bob", new Event.Supervised());
     add("bob", new Event.Fault("kill", "", new Span(10, 20), true, ""));

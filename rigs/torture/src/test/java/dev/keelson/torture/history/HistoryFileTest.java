@@ -17,7 +17,8 @@ class HistoryFileTest {
             7=(longs longs longs (long long long)*), 8=(string string (long long) boolean
             string), 9=(string (long long)), 10=(string), 11=(), 20=(long string longs (long long)),
             21=(long [RELEASING, RELEASED, BREAKING, BROKEN] long), 22=(long long (long long)),
-            30=(string boolean)}
+            30=(string boolean), 31=(long long), 32=(long long longs), 33=(long long),
+            34=(long (long long) string), 35=((long long) long), 36=(string)}
             """);
   }
 }

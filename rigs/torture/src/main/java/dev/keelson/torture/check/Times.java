@@ -1,0 +1,113 @@
+package dev.keelson.torture.check;
+
+import dev.keelson.torture.history.Clock;
+import dev.keelson.torture.history.Event;
+import dev.keelson.torture.history.Event.Span;
+import dev.keelson.torture.history.Event.TimeFound;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+
+/**
+ * Checks the times of commits, and the commits that times lead to. Whatever the clocks do, a time
+ * keeps its answer and a later time has no earlier one. While most nodes' clocks are right, times
+ * must also be true, which only a run that shares their machine can tell.
+ */
+final class Times {
+  private static final long TOLERANCE_MICROS = 1_000_000;
+
+  private final Findings findings;
+  private final NavigableMap<Long, Run> commits;
+  private final List<Event.ClocksWrong> wrongClocks;
+
+  private Times(History history, Findings findings) {
+    this.findings = findings;
+    this.commits = history.byNumber();
+    this.wrongClocks = history.events(Event.ClocksWrong.class);
+  }
+
+  static void check(History history, Findings findings) {
+    Times check = new Times(history, findings);
+    List<TimeFound> answers = history.events(TimeFound.class);
+    check.checkOrder(answers);
+    if (!history.events(Event.Supervised.class).isEmpty()) {
+      history.events(Event.Logged.class).forEach(check::checkStamp);
+      answers.forEach(check::checkAnswer);
+      history.events(Event.TimeRefused.class).forEach(check::checkRefusal);
+    }
+  }
+
+  private void checkOrder(List<TimeFound> answers) {
+    List<TimeFound> sorted =
+        answers.stream().sorted(Comparator.comparingLong(TimeFound::millis)).toList();
+    for (int i = 1; i < sorted.size(); i++) {
+      TimeFound earlier = sorted.get(i - 1);
+      TimeFound later = sorted.get(i);
+      if (later.commit() < earlier.commit()
+          || (later.millis() == earlier.millis() && later.commit() != earlier.commit())) {
+        findings.add(Anomaly.WRONG_TIME, () -> describe(earlier) + ", but " + describe(later));
+      }
+    }
+  }
+
+  private void checkStamp(Event.Logged logged) {
+    Span stamp = around(logged.millis());
+    if (commits.get(logged.commit()) instanceof Run run
+        && run.acknowledged()
+        && areClocksRight(run.span())
+        && !stamp.overlaps(run.span())) {
+      findings.add(
+          Anomaly.WRONG_TIME,
+          () -> run + " has a time " + (logged.millis() - run.to / 1000) + " ms after its end");
+    }
+  }
+
+  /** The commit named must have begun by that time, and the next one not have ended. */
+  private void checkAnswer(TimeFound found) {
+    Span time = around(found.millis());
+    Map.Entry<Long, Run> last = commits.floorEntry(found.commit());
+    Map.Entry<Long, Run> next = commits.higherEntry(found.commit());
+    boolean tooLate = last != null && last.getValue().from > time.to();
+    boolean tooEarly = next != null && next.getValue().to < time.from();
+    if ((tooLate || tooEarly) && areClocksRight(time)) {
+      findings.add(
+          Anomaly.WRONG_TIME, () -> describe(found) + ", between " + last + " and " + next);
+    }
+  }
+
+  private void checkRefusal(Event.TimeRefused refused) {
+    Span time = around(refused.millis());
+    if (time.to() < refused.span().from()
+        && areClocksRight(time)
+        && !wasShownByWrongClocks(time)
+        && areClocksRight(refused.span())) {
+      findings.add(Anomaly.WRONG_TIME, refused::toString);
+    }
+  }
+
+  private boolean areClocksRight(Span span) {
+    Span widened = span.narrowed(-TOLERANCE_MICROS);
+    return wrongClocks.stream().noneMatch(wrong -> wrong.span().overlaps(widened));
+  }
+
+  /** Such a time has come twice, and so names no single commit. */
+  private boolean wasShownByWrongClocks(Span time) {
+    return wrongClocks.stream()
+        .anyMatch(
+            wrong ->
+                wrong
+                    .span()
+                    .overlaps(
+                        new Span(
+                            time.from() - wrong.aheadMicros(), time.to() - wrong.aheadMicros())));
+  }
+
+  private static Span around(long millis) {
+    return new Span(millis * 1000 - TOLERANCE_MICROS, millis * 1000 + TOLERANCE_MICROS);
+  }
+
+  private static String describe(TimeFound found) {
+    return Clock.format(found.millis() * 1000) + " led to commit " + found.commit();
+  }
+}

@@ -1,0 +1,80 @@
+package dev.keelson.torture.workload;
+
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.Database;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.Transaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Large objects that fill disks, and are then deleted. */
+public final class Cargo {
+  private static final int OBJECT_BYTES = 256 << 10;
+  private static final int OBJECTS_PER_COMMIT = 8;
+  private static final int COMMITS_PER_LOAD = 4;
+
+  /** What one {@link #load} offers. */
+  public static final long LOAD_BYTES = (long) OBJECT_BYTES * OBJECTS_PER_COMMIT * COMMITS_PER_LOAD;
+
+  private final ClientOptions options;
+  private final Database database;
+  private final RandomGenerator random;
+
+  /** The objects of each run of a body, whether or not it committed. */
+  private final List<List<Long>> groups = new ArrayList<>();
+
+  Cargo(ClientOptions options, Database database, RandomGenerator random) {
+    this.options = options;
+    this.database = database;
+    this.random = random;
+  }
+
+  /**
+   * Writes some more, and returns how many bytes were taken. Each load has a new client, since one
+   * client goes on creating in the same shard.
+   */
+  public long load() {
+    long written = 0;
+    try (Database loader = Database.connect(options)) {
+      for (int i = 0; i < COMMITS_PER_LOAD; i++) {
+        loader.write(this::createGroup);
+        written += (long) OBJECT_BYTES * OBJECTS_PER_COMMIT;
+      }
+    } catch (KeelsonException refused) {
+      // That shard is full. The next load may find another.
+    }
+    return written;
+  }
+
+  private void createGroup(Transaction tx) {
+    List<Long> group = new ArrayList<>();
+    groups.add(group);
+    byte[] value = new byte[OBJECT_BYTES];
+    while (group.size() < OBJECTS_PER_COMMIT) {
+      random.nextBytes(value);
+      group.add(group.isEmpty() ? tx.createApart(value) : tx.create(value, group.getFirst()));
+    }
+  }
+
+  /** Deletes what is left, and returns the first error, if there is one. */
+  public List<String> delete() {
+    try {
+      for (; !groups.isEmpty(); groups.removeLast()) {
+        delete(groups.getLast());
+      }
+      return List.of();
+    } catch (KeelsonException e) {
+      return List.of(groups.size() + " groups are left: " + e);
+    }
+  }
+
+  private void delete(List<Long> group) {
+    try {
+      database.write(tx -> group.forEach(tx::delete));
+    } catch (NoSuchObjectException absent) {
+      // It was never committed, or a deletion that ended in doubt has passed.
+    }
+  }
+}
