@@ -25,6 +25,13 @@ right clocks, `commitAt(now)` missed commits that were on their way, so one mill
 
 The lost commits outnumber the lost updates because the whole abandoned branch of a list counts.
 
+## What it found in the fixes
+
+With the history's and the disks' fixes together, `small-disks` on five nodes never recovered. Both small nodes were "fetching history" for over two minutes, six moves
+did not end, and a large node held 972 MiB of history under a share of 512. A node copied its shards for every pin that its history did not reach, and every `asOf` is a pin for
+some seconds. Now only a pin that has been renewed for 3.5 s is copied. The same seed then recovered, and the large nodes held 333 MiB at most.
+The price is that a pin's first 3.5 s rest on the nodes whose history reaches it.
+
 ## Decisions
 
 **Blind writes among appends.** Blind writes had objects of their own, ordered by commit number. On a shared object, each now follows the last append

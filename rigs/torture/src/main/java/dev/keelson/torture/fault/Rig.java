@@ -84,8 +84,11 @@ public final class Rig implements AutoCloseable {
 
   /** One of a node's gauges, or 0 if it does not answer. */
   long gauge(int node, String name) {
-    return status(node).stream()
-        .flatMap(status -> status.gauges().stream())
+    return status(node).map(status -> gauge(status, name)).orElse(0L);
+  }
+
+  private static long gauge(NodeStatus status, String name) {
+    return status.gauges().stream()
         .filter(gauge -> gauge.name().equals(name))
         .mapToLong(NodeStatus.Measure::value)
         .sum();
@@ -129,6 +132,8 @@ public final class Rig implements AutoCloseable {
         complaints.add("node " + node + " does not answer");
       } else if (!status.waiting().isEmpty()) {
         complaints.add("node " + node + " waits: " + status.waiting());
+      } else if (gauge(status, "history_fetching") != 0) {
+        complaints.add("node " + node + " may lack history");
       } else if (status.leader() == 0) {
         complaints.add("node " + node + " knows no leader");
       } else if (status.shards().stream().anyMatch(shard -> shard.moving() != 0)) {
