@@ -51,6 +51,9 @@ still checked against the machine's clock, which this does not test.
 
 One wrong clock excuses nothing. While most are wrong, a time may be untrue or refused, but an answer that was given may never change.
 
+Refusals are checked only until most clocks have first been wrong. A stricter check, which forgave only the times that wrong clocks had shown, fails: after clocks had run ahead and been
+mended, all nodes were killed, and six times within that outage were refused as having "no sure commit". The cluster cannot tell that gap from a slow clock being put right. That is open.
+
 **How much history must stay.** All of it, until a disk fills or a node's history passes half of its share. Past that half, the older half of the commits may go at each
 audit. That is loose, but needs no model of the nodes' spans, and an erased history is far outside it.
 

@@ -76,12 +76,10 @@ final class Times {
     }
   }
 
+  /** Once clocks have been set back, the cluster also refuses the times of later outages. */
   private void checkRefusal(Event.TimeRefused refused) {
-    Span time = around(refused.millis());
-    if (time.to() < refused.span().from()
-        && areClocksRight(time)
-        && !wasShownByWrongClocks(time)
-        && areClocksRight(refused.span())) {
+    if (around(refused.millis()).to() < refused.span().from()
+        && areClocksRight(new Span(0, refused.span().to()))) {
       findings.add(Anomaly.WRONG_TIME, refused::toString);
     }
   }
@@ -89,18 +87,6 @@ final class Times {
   private boolean areClocksRight(Span span) {
     Span widened = span.narrowed(-TOLERANCE_MICROS);
     return wrongClocks.stream().noneMatch(wrong -> wrong.span().overlaps(widened));
-  }
-
-  /** Such a time has come twice, and so names no single commit. */
-  private boolean wasShownByWrongClocks(Span time) {
-    return wrongClocks.stream()
-        .anyMatch(
-            wrong ->
-                wrong
-                    .span()
-                    .overlaps(
-                        new Span(
-                            time.from() - wrong.aheadMicros(), time.to() - wrong.aheadMicros())));
   }
 
   private static Span around(long millis) {
