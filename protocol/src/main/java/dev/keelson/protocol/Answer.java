@@ -17,6 +17,14 @@ public record Answer(long id, @Nullable Changes changes, Reply reply) {
    * is known to be current up to the previous {@code through}, and no further.
    *
    * @param epoch names the history in which {@code through} lies
+   * @param hot those of the objects that others changed, or that a conflict names, which are hot
    */
-  public record Changes(long epoch, long through, List<Version> versions) {}
+  public record Changes(long epoch, long through, List<Version> versions, List<Hot> hot) {
+    public Changes(long epoch, long through, List<Version> versions) {
+      this(epoch, through, versions, List.of());
+    }
+  }
+
+  /** An object that keeps changing, and about how often. */
+  public record Hot(long id, int changesPerSecond) {}
 }

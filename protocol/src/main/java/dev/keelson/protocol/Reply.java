@@ -60,6 +60,13 @@ public sealed interface Reply {
   @Tag(7)
   record Conflict(List<Version> newer) implements Reply {}
 
+  /**
+   * The transaction has not committed, because readers hold these objects that it writes. Run again
+   * under a reservation, it need not wait for them.
+   */
+  @Tag(18)
+  record MustReserve(ObjectSet held) implements Reply {}
+
   /** The transaction has not committed and never will. */
   @Tag(8)
   record Fenced() implements Reply {}

@@ -327,6 +327,8 @@ public sealed interface Request {
    * @param wanted as in a {@link Refresh}
    * @param defers whether it is a writer that has reserved all that it reads, and takes deferred
    *     values. If there are any, it is answered {@link Reply.Granted}.
+   * @param firm whether no commit may be deferred behind this reader. A deferred commit is numbered
+   *     early if its client stops waiting, and the reader then loses.
    */
   @Tag(13)
   record Reserve(
@@ -336,8 +338,21 @@ public sealed interface Request {
       long holdMillis,
       long limitMillis,
       List<Held> wanted,
-      boolean defers)
+      boolean defers,
+      boolean firm)
       implements Sequenced {
+    /** A request that is not firm. */
+    public Reserve(
+        long reservation,
+        ObjectSet shared,
+        ObjectSet exclusive,
+        long holdMillis,
+        long limitMillis,
+        List<Held> wanted,
+        boolean defers) {
+      this(reservation, shared, exclusive, holdMillis, limitMillis, wanted, defers, false);
+    }
+
     public int pageCount() {
       return shared.pageCount() + exclusive.pageCount();
     }

@@ -35,6 +35,9 @@ final class Affinity {
   /** What a change of a hot object adds to its own score. Any other commit subtracts as much. */
   private static final int HOT_WRITE = 3;
 
+  /** Leaving the leader takes so many other commits in a row that chance will not bring it back. */
+  private static final int HOT_WRITER_COMMITS = 64;
+
   /** About how many the leader is referred by all gateways, in a period. */
   private static final int MAX_HOT_WRITERS = 512;
 
@@ -65,10 +68,13 @@ final class Affinity {
   void onCommitted(Session session, List<Part> parts, boolean hot) {
     session.hotEvidence =
         Math.clamp(session.hotEvidence + (hot ? HOT_WRITE : -HOT_WRITE), 0, CONVINCING);
+    session.hotWriterCommits = hot ? HOT_WRITER_COMMITS : Math.max(0, session.hotWriterCommits - 1);
     if (session.referred || parts.isEmpty()) {
       return;
     } else if (session.hotEvidence == CONVINCING) {
       referToLeader(session);
+      return;
+    } else if (staysAtLeader(session)) {
       return;
     }
     if (session.homeEvidence == 0) {
@@ -99,7 +105,8 @@ final class Affinity {
             node ->
                 sessions.all().stream()
                     .filter(
-                        session -> session.open && !session.referred && session.hotEvidence == 0)
+                        session ->
+                            session.open && !session.referred && session.hotWriterCommits == 0)
                     .filter(
                         session ->
                             !topology.hasShard(session.homeShard)
@@ -112,6 +119,10 @@ final class Affinity {
   /** Whether the leader sends its writers away. In a small cluster that would overload the rest. */
   static boolean sparesLeader(Topology topology) {
     return topology.nodes().size() >= NODES_TO_SPARE_LEADER;
+  }
+
+  private boolean staysAtLeader(Session session) {
+    return session.hotWriterCommits > 0 && core.leader() == context.node();
   }
 
   private boolean sendsWritersAway() {

@@ -199,6 +199,7 @@ final class Commits {
           reply,
           id -> conflict.newer().stream().anyMatch(newer -> newer.id() == id));
     } else {
+      context.count(Counter.CONFLICTS, reply instanceof Reply.MustReserve ? 1 : 0);
       sessions.answer(session, call, reply);
     }
   }
@@ -379,6 +380,8 @@ final class Commits {
     private void onResult(PeerMessage.Result result) {
       if (result instanceof CommitResult commitResult) {
         onCommitResult(commitResult);
+      } else if (result instanceof PeerMessage.Waiting waiting) {
+        deadlineMicros += deadlineMicros == Long.MIN_VALUE ? 0 : waiting.micros();
       } else if (phase == Phase.ASKED && parts.isEmpty()) {
         route.onNoRoom();
         phase = Phase.QUEUED;

@@ -72,6 +72,7 @@ final class ReaderPools {
   boolean takes(Request.Reserve request) {
     return request.exclusive().pageCount() == 0
         && request.holdMillis() > 0
+        && !request.firm()
         && request.shared().pageCount() <= MAX_POOLED_PAGES
         && members.size() < Forwarder.MAX_IN_FLIGHT
         && !members.containsKey(request.reservation());

@@ -64,6 +64,9 @@ final class Session {
   /** How strongly it seems to be one that keeps changing hot objects. */
   int hotEvidence;
 
+  /** Counts down from its last such change, in commits. Until 0 it stays where it is. */
+  int hotWriterCommits;
+
   boolean referred;
 
   ObjectSet watched = ObjectSet.EMPTY;

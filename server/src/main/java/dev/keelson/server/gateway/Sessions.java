@@ -11,7 +11,6 @@ import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.host.ClientLink;
 import dev.keelson.server.ledger.Decision;
-import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.AgentContext;
@@ -42,13 +41,19 @@ final class Sessions {
    * A change that waits to be told, shared by all the sessions that it waits for.
    *
    * @param longest the length up to which its value is sent unasked, or {@link #NO_VALUE}
+   * @param hot whether the session is to hear that the object is hot
    */
-  record Change(Version version, int valueBytes, int longest) {
+  record Change(Version version, int valueBytes, int longest, boolean hot) {
     /** For a deletion, and for the session that made the change. */
     static final int NO_VALUE = -1;
 
-    Change(Version version, int longest) {
-      this(version, version.bytes().length, longest);
+    /** A change whose value is not needed. */
+    Change(Version version) {
+      this(version, 0, NO_VALUE, false);
+    }
+
+    Change(Version version, boolean hot) {
+      this(version, version.bytes().length, Values.longestPushed(hot), hot);
     }
   }
 
@@ -150,7 +155,7 @@ final class Sessions {
     }
     holders.clear();
     for (long id : decision.commit().deleted()) {
-      Change deletion = new Change(Version.deleted(id, decision.number()), Change.NO_VALUE);
+      Change deletion = new Change(Version.deleted(id, decision.number()));
       interest.forEachHolder(id, session -> note(session, deletion));
     }
   }
@@ -211,21 +216,30 @@ final class Sessions {
 
   private void tellHolders(
       long id, long number, byte @Nullable [] value, @Nullable Session writer) {
-    int longest = values.longestPushed(id, value);
-    Change bare = new Change(Version.withheld(id, number), longest);
+    if (holders.size() == 1
+        && holders.getFirst().equals(writer)
+        && value != null
+        && value.length <= Values.PUSHED_BYTES) {
+      note(holders.getFirst(), new Change(Version.withheld(id, number)));
+      return;
+    }
+    boolean hot = values.isHot(id);
+    Change bare = new Change(Version.withheld(id, number), hot);
     Change full = bare;
     if (value != null) {
-      values.offerIfHot(id, number, value);
+      if (hot && value.length > Values.PUSHED_BYTES) {
+        values.offer(id, number, value);
+      }
       if (value.length <= Limits.SMALL_OBJECT_BYTES
           && pendingBytes < context.tuning().valueCacheBytes()) {
-        full = new Change(Version.value(id, number, value), longest);
+        full = new Change(Version.value(id, number, value), hot);
       }
     }
     boolean awaited = false;
     long activeSince = value == null ? context.now() - ACTIVE_MICROS : Long.MAX_VALUE;
     for (Session session : holders) {
       if (session.equals(writer)) {
-        note(session, new Change(bare.version, Change.NO_VALUE));
+        note(session, new Change(bare.version));
       } else {
         note(session, session.pendingBytes < 2 * PUSHED_BYTES_PER_ANSWER ? full : bare);
         awaited |= session.activeMicros > activeSince || session.pushDue;
@@ -287,21 +301,33 @@ final class Sessions {
 
   private void send(Session session, long call, Reply reply, int valueBytes, LongPredicate wanted) {
     if (!session.closed) {
-      Ledger ledger = feed.ledger();
-      session.link.send(
-          new Answer(
-              call,
-              session.open
-                  ? new Answer.Changes(
-                      ledger.epoch(),
-                      ledger.commitNumber(),
-                      takePending(session, valueBytes, wanted))
-                  : null,
-              reply));
+      Answer.Changes changes =
+          session.open ? takeChanges(session, reply, valueBytes, wanted) : null;
+      session.link.send(new Answer(call, changes, reply));
     }
   }
 
-  private List<Version> takePending(Session session, int valueBytes, LongPredicate wanted) {
+  private Answer.Changes takeChanges(
+      Session session, Reply reply, int valueBytes, LongPredicate wanted) {
+    List<Answer.Hot> hot = new ArrayList<>(0);
+    if (reply instanceof Reply.Conflict(List<Version> newer)) {
+      newer.forEach(version -> addIfHot(version.id(), hot));
+    } else if (reply instanceof Reply.MustReserve(ObjectSet held)) {
+      held.forEach(id -> addIfHot(id, hot));
+    }
+    List<Version> versions = takePending(session, valueBytes, wanted, hot);
+    return new Answer.Changes(feed.ledger().epoch(), feed.ledger().commitNumber(), versions, hot);
+  }
+
+  private void addIfHot(long id, List<Answer.Hot> hot) {
+    int rate = values.changesPerSecond(id);
+    if (rate > 0) {
+      hot.add(new Answer.Hot(id, rate));
+    }
+  }
+
+  private List<Version> takePending(
+      Session session, int valueBytes, LongPredicate wanted, List<Answer.Hot> hot) {
     Long2ObjectOpenHashMap<Change> pending = session.pending;
     if (pending == null) {
       return List.of();
@@ -311,6 +337,9 @@ final class Sessions {
     for (Change change : pending.values()) {
       Version version = change.version;
       long id = version.id();
+      if (change.hot) {
+        addIfHot(id, hot);
+      }
       boolean small = version.kind() == Version.Kind.VALUE && change.valueBytes <= change.longest;
       if (valueBytes <= 0 || change.longest == Change.NO_VALUE) {
         version = Version.mark(id, version.number(), version.kind() == Version.Kind.DELETED);

@@ -76,13 +76,17 @@ final class Values {
    * versions are replaced unread, while holding back another's value only costs its next reader a
    * wait.
    */
-  int longestPushed(long id, byte @Nullable [] value) {
-    boolean small = value != null && value.length <= PUSHED_BYTES;
-    return small || hot.isHot(id) ? PUSHED_BYTES : Limits.SMALL_OBJECT_BYTES;
+  static int longestPushed(boolean isHot) {
+    return isHot ? PUSHED_BYTES : Limits.SMALL_OBJECT_BYTES;
   }
 
   boolean isHot(long id) {
     return hot.isHot(id);
+  }
+
+  /** See {@link HotObjects#changesPerSecond}. */
+  int changesPerSecond(long id) {
+    return hot.changesPerSecond(id);
   }
 
   /** The version as a delta from one that the client holds, if that is at hand and pays. */
@@ -146,13 +150,6 @@ final class Values {
   /** Takes a committed version's value that has come unasked. */
   void offer(long id, long number, byte[] value) {
     keep(new Key(id, number, 0), value);
-  }
-
-  /** Takes a value that has come with its decision, if it is large and hot. */
-  void offerIfHot(long id, long number, byte[] value) {
-    if (value.length > PUSHED_BYTES && hot.isHot(id)) {
-      offer(id, number, value);
-    }
   }
 
   /**

@@ -87,6 +87,11 @@ public interface Host {
     return 0;
   }
 
+  /** Since the last call, the rate at which it has sent or, if more, received bytes. */
+  default long bytesPerSecond() {
+    return 0;
+  }
+
   /** The host's own totals, for the node's status. */
   default List<NodeStatus.Measure> counters() {
     return List.of();

@@ -21,6 +21,9 @@ public final class ChangeLog {
   private static final int MAX_BUCKETS = 1 << 18;
   private static final int MAX_CONFLICTS = 64;
 
+  /** Enough to find three changes of each object of a page that is rewritten whole. */
+  private static final int MAX_COUNTED = 4 * Ids.SLOTS;
+
   /** By position: the id, or its complement for a deletion. */
   private final long[] ids;
 
@@ -96,6 +99,24 @@ public final class ChangeLog {
       position -= steps[at];
     }
     return found;
+  }
+
+  /** How often the object has changed after this number, among its bucket's last few changes. */
+  public int count(long id, long after) {
+    int count = 0;
+    long position = buckets[bucketOf(Ids.page(id)) + 1];
+    for (int looked = 0; looked < MAX_COUNTED && nextPosition - position <= ids.length; looked++) {
+      int at = (int) position & (ids.length - 1);
+      if (numbers[at] <= after) {
+        break;
+      }
+      count += ids[at] == id ? 1 : 0;
+      if (steps[at] == 0) {
+        break;
+      }
+      position -= steps[at];
+    }
+    return count;
   }
 
   /** Some of the known versions after a number that replace a read or delete a blind write. */

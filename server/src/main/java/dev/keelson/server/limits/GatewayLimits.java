@@ -65,7 +65,7 @@ public final class GatewayLimits {
   public static final int MAX_PINS = 4096;
 
   /**
-   * To a server, an object is hot if it has changed this often in the last one to two {@link
+   * An object is hot if it has changed this often in the last one to two {@link
    * #HOT_PERIOD_MICROS}.
    */
   public static final int HOT_CHANGES = 3;

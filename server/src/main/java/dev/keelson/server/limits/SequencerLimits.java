@@ -34,12 +34,6 @@ public final class SequencerLimits {
   /** The pages that those reservations cover. */
   public static final int MAX_RESERVED_PAGES = 1 << 20;
 
-  /**
-   * A commit is deferred only behind readers that expect to end within this time. After {@link
-   * GatewayLimits#COMMIT_RESULT_MICROS} its gateway resolves it, and a longer reader would lose.
-   */
-  public static final long MAX_DEFERRAL_MICROS = 1_000_000;
-
   /** The commits that wait for their numbers. The ledger holds them. Further ones wait unlogged. */
   public static final int MAX_DEFERRED_COMMITS = 256;
 

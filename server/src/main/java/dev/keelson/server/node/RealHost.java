@@ -186,6 +186,11 @@ final class RealHost implements Host, Closeable {
   }
 
   @Override
+  public long bytesPerSecond() {
+    return network.bytesPerSecond();
+  }
+
+  @Override
   public int resentPerMille() {
     return network.resentPerMille();
   }

@@ -44,6 +44,12 @@ final class Judge {
 
   private static final long BUSY_EVIDENCE_MICROS = 5_000_000;
 
+  /**
+   * A node that moves this much, which fills a gigabit link, queues behind its own traffic, on the
+   * network and at its disk. Its workstations would only take that with them.
+   */
+  private static final long BUSY_BYTES_PER_SECOND = 100_000_000;
+
   /** A busy node that is this young is compiling and catching up, and reads its sockets late. */
   private static final long WARM_UP_MICROS = 30_000_000;
 
@@ -137,15 +143,13 @@ final class Judge {
     long stall = own.stallMicros();
     Outlier found =
         sharesLoad ? null : test(Reason.CPU, Vitals::stallMicros, STALL_MARGIN_MICROS, own, peers);
-    if (found == null) {
-      found =
-          test(
-              Reason.NETWORK,
-              Vitals::roundTripMicros,
-              ROUND_TRIP_MARGIN_MICROS + stall,
-              own,
-              peers);
+    if (found != null
+        || (own.bytesPerSecond() > BUSY_BYTES_PER_SECOND
+            && own.fsyncMicros() < DISK_EVIDENCE_MICROS)) {
+      return found;
     }
+    found =
+        test(Reason.NETWORK, Vitals::roundTripMicros, ROUND_TRIP_MARGIN_MICROS + stall, own, peers);
     if (found == null) {
       found = test(Reason.LOSS, Vitals::resentPerMille, RESENT_MARGIN_PER_MILLE, own, peers);
     }

@@ -30,6 +30,10 @@ final class Prober {
 
   private static final int HOST_SAMPLES = 5;
   private static final int ROUND_TRIPS_PER_PEER = 3;
+
+  /** A new process loads classes as it meets them, which makes any of its figures jump. */
+  private static final long STARTING_MICROS = 5_000_000;
+
   private static final long NO_ECHO = -1;
 
   private static final class Peer {
@@ -52,10 +56,12 @@ final class Prober {
   private final Period askingHost = new Period(HOST_SAMPLE_MICROS);
   private final Samples resent = new Samples(HOST_SAMPLES);
   private final Samples cpu = new Samples(HOST_SAMPLES);
+  private final Samples traffic = new Samples(HOST_SAMPLES);
   private final Stopwatch fsync = new Stopwatch();
   private final Stopwatch feedLag = new Stopwatch();
   private Samples roundTrips = new Samples(1);
   private @Nullable Topology topology;
+  private final long startMicros;
   private long tickMicros;
   private long longestStallMicros;
 
@@ -67,6 +73,7 @@ final class Prober {
     this.raft = raft;
     this.feed = feed;
     this.tickMicros = context.now();
+    this.startMicros = tickMicros;
   }
 
   /** Returns this node's vitals if it has just sent them, and otherwise null. */
@@ -82,6 +89,7 @@ final class Prober {
     if (askingHost.isDue(now)) {
       resent.add(context.host().resentPerMille());
       cpu.add(context.host().cpuPercent());
+      traffic.add(context.host().bytesPerSecond());
     }
     choosePeers(feed.ledger().topology());
     context.clock.tick(peers.keySet());
@@ -92,6 +100,7 @@ final class Prober {
             resent.median(),
             stalls.ranked(1),
             cpu.median(),
+            traffic.ranked(HOST_SAMPLES - 1),
             fsync.typicalMicros(now),
             feedLag.typicalMicros(now));
     peers.forEach(
@@ -144,7 +153,10 @@ final class Prober {
     }
   }
 
-  /** The vitals of the peers that have been heard lately, or none if that is under half of them. */
+  /**
+   * The vitals of the peers that have been heard lately, or none if that is under half of them or
+   * this node is starting.
+   */
   List<Vitals> ofPeers() {
     long since = context.now() - FRESH_MICROS;
     List<Vitals> fresh = new ArrayList<>();
@@ -153,7 +165,9 @@ final class Prober {
         fresh.add(peer.vitals);
       }
     }
-    return 2 * fresh.size() < peers.size() ? List.of() : fresh;
+    boolean starting =
+        context.now() < startMicros + STARTING_MICROS && cpu.ranked(HOST_SAMPLES - 1) > 0;
+    return starting || 2 * fresh.size() < peers.size() ? List.of() : fresh;
   }
 
   /** How long the log has been waiting for one fsync, or 0. */

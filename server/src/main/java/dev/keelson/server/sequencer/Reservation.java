@@ -64,6 +64,9 @@ final class Reservation {
   /** Whether it is a writer that takes deferred values, and whose own commit may be deferred. */
   boolean defers;
 
+  /** Whether it is a reader behind which no commit is deferred, so that writers wait unlogged. */
+  boolean firm;
+
   /** Whether it is a waiting reader with a place of its own. */
   boolean leads;
 
@@ -131,7 +134,7 @@ final class Reservation {
     } else if (other.state == State.HELD) {
       // A writer may run its body beside those that only read. It is its commit that waits.
       return own.defers ? otherEntry.changes(ownEntry) : !other.sharedOnly;
-    } else if (own.defers && other.state == State.QUEUED && other.isReader()) {
+    } else if (own.defers && other.state == State.QUEUED && other.isReader() && !other.firm) {
       // It would still go first. Only overlapping changes of several objects keep it out for long.
       return own.placeMicros - other.placeMicros > OVERDUE_LENGTHS * other.holdMicros;
     }
@@ -143,6 +146,7 @@ final class Reservation {
     Reservation own = ownEntry.reservation;
     Reservation other = otherEntry.reservation;
     return own.isReader()
+        && !own.firm
         && !own.isCommitting()
         && other.defers
         && !other.isCommitting()

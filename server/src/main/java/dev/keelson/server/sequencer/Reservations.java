@@ -8,6 +8,7 @@ import dev.keelson.server.sequencer.Reservation.State;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.PriorityQueue;
@@ -77,6 +78,7 @@ final class Reservations {
       reservation.holdMicros = micros(request.holdMillis());
       reservation.limitMicros = micros(request.limitMillis());
       reservation.defers = request.defers() && !reservation.sharedOnly && !reservation.isReader();
+      reservation.firm = request.firm() && reservation.isReader();
       if (enqueue(reservation, request.shared(), request.exclusive())) {
         byId.put(reservation.id, reservation);
         context.count(Counter.RESERVATIONS);
@@ -97,7 +99,8 @@ final class Reservations {
    * hears when it may. A writer keeps its objects and its priority until then.
    *
    * @param id the commit's reservation, or 0
-   * @param defer is called if the wait will be short. It tells whether it has deferred the commit.
+   * @param defer is called unless a firm reader is in the way. It tells whether it has deferred the
+   *     commit.
    */
   boolean admitCommit(
       String owner, long id, long[] written, long[] deleted, BooleanSupplier defer, Waiter waiter) {
@@ -119,10 +122,7 @@ final class Reservations {
         && hasRoomFor(writes.pageCount())) {
       deferred =
           own.defers
-              && !anyHolder(
-                  written,
-                  deleted,
-                  inTheWay.and(other -> other.holdMicros > SequencerLimits.MAX_DEFERRAL_MICROS))
+              && !anyHolder(written, deleted, inTheWay.and(other -> other.firm))
               && defer.getAsBoolean();
       own.state = deferred ? State.DEFERRED : State.COMMITTING;
       // Deferred commits come first, in the order of the log.
@@ -142,13 +142,29 @@ final class Reservations {
     return false;
   }
 
-  /** Whether readers, or a commit that waits for them, hold one of these objects, which ascend. */
-  boolean areBeingRead(long[] ids) {
-    return index.anyHolder(
-        ids,
+  /** Those of these objects, which ascend, that readers hold, or a commit that waits for them. */
+  ObjectSet beingRead(long[] ids) {
+    Predicate<Reservation> reads =
         holder ->
             (holder.isReader() || holder.state == State.DEFERRED)
-                && !holder.hasExpired(context.now()));
+                && !holder.hasExpired(context.now());
+    return index.anyHolder(ids, reads)
+        ? ObjectSet.of(
+            Arrays.stream(ids).filter(id -> index.anyHolder(new long[] {id}, reads)).toArray())
+        : ObjectSet.EMPTY;
+  }
+
+  /** For how long the present holders of a commit's objects may keep it waiting. */
+  long longestWaitMicros(long[] written, long[] deleted) {
+    long[] end = {context.now()};
+    anyHolder(
+        written,
+        deleted,
+        holder -> {
+          end[0] = Math.max(end[0], holder.state == State.HELD ? holder.expiryMicros() : 0);
+          return false;
+        });
+    return end[0] - context.now();
   }
 
   void renew(String owner, long id) {

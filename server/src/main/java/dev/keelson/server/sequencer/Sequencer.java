@@ -4,15 +4,16 @@ import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Request.Admin;
 import dev.keelson.protocol.TxId;
-import dev.keelson.protocol.Version;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.sequencer.DeferredCommits.Showing;
@@ -27,7 +28,6 @@ import dev.keelson.server.wire.PeerMessage.Forward;
 import dev.keelson.server.wire.PeerMessage.ToSequencer;
 import dev.keelson.server.wire.Principal;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -153,28 +153,30 @@ public final class Sequencer {
       } else {
         loggedWrites.commit(from, request);
       }
+    } else {
+      long micros =
+          reservations.longestWaitMicros(request.commit().written(), request.commit().deleted());
+      if (micros > GatewayLimits.COMMIT_RESULT_MICROS / 2) {
+        context.send(from, new PeerMessage.Waiting(request.call(), micros));
+      }
     }
   }
 
   /**
    * A commit that waits for readers with no reservation stops the writers behind it, and usually
-   * loses in the end. A conflict now makes its update run again with one.
+   * loses in the end. So its update is sent back for one.
    */
   private @Nullable Reply checkNeedOfReservation(Decide request) {
-    long[] written = request.commit().written();
-    if (request.deferral() == null
-        || request.reservation() != 0
-        || !reservations.areBeingRead(written)) {
+    if (request.deferral() == null || request.reservation() != 0) {
       return null;
     }
-    long number = speculative.ledger().commitNumber();
-    return new Reply.Conflict(
-        Arrays.stream(written).mapToObj(id -> Version.withheld(id, number)).toList());
+    ObjectSet held = reservations.beingRead(request.commit().written());
+    return held.pageCount() == 0 ? null : new Reply.MustReserve(held);
   }
 
   private void turnAway(int from, Decide request, Reply objection) {
     reservations.release(request.name(), request.reservation());
-    if (objection instanceof Reply.Conflict) {
+    if (objection instanceof Reply.Conflict || objection instanceof Reply.MustReserve) {
       speculative.answerAbout(
           List.of(request.reads(), request.blind()), 0, from, request.call(), _ -> objection);
     } else {

@@ -454,6 +454,10 @@ public sealed interface PeerMessage {
   @Tag(33)
   record StageFirst(long call) implements Result {}
 
+  /** The commit waits for reservations, for up to this long. Its result will follow. */
+  @Tag(70)
+  record Waiting(long call, long micros) implements Result {}
+
   /** The sequencer's reply, to be passed on once the log is applied up to the index. */
   @Tag(32)
   record CommitResult(long call, long index, Reply reply) implements Result {}

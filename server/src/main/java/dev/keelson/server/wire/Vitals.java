@@ -8,6 +8,7 @@ package dev.keelson.server.wire;
  * @param resentPerMille of the packets that it sent to other nodes
  * @param stallMicros how late its core's timer has run, in four pulses of five
  * @param cpuPercent how much it uses of all the CPU that it could, see {@code Host.cpuPercent}
+ * @param bytesPerSecond what it sends or, if more, receives
  * @param fsyncMicros from appending to its log until that is durable
  * @param feedLagMicros how long after its peers it applies the sequencer's log
  */
@@ -16,6 +17,7 @@ public record Vitals(
     long resentPerMille,
     long stallMicros,
     long cpuPercent,
+    long bytesPerSecond,
     long fsyncMicros,
     long feedLagMicros) {
   /** Whether the node has been in touch for long enough to have measured its round trips. */

@@ -293,7 +293,9 @@ class DeferralGuardsTest {
   @Test
   void updateWithNoReservationIsSentBackForOneInsteadOfWaiting() {
     assertThat(ann.ask(with(ann.transaction(put(a, "1")), "defers", true)))
-        .isInstanceOf(Reply.Conflict.class);
+        .isInstanceOfSatisfying(
+            Reply.MustReserve.class,
+            reply -> assertThat(reply.held().toArray()).containsExactly(a));
     assertThat(cluster.measure(1, "commits_parked")).isZero();
   }
 

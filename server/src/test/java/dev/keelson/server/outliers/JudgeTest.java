@@ -62,8 +62,17 @@ class JudgeTest {
 
   @Test
   void aSlowNetworkIsNotExcusedByBeingYoungAndBusy() {
-    review(400, new Vitals(31_000, 0, 500, 90, 1_000, 0), SOUND, SOUND);
+    review(400, new Vitals(31_000, 0, 500, 90, 0, 1_000, 0), SOUND, SOUND);
     assertThat(judge.diagnosis()).isEqualTo(new Outlier(1, Outlier.Reason.NETWORK, 31_000, 1_000));
+  }
+
+  @Test
+  void aNodeThatQueuesBehindItsOwnTrafficIsNotSlow() {
+    review(10_000, new Vitals(62_000, 20, 500, 30, 400_000_000, 80_000, 90_000), SOUND, SOUND);
+    assertThat(judge.diagnosis()).isNull();
+
+    review(1_500, new Vitals(1_000, 0, 500, 30, 400_000_000, 2_000_000, 0), SOUND, SOUND);
+    assertThat(judge.diagnosis()).isEqualTo(new Outlier(1, Outlier.Reason.DISK, 2_000_000, 1_000));
   }
 
   @Test
@@ -84,6 +93,6 @@ class JudgeTest {
   }
 
   private static Vitals stalling(long micros, int cpuPercent) {
-    return new Vitals(1_000, 0, micros, cpuPercent, 1_000, 0);
+    return new Vitals(1_000, 0, micros, cpuPercent, 0, 1_000, 0);
   }
 }

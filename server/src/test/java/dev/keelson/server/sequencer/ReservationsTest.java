@@ -85,8 +85,14 @@ class ReservationsTest {
   }
 
   @Test
-  void aCommitIsNotDeferredBehindAReaderOfSeconds() {
-    reserve(1, ObjectSet.of(PLAN), ObjectSet.EMPTY, 3000, NO_LIMIT);
+  void aCommitIsNotDeferredBehindAFirmReader() {
+    reservations.reserve(
+        "ann",
+        1,
+        new Request.Reserve(
+            1, ObjectSet.of(PLAN), ObjectSet.EMPTY, 2000, NO_LIMIT, List.of(), false, true),
+        ok -> granted.add(ok ? 1L : -1));
+    reservations.step();
     writeDeferring(2, PLAN);
     writeDeferring(3, PLAN);
     commit(2, PLAN);

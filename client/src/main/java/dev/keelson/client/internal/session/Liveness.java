@@ -39,6 +39,7 @@ public final class Liveness {
 
   private boolean heard;
   private boolean connecting;
+
   private boolean onlyNode;
   private int longestSilence;
   private int ticksSinceLongest;
@@ -49,14 +50,19 @@ public final class Liveness {
   private int promptTicks;
   private int patience = 1;
 
+  /** The part of that which open sessions have earned. The rest comes of trying to connect. */
+  private int sessionPatience = 1;
+
   void onConnecting() {
     if (isWorthLeaving() || isStalled()) {
       patience = Math.min(patience * 2, MAX_PATIENCE);
+      sessionPatience = connecting ? sessionPatience : patience;
     }
     silentTicks = 0;
     stalledTicks = 0;
     turnedAway = false;
     connecting = true;
+
     onlyNode = false;
     heard = false;
   }
@@ -77,9 +83,15 @@ public final class Liveness {
   }
 
   void onReply(Reply reply) {
-    if (!connecting && silentTicks >= longestSilence) {
+    if (connecting) {
+      silentTicks = 0; // The time to connect is no silence of the gateway's.
+    } else if (silentTicks >= longestSilence) {
       longestSilence = silentTicks;
       ticksSinceLongest = 0;
+    }
+    if (reply instanceof Reply.Welcome) {
+      // Nodes that could not be reached say little about how fast this one answers.
+      patience = Math.min(patience, Math.max(sessionPatience, OUTAGE_PATIENCE));
     }
     connecting = false;
     heard = true;
@@ -114,7 +126,9 @@ public final class Liveness {
     promptTicks = silentTicks <= PING_TICKS && stalledTicks < PROBE_TICKS ? promptTicks + 1 : 0;
     if (promptTicks > FORGIVEN_TICKS * (patience - 1)) {
       patience = 1;
+      sessionPatience = 1;
     }
+
     if (silentTicks >= Math.max(silenceLimit(), connecting ? CONNECTING_TICKS : SILENT_TICKS)) {
       return FELL_SILENT;
     }

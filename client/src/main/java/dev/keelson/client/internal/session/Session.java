@@ -53,8 +53,6 @@ public final class Session {
   /** While a transaction fetches, evicted pages are forgotten this many at a time. */
   private static final int FORGET_PAGES = 256;
 
-  private static final long RECENT_NANOS = 1_000_000_000;
-
   /** A part of the client with business of its own. Called under the lock; it may post. */
   public interface Tenant {
     default void onOpened() {}
@@ -93,7 +91,7 @@ public final class Session {
   /** When a call last became due, or bytes last came. */
   private long quietSinceNanos;
 
-  private long movedAtNanos;
+  private volatile long movedAtNanos;
   private boolean unflushed;
   private boolean probing;
   private long lastTick;
@@ -194,11 +192,9 @@ public final class Session {
     }
   }
 
-  /** Whether the cache has moved so lately that a transaction may well start on it. */
-  public boolean isRecent() {
-    try (var held = lock()) {
-      return isOpen() && platform.nanoTime() - movedAtNanos < RECENT_NANOS;
-    }
+  /** How long ago the cache last moved, or {@link Long#MAX_VALUE} if no session is open. */
+  public long nanosSinceMoved() {
+    return isOpen() ? platform.nanoTime() - movedAtNanos : Long.MAX_VALUE;
   }
 
   /** Needs no lock, so that calls which time out together do not queue for it. */

@@ -13,6 +13,7 @@ import dev.keelson.client.internal.view.Fetcher;
 import dev.keelson.client.internal.view.OnlineView;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import java.util.ArrayList;
@@ -44,8 +45,10 @@ class Attempt extends OnlineView {
   /** The newer versions that are known to have replaced what was read. */
   final List<Version> conflicts = new ArrayList<>();
 
-  /** What was read and is replaced by a deferred commit, which has no number to name. */
-  final PageMasks lostToDeferred = new PageMasks();
+  /**
+   * What it has lost on with no commit to name: a deferred commit replaces it, or readers hold it.
+   */
+  final PageMasks lostWithoutNumber = new PageMasks();
 
   /** The hot objects among those read. */
   final PageMasks hotReads = new PageMasks();
@@ -55,6 +58,9 @@ class Attempt extends OnlineView {
 
   /** A read index that was asked for after this call will do. */
   private long afterCall = Request.Sync.NOW;
+
+  /** Those that have probably changed since the cache last moved, or soon will. */
+  private final ObjectSet hotObjects;
 
   private @Nullable Deadline deadline;
   private long waitedNanos;
@@ -67,8 +73,9 @@ class Attempt extends OnlineView {
   private boolean interrupted;
   private volatile boolean pinned;
 
-  Attempt(Session session, Fetcher fetcher, Cache cache, long present) {
+  Attempt(Session session, Fetcher fetcher, Cache cache, long present, ObjectSet hotObjects) {
     super(session, fetcher, cache);
+    this.hotObjects = hotObjects;
     this.present = present;
   }
 
@@ -76,10 +83,10 @@ class Attempt extends OnlineView {
   public void locate(long id, Need need) {
     if (turnTo(id)) {
       pageIndex = reads.indexOf(Ids.page(id));
-      hotSlots = slotsKnownHot(Ids.page(id));
+      hotSlots = hotObjects.maskOf(Ids.page(id));
     }
     boolean first = (reads.mask(pageIndex) & Ids.bit(id)) == 0 && need != Need.EXISTENCE;
-    if (isCached(id, need) && !(first && (at.hot || (hotSlots & Ids.bit(id)) != 0))) {
+    if (isCached(id, need) && !(first && (hotSlots & Ids.bit(id)) != 0)) {
       countHit(id);
     } else {
       locateSlowly(id, need, first);
@@ -173,7 +180,7 @@ class Attempt extends OnlineView {
   }
 
   final boolean isKnownStale() {
-    return !conflicts.isEmpty() || lostToDeferred.pageCount() > 0;
+    return !conflicts.isEmpty() || lostWithoutNumber.pageCount() > 0;
   }
 
   /** Ends the reading. All waits from here on share this deadline. */
@@ -282,11 +289,6 @@ class Attempt extends OnlineView {
     return 0;
   }
 
-  /** The slots of a page that are to be taken as hot, whatever the cache has seen of them. */
-  long slotsKnownHot(long pageId) {
-    return 0;
-  }
-
   /** Whether a later snapshot is of any use. */
   boolean gainsByAdvancing() {
     return !isConfirmed();
@@ -327,7 +329,7 @@ class Attempt extends OnlineView {
         cached != null
             && cached.peek(Ids.slot(id), clock, at) > snapshot()
             && at.number() != Page.UNKNOWN_NUMBER;
-    boolean hot = first && ((cached != null && at.hot) || (hotSlots & Ids.bit(id)) != 0);
+    boolean hot = first && (hotSlots & Ids.bit(id)) != 0;
     if (hot) {
       noteHotRead(id);
     }

@@ -106,6 +106,10 @@ public final class Committer {
           tx.conflicts.addAll(newer);
           return OptionalLong.empty();
         }
+        case Reply.MustReserve(ObjectSet beingRead) -> {
+          beingRead.forEach(tx.lostWithoutNumber::add);
+          return OptionalLong.empty();
+        }
         case Reply.Conflict unexplained when tx.restsOnDeferredValues() -> {
           return OptionalLong.empty();
         }

@@ -16,13 +16,19 @@ import org.jspecify.annotations.Nullable;
 final class Reservation {
   /** What is asked for. See {@link Request.Reserve}. */
   record Terms(
-      ObjectSet shared, ObjectSet exclusive, long holdMillis, long limitMillis, boolean defers) {
+      ObjectSet shared,
+      ObjectSet exclusive,
+      long holdMillis,
+      long limitMillis,
+      boolean defers,
+      boolean firm) {
     boolean covers(long object) {
       return shared.contains(object) || exclusive.contains(object);
     }
 
     Request request(long id, List<Request.Held> wanted) {
-      return new Request.Reserve(id, shared, exclusive, holdMillis, limitMillis, wanted, defers);
+      return new Request.Reserve(
+          id, shared, exclusive, holdMillis, limitMillis, wanted, defers, firm);
     }
   }
 

@@ -59,24 +59,27 @@ final class Reserver {
   private long commitNanos;
   private long limitMillis;
   private int losses;
+
+  /** How old the cache was when the update began. */
+  private final long staleNanos;
+
+  /** The losses that the cache's age does not explain better than the attempt's own length. */
+  private int races;
+
   private int overruns;
   private boolean writesHotObject;
   private boolean keepsForRerun;
   private boolean reservesAhead;
 
-  Reserver(Transactions shared, HotObjectUsage hotUsage, Cache cache, Permit permit) {
+  /** Whether a long body has lost what it held in time, so a writer must have jumped the queue. */
+  private boolean firm;
+
+  Reserver(Transactions shared, Cache cache, Permit permit) {
     this.shared = shared;
-    this.hotUsage = hotUsage;
+    this.hotUsage = shared.hotUsage;
     this.cache = cache;
     this.permit = permit;
-  }
-
-  ObjectSet oftenLost() {
-    return hotUsage.oftenLost();
-  }
-
-  ObjectSet raced() {
-    return hotUsage.raced();
+    staleNanos = shared.session.nanosSinceMoved();
   }
 
   /** The reservation of the current attempt, if it has one. */
@@ -120,7 +123,7 @@ final class Reserver {
       long hold = millis(nanos);
       long limit = (long) Math.ceil(READER_SLACK * hold);
       await(
-          new Reservation.Terms(reads, ObjectSet.EMPTY, hold, limit, false),
+          new Reservation.Terms(reads, ObjectSet.EMPTY, hold, limit, false, false),
           reads,
           shared.fetcher.newDeadline());
     }
@@ -151,17 +154,18 @@ final class Reserver {
 
   /** Learns from an attempt that did not commit, and gives up a reservation that it has used. */
   void onLost(Tx tx) {
-    hotUsage.onLost(tx.conflicts, tx.writes.ids(), now());
-    hotUsage.onLostToDeferred(tx.lostToDeferred, tx.writes.ids(), now());
     if (tx.strayed()) {
       hotUsage.onStrayed();
     }
     learnFrom(tx);
     losses++;
+    races += tx.wasRefreshed() || staleNanos < now() - tx.beganNanos ? 1 : 0;
     if (tx.ranReserved() && millis(tx.computeNanos()) > limitMillis) {
       overruns++;
+    } else if (tx.ranReserved() && isLong() && reservation instanceof Reservation held) {
+      firm |= tx.conflicts.stream().anyMatch(newer -> held.covers(newer.id()));
     }
-    reservesAhead = losses > 1 || isLong() || writesHotObject;
+    reservesAhead = races > 1 || isLong() || writesHotObject;
     if (!keepsForRerun || isTooLong() || (reservation != null && reservation.id() == 0)) {
       release();
     }
@@ -188,7 +192,7 @@ final class Reserver {
 
   private void learnFrom(Tx tx) {
     tx.conflicts.forEach(newer -> contested.add(newer.id()));
-    contested.addAll(tx.lostToDeferred);
+    contested.addAll(tx.lostWithoutNumber);
     contested.addAll(tx.hotReads);
     read.addAll(contested);
     written.addAll(tx.writes.ids().without(tx.created));
@@ -232,7 +236,7 @@ final class Reserver {
     }
     await(
         new Reservation.Terms(
-            read.without(written), written.toSet(), givesWay ? hold : 0, limitMillis, defers),
+            read.without(written), written.toSet(), givesWay ? hold : 0, limitMillis, defers, firm),
         contested.toSet(),
         deadline);
     if (reservation == null) {

@@ -23,6 +23,9 @@ public final class Runner {
   /** However long its body takes, an update gets this many attempts before the timeout counts. */
   private static final int SURE_ATTEMPTS = 4;
 
+  /** A transaction may well start on a cache that has moved this lately. */
+  private static final long RECENT_NANOS = 1_000_000_000;
+
   private static final String TOO_LONG =
       ("The body takes longer than the %d s for which an update can reserve objects, and has lost"
               + " twice. Lock the objects first, or do the slow work before the update.")
@@ -41,7 +44,7 @@ public final class Runner {
   private final Session session;
   private final StartPolicy reads = new StartPolicy();
   private final StartPolicy updates = new StartPolicy();
-  private final HotObjectUsage hotUsage = new HotObjectUsage();
+
   private final OwnCommits ownCommits = new OwnCommits();
   private final Crowding crowding;
 
@@ -85,7 +88,7 @@ public final class Runner {
             : Attempt.NO_READ_INDEX;
     Attempt earlier = null;
     while (true) {
-      Attempt attempt = new Attempt(session, shared.fetcher, cache, present);
+      Attempt attempt = new Attempt(session, shared.fetcher, cache, present, shared.heat.forRead());
       boolean first = earlier == null;
       if (earlier != null) {
         attempt.beLastAfter(earlier);
@@ -119,7 +122,7 @@ public final class Runner {
       shared.fetcher.refresh(cache, cache.favourite(), true, deadline);
     }
     Tx.Start start = askedFirst ? Tx.Start.FRESH : Tx.Start.STALE;
-    Reserver reserver = new Reserver(shared, hotUsage, cache, permit);
+    Reserver reserver = new Reserver(shared, cache, permit);
     PageMasks lastReads = new PageMasks();
     List<Long> lostTo = new ArrayList<>(0);
     try {
@@ -207,7 +210,7 @@ public final class Runner {
   }
 
   private boolean asksFirst(StartPolicy policy) {
-    return policy.asksReadIndexFirst() || !session.isRecent();
+    return policy.asksReadIndexFirst() || session.nanosSinceMoved() >= RECENT_NANOS;
   }
 
   private long retry(Attempt attempt) {

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 /** What all the transactions of one client share. */
 public final class Transactions {
   final Session session;
+  final Heat heat;
+  final HotObjectUsage hotUsage = new HotObjectUsage();
   final Fetcher fetcher;
   public final Locks locks;
   public final Claims claims;
@@ -19,6 +21,8 @@ public final class Transactions {
 
   public Transactions(Session session, Fetcher fetcher, long timeoutNanos) {
     this.session = session;
+    heat = new Heat(session.platform);
+    session.addTenant(heat);
     this.fetcher = fetcher;
     this.timeoutNanos = timeoutNanos;
     Registrar registrar = new Registrar(session);

@@ -71,7 +71,12 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
    */
   public Tx(
       Transactions shared, Cache cache, long present, Start start, boolean explainsConflicts) {
-    super(shared.session, shared.fetcher, cache, present);
+    super(
+        shared.session,
+        shared.fetcher,
+        cache,
+        present,
+        shared.heat.forUpdate(shared.hotUsage.updateNanos()));
     this.shared = shared;
     this.start = start;
     this.refreshed = start != Start.STALE;
@@ -286,7 +291,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
         .forEach(
             id -> {
               if (reads.contains(id)) {
-                lostToDeferred.add(id);
+                lostWithoutNumber.add(id);
               }
             });
   }
@@ -373,7 +378,9 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
 
   boolean writesHotObject() {
     return (hotReads.pageCount() > 0 && writes.ids().intersects(hotReads.toSet()))
-        || (reserver != null && writes.ids().intersects(reserver.raced()));
+        || writes.ids().intersects(shared.heat.forUpdate(shared.hotUsage.updateNanos()))
+        || (lostWithoutNumber.pageCount() > 0
+            && writes.ids().intersects(lostWithoutNumber.toSet()));
   }
 
   boolean ranReserved() {
@@ -477,11 +484,6 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   }
 
   @Override
-  long slotsKnownHot(long pageId) {
-    return reserver == null ? 0 : reserver.oftenLost().maskOf(pageId);
-  }
-
-  @Override
   boolean movesForHotObject(long id) {
     if (reserver == null || !reserver.reserveForHotRead(id)) {
       boolean fresh = refreshed && session.platform.nanoTime() - refreshedNanos <= FRESH_NANOS;
@@ -532,7 +534,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   private void leaveDeferredValues() {
     strayed = true;
     if (deferred != null && restsOnDeferredValues()) {
-      lostToDeferred.addAll(deferred.read());
+      lostWithoutNumber.addAll(deferred.read());
       throw lost();
     }
     deferred = null;

@@ -26,6 +26,9 @@ public final class ModelDatabase {
   /** Snapshots below this are too old. */
   public long floor;
 
+  /** What every answer calls hot. */
+  public volatile List<Answer.Hot> hot = List.of();
+
   public boolean tracks = true;
   public boolean pushesValues = true;
 
@@ -90,7 +93,7 @@ public final class ModelDatabase {
     }
 
     public Answer.Changes takeChanges() {
-      Answer.Changes changes = new Answer.Changes(1, number, List.copyOf(pending.values()));
+      Answer.Changes changes = new Answer.Changes(1, number, List.copyOf(pending.values()), hot);
       pending.clear();
       return changes;
     }

@@ -15,6 +15,7 @@ import dev.keelson.client.OverloadedException;
 import dev.keelson.client.internal.ScriptedCluster;
 import dev.keelson.client.internal.ScriptedTest;
 import dev.keelson.client.internal.cache.ModelDatabase;
+import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
@@ -244,6 +245,7 @@ class OutcomeTest extends ScriptedTest {
   }
 
   private Database clientThatFindsXHot() {
+    cluster.model.hot = List.of(new Answer.Hot(X, 100_000));
     Database db = cluster.connect();
     for (int change = 1; change <= 5; change++) {
       set(change, X);

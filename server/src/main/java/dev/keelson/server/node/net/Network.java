@@ -29,6 +29,8 @@ public final class Network implements AutoCloseable {
    */
   public record Settings(int node, InetSocketAddress listen, String advertise, @Nullable Tls tls) {}
 
+  private record Sample(long nanos, long sent, long received) {}
+
   private final int node;
   private final Supplier<NodeLogic> logic;
   private final Traffic traffic;
@@ -37,6 +39,7 @@ public final class Network implements AutoCloseable {
   private final ConnectionLimit limit;
   private final long heapBytes = Runtime.getRuntime().maxMemory();
   private final Peers peers;
+  private Sample sample = new Sample(System.nanoTime(), 0, 0);
 
   /** The logic is asked for only by events, so it need not exist yet. */
   public Network(Settings settings, AgentRunner core, Supplier<NodeLogic> logic) {
@@ -117,6 +120,16 @@ public final class Network implements AutoCloseable {
   /** See {@link Resends}. */
   public int resentPerMille() {
     return peers.resentPerMille();
+  }
+
+  /** Since the last call, the rate of its busier direction. */
+  public long bytesPerSecond() {
+    Sample last = sample;
+    sample =
+        new Sample(
+            System.nanoTime(), total(each -> each.bytesSent), total(each -> each.bytesReceived));
+    long bytes = Math.max(sample.sent - last.sent, sample.received - last.received);
+    return (long) (bytes * 1e9 / Math.max(1, sample.nanos - last.nanos));
   }
 
   /** Bytes are those of frames, before TLS. */

@@ -1,0 +1,90 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.client.internal.platform.Platform;
+import dev.keelson.client.internal.session.Session;
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.ObjectSet;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/**
+ * The objects that the gateway has lately called hot. One matters to a transaction only if it is
+ * likely to change between two of this client's reads, or while an update runs.
+ */
+final class Heat implements Session.Tenant {
+  private static final int MAX_OBJECTS = 256;
+
+  /** A client that has heard nothing for half of this asks before it begins, and so hears again. */
+  private static final long LIFE_NANOS = 2_000_000_000;
+
+  /** Past this many expected changes, a read index first is cheaper than reading twice. */
+  private static final double READ_CHANGES = 0.2;
+
+  /** The same for a reservation. An update that loses has staged its writes in vain. */
+  private static final double UPDATE_CHANGES = 0.05;
+
+  private static final double GAP_WEIGHT = 1.0 / 8;
+
+  private record Heard(long id, int changesPerSecond, long nanos) {}
+
+  private final Platform platform;
+
+  /** Under the client's lock. The last to be heard of comes last. */
+  private final SequencedMap<Long, Heard> byId = new LinkedHashMap<>();
+
+  private volatile Heard[] heard = {};
+
+  // Threads share these without a lock, since they are only a guess.
+  private double gapNanos = LIFE_NANOS / 20.0;
+  private long beganNanos;
+
+  Heat(Platform platform) {
+    this.platform = platform;
+    beganNanos = platform.nanoTime();
+  }
+
+  @Override
+  public void onNews(Answer answer) {
+    if (answer.changes() instanceof Answer.Changes changes && !changes.hot().isEmpty()) {
+      long now = platform.nanoTime();
+      for (Answer.Hot hot : changes.hot()) {
+        byId.putLast(hot.id(), new Heard(hot.id(), hot.changesPerSecond(), now));
+      }
+      while (byId.size() > MAX_OBJECTS || now - byId.firstEntry().getValue().nanos > LIFE_NANOS) {
+        byId.pollFirstEntry();
+      }
+      heard = byId.values().toArray(Heard[]::new);
+    }
+  }
+
+  @Override
+  public boolean isRelying() {
+    return false;
+  }
+
+  /** Those that may well change during an update that takes this long. */
+  ObjectSet forUpdate(long nanos) {
+    return fasterThan(UPDATE_CHANGES * 1e9 / nanos, platform.nanoTime());
+  }
+
+  /** Notes that a read begins, and returns those that may well have changed since the last. */
+  ObjectSet forRead() {
+    long now = platform.nanoTime();
+    gapNanos += GAP_WEIGHT * (Math.min(now - beganNanos, LIFE_NANOS / 10) - gapNanos);
+    beganNanos = now;
+    return fasterThan(READ_CHANGES * 1e9 / gapNanos, now);
+  }
+
+  private ObjectSet fasterThan(double changesPerSecond, long now) {
+    Heard[] all = heard;
+    long[] ids = new long[all.length];
+    int count = 0;
+    for (Heard one : all) {
+      if (now - one.nanos <= LIFE_NANOS && one.changesPerSecond >= changesPerSecond) {
+        ids[count++] = one.id;
+      }
+    }
+    return count == 0 ? ObjectSet.EMPTY : ObjectSet.of(Arrays.copyOf(ids, count));
+  }
+}

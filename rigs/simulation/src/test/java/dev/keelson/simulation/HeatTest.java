@@ -1,0 +1,159 @@
+package dev.keelson.simulation;
+
+import static dev.keelson.simulation.world.World.MILLIS;
+import static dev.keelson.simulation.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.Transaction;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What counts as hot, and what a hot object's readers and writers may cost one another. */
+final class HeatTest {
+  private final Scene scene = new Scene(5, 1 << 16);
+  private final World world = scene.world;
+  private final User owner = connect();
+  private final long[] ids = owner.create(8);
+  private final long plan = ids[0];
+
+  @Test
+  void anObjectThatCostAnAttemptIsNotReservedForThat() {
+    User other = connect();
+    for (int round = 0; round < 5; round++) {
+      owner.increment(ids[1]);
+      world.run(450 * MILLIS);
+      other.increment(ids[1]);
+      world.run(450 * MILLIS);
+    }
+
+    assertThat(scene.total("conflicts")).isPositive();
+    assertThat(scene.total("reservations")).isZero();
+  }
+
+  @Test
+  void aLoneWriterReservesNothingHoweverOftenItWrites() {
+    for (int i = 0; i < 100; i++) {
+      owner.increment(plan);
+    }
+
+    assertThat(scene.total("reservations")).isZero();
+  }
+
+  @Test
+  void aCommitThatMustReserveIsToldOnlyOfWhatIsBeingRead() {
+    List<Reply> replies = scene.repliesTo(Request.Commit.class);
+    long end = world.nowMicros() + 3 * SECONDS;
+    Supplier<Integer> reading = readUntil(connect(), 50 * MILLIS, end);
+    while (world.nowMicros() < end) {
+      owner.call(
+          db ->
+              db.write(
+                  tx -> {
+                    increment(tx, plan);
+                    increment(tx, ids[1]);
+                    tx.create(new byte[1]);
+                  }));
+    }
+
+    assertThat(replies).noneMatch(Reply.Conflict.class::isInstance);
+    assertThat(reading.get()).isLessThanOrEqualTo(3);
+    assertThat(
+            replies.stream()
+                .filter(Reply.MustReserve.class::isInstance)
+                .flatMap(
+                    reply -> Arrays.stream(((Reply.MustReserve) reply).held().toArray()).boxed()))
+        .containsOnly(plan);
+    assertThat(scene.total("commits_deferred")).isGreaterThan(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {950, 1400, 2500})
+  void allWaitingChangesPassBetweenTwoGroupsOfReaders(int readerMillis) {
+    long end = world.nowMicros() + 12L * readerMillis * MILLIS;
+    List<Supplier<Integer>> readers =
+        Stream.generate(this::connect)
+            .limit(3)
+            .map(user -> readUntil(user, readerMillis * MILLIS, end))
+            .toList();
+    List<Supplier<Long>> worstWaits = new ArrayList<>();
+    for (User writer : Stream.generate(this::connect).limit(30).toList()) {
+      worstWaits.add(
+          writer.start(
+              db -> {
+                long worst = 0;
+                for (long began; (began = world.nowMicros()) < end; ) {
+                  db.write(tx -> increment(tx, plan));
+                  worst = Math.max(worst, world.nowMicros() - began);
+                  writer.workstation.sleep(300 * MILLIS);
+                }
+                return worst;
+              }));
+    }
+
+    assertThat(worstWaits.stream().map(Supplier::get))
+        .allMatch(micros -> micros < 2.5 * readerMillis * MILLIS);
+    assertThat(readers.stream().map(Supplier::get)).allMatch(attempts -> attempts <= 3);
+  }
+
+  @Test
+  void aWriterThatGivesUpCostsALongReaderFewAttempts() {
+    long end = world.nowMicros() + 10 * SECONDS;
+    User hasty = scene.connect(scene.leader(), Duration.ofMillis(300));
+    Supplier<Integer> givenUp =
+        hasty.start(
+            db -> {
+              int failures = 0;
+              while (world.nowMicros() < end) {
+                try {
+                  db.write(tx -> increment(tx, plan));
+                } catch (KeelsonException e) {
+                  failures++;
+                }
+                hasty.workstation.sleep(20 * MILLIS);
+              }
+              return failures;
+            });
+
+    assertThat(readUntil(connect(), 600 * MILLIS, end).get()).isLessThanOrEqualTo(3);
+    assertThat(givenUp.get()).isPositive();
+  }
+
+  /** Runs updates that read the plan for so long. The result is the most attempts that one took. */
+  private Supplier<Integer> readUntil(User user, long computeMicros, long endMicros) {
+    return user.start(
+        db -> {
+          int most = 0;
+          while (world.nowMicros() < endMicros) {
+            int[] attempts = {0};
+            db.write(
+                tx -> {
+                  attempts[0]++;
+                  tx.create(tx.get(plan));
+                  user.workstation.sleep(computeMicros);
+                });
+            most = Math.max(most, attempts[0]);
+          }
+          return most;
+        });
+  }
+
+  private User connect() {
+    return scene.connect(world.pick(scene.cluster.machines()));
+  }
+
+  private static void increment(Transaction tx, long id) {
+    tx.put(id, new byte[] {(byte) (tx.get(id)[0] + 1)});
+  }
+}
