@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.client.Database;
 import dev.keelson.client.internal.ScriptedCluster;
 import dev.keelson.client.internal.ScriptedTest;
+import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Request;
 import java.util.Arrays;
@@ -32,6 +33,7 @@ class TrafficTest extends ScriptedTest {
 
   @Test
   void aHotObjectIsSyncedWhenTouchedSoThatBodiesRunOnce() {
+    cluster.model.hot = List.of(new Answer.Hot(X, 1_000_000));
     Database db = cluster.connect();
     for (int i = 1; i <= 50; i++) {
       set(i, X);
