@@ -24,7 +24,7 @@ final class RecordMap {
   }
 
   private int cellOf(long id) {
-    int cell = (int) (id * 0x9E3779B97F4A7C15L >>> 32) & (keys.length - 1);
+    int cell = (int) ((id * 0x9E3779B97F4A7C15L) >>> 32) & (keys.length - 1);
     while (keys[cell] != id && keys[cell] != 0) {
       cell = (cell + 1) & (keys.length - 1);
     }
