@@ -35,7 +35,9 @@ final class FleetSize {
       description = "Further tiny pages that each workstation caches and never reads.")
   int coldPages;
 
-  @Option(names = "--typed", description = "In drift and aged, store records instead of bytes.")
+  @Option(
+      names = "--typed",
+      description = "In drift, crowd and aged, store records instead of bytes.")
   boolean typed;
 
   void requireShip() {

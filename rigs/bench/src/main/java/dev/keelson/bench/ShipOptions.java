@@ -38,7 +38,8 @@ final class ShipOptions {
             ? objects
             : Math.max(MIN_DEFAULT_OBJECTS, Ship.objectsFor(size.workstations()));
     Require.within("--objects", (double) wanted, 1000, 64_000_000_000L);
-    Require.that(!size.typed || size.workload.isLinked(), "--typed needs --workload drift or aged");
+    Require.that(
+        !size.typed || size.workload.isLinked(), "--typed needs --workload drift, crowd or aged");
     return Ship.of(
             size.seed,
             wanted,

@@ -1,5 +1,6 @@
 package dev.keelson.bench;
 
+import dev.keelson.bench.load.Crowd;
 import dev.keelson.bench.load.Traffic;
 import dev.keelson.bench.load.Upheaval;
 import dev.keelson.bench.load.Workload;
@@ -122,8 +123,43 @@ final class TrafficOptions {
   @Option(
       names = "--review-rate",
       paramLabel = "N",
-      description = "In drift and aged, changes a second to assemblies under review. Default: 100.")
-  double reviewRate = 100;
+      description =
+          "In drift and aged, changes a second to assemblies under review; in crowd, to the common zone. Default: 100; 10 in crowd.")
+  @Nullable Double reviewRate;
+
+  @Option(
+      names = "--rewrite-share",
+      paramLabel = "0..1",
+      description =
+          "In drift, crowd and aged, writes that replace a part. The others change one field. Default: 0.25.")
+  double rewriteShare = 0.25;
+
+  @Option(
+      names = "--zone-assemblies",
+      paramLabel = "N",
+      description = "In crowd, the size of the common zone. Default: 100.")
+  int zoneAssemblies = 100;
+
+  @Option(
+      names = "--zone-holders",
+      paramLabel = "N",
+      description = "In crowd, the workstations that cache and read it. Default: all.")
+  @Nullable Integer zoneHolders;
+
+  @Option(
+      names = "--zone-share",
+      paramLabel = "0..1",
+      description = "In crowd, their transactions that read there. Default: 0.05.")
+  double zoneShare = 0.05;
+
+  @Option(names = "--counters", paramLabel = "N", description = "In crowd. Default: 8.")
+  int counters = 8;
+
+  @Option(
+      names = "--counter-rate",
+      paramLabel = "N",
+      description = "In crowd, updates a second that also raise a counter. Default: 60.")
+  double counterRate = 60;
 
   @Option(
       names = "--watchers",
@@ -170,11 +206,14 @@ final class TrafficOptions {
   Traffic traffic(FleetSize size) {
     Require.that(!restart || watchers == 0, "--restart-workstations does not go with --watchers");
     Workload workload = size.workload;
-    Require.that(!workload.isLinked() || reports == 0, "--reports does not go with drift or aged");
+    Require.that(
+        !workload.isLinked() || reports == 0, "--reports does not go with drift, crowd or aged");
     int most = Require.within("--max-reads", maxReads, 1, 1_000_000);
     int least =
         Objects.requireNonNullElse(minReads, workload.isSpiral() ? most : Math.min(200, most));
     double compute = Objects.requireNonNullElse(computeMillis, workload.isSpiral() ? 20.0 : 0.0);
+    double reviews =
+        Objects.requireNonNullElse(reviewRate, workload == Workload.CROWD ? 10.0 : 100.0);
     return new Traffic(
         workload,
         size.workstations(),
@@ -194,13 +233,28 @@ final class TrafficOptions {
         Require.within("--home-skew", homeSkew, 0, 10),
         Require.within("--compute-ms", compute, 0, 60_000),
         Require.within("--hot-rate", hotRate, 0, 100_000),
-        workload.isLinked() ? Require.within("--review-rate", reviewRate, 0, 100_000) : 0,
+        workload.isLinked() ? Require.within("--review-rate", reviews, 0, 100_000) : 0,
+        share("--rewrite-share", rewriteShare),
+        workload == Workload.CROWD ? crowd(size.workstations()) : Crowd.NONE,
         Require.within("--watchers", watchers, 0, size.workstations()),
         Require.within("--reports", reports, 0, 1000),
         Require.within("--report-objects", reportObjects, 1, Limits.TRANSACTION_READS),
         new Upheaval(
             restart,
             Require.within("--latecomers", latecomers, 0, workload.working(size.workstations()))));
+  }
+
+  private Crowd crowd(int workstations) {
+    return new Crowd(
+        Require.within("--zone-assemblies", zoneAssemblies, 1, 100_000),
+        Require.within(
+            "--zone-holders",
+            Objects.requireNonNullElse(zoneHolders, workstations),
+            0,
+            workstations),
+        share("--zone-share", zoneShare),
+        Require.within("--counters", counters, 1, 10_000),
+        Require.within("--counter-rate", counterRate, 0, 100_000));
   }
 
   boolean searches() {

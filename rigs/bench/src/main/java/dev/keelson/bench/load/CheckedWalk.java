@@ -25,6 +25,7 @@ final class CheckedWalk extends CheckedJob {
 
   private static final int MIN_PARTS = 48;
   private static final int BATCH = 16;
+  private static final int FIELD_BYTES = 8;
 
   final Walk walk = new Walk();
 
@@ -85,7 +86,7 @@ final class CheckedWalk extends CheckedJob {
     judgeEveryRun = client.everyWalkIsConsistent();
     noteAcknowledged();
     try {
-      client.navigate(walk.writes > 0, this::attempt);
+      client.navigate(walk.updates(), this::attempt);
     } catch (StoreException e) {
       if (e.isInDoubt()) {
         findings.inDoubt(written.size());
@@ -145,7 +146,7 @@ final class CheckedWalk extends CheckedJob {
       compute.run(walk.computeNanos, attempts > 1);
       computedNanos = System.nanoTime() - before;
     }
-    if (walk.writes > 0 && flaw == null) {
+    if (walk.updates() && flaw == null) {
       write(navigator);
     }
     if (judgeEveryRun) {
@@ -219,14 +220,29 @@ final class CheckedWalk extends CheckedJob {
         written.add(position);
       }
     }
-    int parts = written.size();
+    for (int visit : walk.edited) {
+      for (int slot = walk.editsHeads ? 0 : 1; slot < Graph.SLOTS; slot++) {
+        int position = visit * Graph.SLOTS + slot;
+        if (seen[position] != UNREAD && !isWritten(objectAt(position))) {
+          written.add(position);
+        }
+      }
+    }
+    int edits = written.size();
     if (walk.addsOrDeletes) {
       addOrDelete(navigator, drawHead(choices), choices);
     }
-    for (int write = 0; write < parts; write++) {
+    for (int write = 0; write < edits; write++) {
       long id = ids[written.get(write)];
-      byte[] value = Arrays.copyOf(buffers[0], navigator.readPart(id, buffers[0]));
-      navigator.writePart(id, advanced(write, value, value.length));
+      if (written.get(write) % Graph.SLOTS == 0) {
+        navigator.readHead(id, head);
+        advanced(write, head.header, 0);
+        navigator.writeHead(id, head);
+      } else {
+        byte[] value = Arrays.copyOf(buffers[0], navigator.readPart(id, buffers[0]));
+        boolean replaces = choices.nextDouble() < walk.rewriteShare;
+        navigator.writePart(id, advanced(write, value, replaces ? value.length : FIELD_BYTES));
+      }
     }
   }
 

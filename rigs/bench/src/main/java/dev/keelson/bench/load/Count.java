@@ -6,8 +6,10 @@ public enum Count {
   COMMITTED,
   /** Changes of the deck plan acknowledged while measuring. */
   HOT_WRITES,
-  /** Changes of assemblies under review acknowledged while measuring. */
+  /** Changes of assemblies under review, or of the common zone, acknowledged while measuring. */
   REVIEWS,
+  /** Those of the engineers' transactions that raised a counter. */
+  COUNTER_RAISES,
   /** The engineers' updates that read the deck plan. */
   PLAN_READERS,
   /** Their reruns in which nothing else had changed. */

@@ -62,7 +62,9 @@ public final class Crew implements AutoCloseable {
     freezer = new Freezer(assignment.freezeMillis());
     seeds = new SplittableRandom(Part.weight(ship.seed()) + assignment.workstations().hashCode());
     scripts = new Scripts(ship, traffic);
-    walks = new Walks(ship, traffic);
+    walks =
+        new Walks(
+            ship, traffic, (double) assignment.workstations().size() / traffic.workstations());
     Caches caches = assignment.caches();
     var connected = new Workstation[assignment.late() ? 0 : assignment.workstations().size()];
     Parallel.run(

@@ -6,6 +6,8 @@ public enum Kind {
   UPDATE(50_000),
   HOT_WRITE(50_000),
   REVIEW(50_000),
+  /** An engineer's update that also raises a counter. */
+  COUNTER(50_000),
   REPORT(Long.MAX_VALUE);
 
   /** A transaction that takes longer, a report aside, is starved. */

@@ -48,6 +48,9 @@ final class Tally {
             default -> Count.COMMITTED;
           },
           1);
+      if (kind == Kind.COUNTER) {
+        add(Count.COUNTER_RAISES, 1);
+      }
     }
     if (isMeasuring(scheduled)) {
       waited(kind, scheduled, now - computedNanos);
@@ -57,7 +60,8 @@ final class Tally {
 
   /** Records what a transaction that was acknowledged just now has read. */
   void read(Kind kind, long bytes, long bytesUncached) {
-    if ((kind == Kind.READ || kind == Kind.UPDATE) && isMeasuring(System.nanoTime())) {
+    if ((kind == Kind.READ || kind == Kind.UPDATE || kind == Kind.COUNTER)
+        && isMeasuring(System.nanoTime())) {
       add(Count.BYTES_READ, bytes);
       add(Count.BYTES_UNCACHED, bytesUncached);
     }

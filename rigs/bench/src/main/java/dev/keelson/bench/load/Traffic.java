@@ -13,7 +13,9 @@ import java.util.random.RandomGenerator;
  * @param anywhereSkew their Zipf exponent, on a linked ship
  * @param catalogueShare the share of the other visits that go to the catalogue, not home
  * @param hotRate changes of the deck plan a second
- * @param reviewRate changes a second to assemblies under review
+ * @param reviewRate changes a second to assemblies under review, or in {@code crowd} to the common
+ *     zone
+ * @param rewriteShare on a linked ship, the share of writes that replace a part, and not one field
  * @param reportObjects how much each long read-only report reads
  */
 public record Traffic(
@@ -34,6 +36,8 @@ public record Traffic(
     double computeMillis,
     double hotRate,
     double reviewRate,
+    double rewriteShare,
+    Crowd crowd,
     int watchers,
     int reports,
     int reportObjects,

@@ -28,10 +28,19 @@ final class Walk {
   /** The indexes of the visits whose parts may be written. */
   final List<Integer> writable = new ArrayList<>();
 
+  /** The indexes of the visits of which every part that is read is also written. */
+  final List<Integer> edited = new ArrayList<>();
+
   Kind kind = Kind.READ;
   long computeNanos;
   int writes;
   boolean addsOrDeletes;
+
+  /** Whether the heads of the {@link #edited} visits are written too. */
+  boolean editsHeads;
+
+  /** The share of its writes that replace a part. The others change one field. */
+  double rewriteShare;
 
   /** Seeds the choice of what to write, which depends on the parts that are found. */
   long seed;
@@ -49,10 +58,16 @@ final class Walk {
     this.kind = kind;
     visits.clear();
     writable.clear();
+    edited.clear();
+    editsHeads = false;
     computeNanos = 0;
     writes = 0;
     addsOrDeletes = false;
     model = null;
+  }
+
+  boolean updates() {
+    return writes > 0 || !edited.isEmpty();
   }
 
   /** Adds a visit and returns its index. */

@@ -5,7 +5,7 @@ import dev.keelson.bench.ship.Ship;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** Draws the transactions of {@code drift} and {@code aged}, as of a time since the load began. */
+/** Draws the transactions of a linked ship, as of a time since the load began. */
 final class Walks {
   static final int UNDER_REVIEW = 300;
 
@@ -14,6 +14,10 @@ final class Walks {
   private static final int REVIEW_WRITES = 5;
   private static final double HOME_SLIDE_A_SECOND = 0.01;
   private static final double ADD_OR_DELETE_SHARE = 0.2;
+  private static final int COMMON_ZONE_WRITES = 20;
+
+  /** Of the visits of a transaction that reads in the common zone, the share that go there. */
+  private static final double COMMON_ZONE_VISITS = 0.25;
 
   private final Ship ship;
   private final Graph graph;
@@ -22,6 +26,16 @@ final class Walks {
   private final Zipf home;
   private final Zipf review;
   private final Zipf anywhere;
+  private final Crowd crowd;
+  private final Zipf counter;
+
+  /** How many zones the homes slide over. The common zone and the counters come after them. */
+  private final int zones;
+
+  /** The share of the ship's counter raises that are drawn here, and when the next one is due. */
+  private final double share;
+
+  private double raiseDueSeconds;
 
   /** The catalogue and the zones, from the most visited ship-wide to the least. */
   private final int[] byPopularity;
@@ -32,7 +46,15 @@ final class Walks {
   /** For each rank under review, its turn in the cycle of replacement. */
   private final int[] reviewTurns;
 
-  Walks(Ship ship, Traffic traffic) {
+  /** Draws for a share of the workstations. */
+  Walks(Ship ship, Traffic traffic, double share) {
+    this.share = share;
+    crowd = traffic.crowd();
+    zones = ship.zones() - crowd.assemblies();
+    if (crowd.assemblies() > 0 && zones < ship.homeSize()) {
+      throw new IllegalArgumentException("The ship is too small for its common zone");
+    }
+    counter = new Zipf(Math.max(1, crowd.counters()), traffic.catalogueSkew());
     this.ship = ship;
     this.traffic = traffic;
     graph = new Graph(ship);
@@ -57,6 +79,8 @@ final class Walks {
       }
     }
     int homeStart = homeStart(workstation, seconds);
+    boolean readsCommonZone =
+        workstation < crowd.holders() && random.nextDouble() < crowd.readShare();
     for (int left = random.nextInt(traffic.minReads(), traffic.maxReads() + 1); left > 0; ) {
       long mask = traffic.drawMask(random);
       // Bit 0 counts for the head, which is always read.
@@ -64,7 +88,11 @@ final class Walks {
         mask = Long.expand((1L << left) - 1, mask | 1) & mask;
       }
       left -= Long.bitCount(mask | 1);
-      visit(walk, mask, homeStart, seconds, random);
+      if (readsCommonZone && random.nextDouble() < COMMON_ZONE_VISITS) {
+        walk.visit(commonZone(random.nextInt(crowd.zone())), mask, Walk.NO_LINK);
+      } else {
+        visit(walk, mask, homeStart, seconds, random);
+      }
     }
     if (random.nextDouble() < traffic.strayShare()) {
       int stray = random.nextInt(ship.firstOfCatalogue(), ship.firstColdPage());
@@ -77,12 +105,39 @@ final class Walks {
       // When all write, they write as in peak-b.
       Workload like = traffic.updateShare() == 1 ? Workload.PEAK_B : Workload.PEAK_A;
       write(walk, like.drawWrites(random), random);
+      if (isRaiseDue(seconds, random)) {
+        walk.kind = Kind.COUNTER;
+        int assembly = commonZone(crowd.zone()) + counter.draw(random);
+        walk.edited.add(walk.visit(assembly, 1L << 1, Walk.NO_LINK));
+      }
     }
   }
 
-  /** A change of an assembly under review. */
+  /** Raises fall due at random times, and each goes to the next update. */
+  private synchronized boolean isRaiseDue(double seconds, RandomGenerator random) {
+    if (crowd.counterRate() == 0 || seconds < raiseDueSeconds) {
+      return false;
+    }
+    // Those that found no update within a second are dropped, so that they do not come in a burst.
+    raiseDueSeconds =
+        Math.max(raiseDueSeconds, seconds - 1)
+            + random.nextExponential() / (share * crowd.counterRate());
+    return true;
+  }
+
+  /** A change of an assembly under review, or of parts of the common zone and their heads. */
   void reviewer(Walk walk, double seconds, RandomGenerator random) {
     walk.begin(Kind.REVIEW);
+    if (crowd.zone() > 0) {
+      for (int part = 0; part < COMMON_ZONE_WRITES; part++) {
+        long mask = 1L << random.nextInt(1, Ship.SLOTS);
+        walk.edited.add(walk.visit(commonZone(random.nextInt(crowd.zone())), mask, Walk.NO_LINK));
+      }
+      walk.editsHeads = true;
+      walk.rewriteShare = traffic.rewriteShare();
+      walk.seed = random.nextLong();
+      return;
+    }
     int assembly = underReview(random.nextInt(UNDER_REVIEW), seconds);
     walk.writable.add(walk.visit(assembly, random.nextLong(), Walk.NO_LINK));
     write(walk, REVIEW_WRITES, random);
@@ -92,7 +147,11 @@ final class Walks {
   IntStream favourites(int workstation) {
     int homeStart = homeStart(workstation, 0);
     IntStream own = IntStream.range(0, ship.homeSize()).map(i -> zone(homeStart + i));
-    IntStream reviewed = IntStream.range(0, UNDER_REVIEW).map(rank -> underReview(rank, 0));
+    IntStream reviewed =
+        crowd.zone() > 0
+            ? IntStream.range(0, workstation < crowd.holders() ? crowd.zone() : 0)
+                .map(this::commonZone)
+            : IntStream.range(0, UNDER_REVIEW).map(rank -> underReview(rank, 0));
     IntStream others =
         traffic.anywhereShare() > 0
             ? IntStream.of(byPopularity).map(i -> ship.firstOfCatalogue() + i)
@@ -110,23 +169,27 @@ final class Walks {
   private int homeStart(int workstation, double seconds) {
     long slid = (long) (seconds * HOME_SLIDE_A_SECOND * ship.homeSize());
     int first = ship.home(workstation, traffic.workstations()) - ship.firstOfZones();
-    return (int) ((first + slid) % ship.zones());
+    return (int) ((first + slid) % zones);
   }
 
   private int zone(int index) {
-    return ship.firstOfZones() + index % ship.zones();
+    return ship.firstOfZones() + index % zones;
+  }
+
+  private int commonZone(int index) {
+    return ship.firstOfZones() + zones + index;
   }
 
   private boolean isHome(int assembly, int homeStart) {
     int index = assembly - ship.firstOfZones();
-    return index >= 0 && Math.floorMod(index - homeStart, ship.zones()) < ship.homeSize();
+    return index >= 0 && index < zones && Math.floorMod(index - homeStart, zones) < ship.homeSize();
   }
 
   private void visit(Walk walk, long mask, int homeStart, double seconds, RandomGenerator random) {
     double where = random.nextDouble();
     if (where < traffic.anywhereShare()) {
       walk.visit(ship.firstOfCatalogue() + byPopularity[anywhere.draw(random)], mask, Walk.NO_LINK);
-    } else if (where < traffic.anywhereShare() + REVIEW_SHARE) {
+    } else if (crowd.zone() == 0 && where < traffic.anywhereShare() + REVIEW_SHARE) {
       walk.visit(underReview(review.draw(random), seconds), mask, Walk.NO_LINK);
     } else if (random.nextDouble() < traffic.catalogueShare()) {
       walk.visit(ship.firstOfCatalogue() + catalogue.draw(random), mask, Walk.NO_LINK);
@@ -151,8 +214,9 @@ final class Walks {
     walk.writable.add(walk.visit(zone(homeStart + home.draw(random)), mask, Walk.NO_LINK));
   }
 
-  private static void write(Walk walk, int parts, RandomGenerator random) {
+  private void write(Walk walk, int parts, RandomGenerator random) {
     walk.writes = parts;
+    walk.rewriteShare = traffic.rewriteShare();
     walk.addsOrDeletes = random.nextDouble() < ADD_OR_DELETE_SHARE;
     walk.seed = random.nextLong();
   }

@@ -13,6 +13,7 @@ public enum Workload {
   SPIRAL(1000, 1, 1),
   SILENT(1000, 1, 1),
   DRIFT(200, 0.05, 0.2),
+  CROWD(200, 0.05, 0.2),
   AGED(200, 0.05, 0.2),
   /** Has no ship and no traffic: one workstation times a list of operations. */
   OO7(1, 0, 0);
@@ -47,7 +48,7 @@ public enum Workload {
 
   public Layout layout() {
     return switch (this) {
-      case DRIFT -> Layout.LINKED;
+      case DRIFT, CROWD -> Layout.LINKED;
       case AGED -> Layout.SCATTERED;
       default -> Layout.FLAT;
     };
@@ -77,7 +78,7 @@ public enum Workload {
   /** How many objects an updating transaction writes. */
   int drawWrites(RandomGenerator random) {
     return switch (this) {
-      case PEAK_A, STORM, DRIFT, AGED, OO7 -> random.nextInt(5, 51);
+      case PEAK_A, STORM, DRIFT, CROWD, AGED, OO7 -> random.nextInt(5, 51);
       case PEAK_B -> random.nextDouble() < 0.95 ? random.nextInt(3, 8) : random.nextInt(5, 51);
       case SPIRAL, SILENT -> 50;
     };

@@ -231,6 +231,7 @@ public final class Report implements Figures {
     add("server_cores_used", run.serverCores());
     add("hot_writes_per_s", perSecond(result.count(HOT_WRITES)));
     add("reviews_per_s", perSecond(result.count(Count.REVIEWS)));
+    add("counter_raises_per_s", perSecond(result.count(Count.COUNTER_RAISES)));
     add("notifications_per_s", perSecond(result.count(NOTIFICATIONS)));
     for (Count count :
         List.of(STARVED, REFUSED, IN_DOUBT, UNSERVED, FROZEN_WORKSTATIONS, FROZEN_HOLDERS)) {
@@ -254,7 +255,7 @@ public final class Report implements Figures {
     fields.put(
         "seconds_over_limits",
         IntStream.range(0, result.timeline().size()).filter(this::isSlow).count());
-    addAttempts("", Kind.READ, Kind.UPDATE);
+    addAttempts("", Kind.READ, Kind.UPDATE, Kind.COUNTER);
     addAttempts("update_", Kind.UPDATE);
     addAttempts("hot_write_", Kind.HOT_WRITE);
     add(

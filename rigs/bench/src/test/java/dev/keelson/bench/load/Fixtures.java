@@ -25,6 +25,8 @@ public final class Fixtures {
         0,
         50,
         workload.isLinked() ? 100 : 0,
+        0.25,
+        workload == Workload.CROWD ? new Crowd(100, workstations, 0.05, 8, 60) : Crowd.NONE,
         0,
         0,
         1000,

@@ -94,8 +94,8 @@ class WalkChecksTest {
     var findings = new Findings();
     var random = new SplittableRandom(run);
     var transaction = new CheckedWalk(SHIP, run, ledger, findings, (_, _) -> {}, random);
-    var updates = new Walks(SHIP, UPDATES);
-    var reads = new Walks(SHIP, Fixtures.traffic(Workload.DRIFT, 2, 0));
+    var updates = new Walks(SHIP, UPDATES, 1);
+    var reads = new Walks(SHIP, Fixtures.traffic(Workload.DRIFT, 2, 0), 1);
     Client client = store.connect("workstation", 0);
     for (int round = 0; round < 400; round++) {
       if (round % 4 == 0) {

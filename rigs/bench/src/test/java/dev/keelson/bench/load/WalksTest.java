@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** The traffic of drift and aged has the shares that define them. */
+/** The traffic of drift, crowd and aged has the shares that define them. */
 class WalksTest {
   private static final int DRAWS = 3000;
   private static final Ship SHIP =
@@ -23,7 +23,7 @@ class WalksTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final Walk walk = new Walk();
-  private final Walks drift = new Walks(SHIP, Fixtures.traffic(Workload.DRIFT, 200, 1));
+  private final Walks drift = new Walks(SHIP, Fixtures.traffic(Workload.DRIFT, 200, 1), 1);
 
   @Test
   void aTransactionWalksItsHomeByLinksAndAFifthOfUpdatesAddOrDelete() {
@@ -51,7 +51,7 @@ class WalksTest {
 
   @Test
   void twoThirdsOfAnAgedShipsVisitsGoShipWide() {
-    var aged = new Walks(SHIP, Fixtures.traffic(Workload.AGED, 200, 0));
+    var aged = new Walks(SHIP, Fixtures.traffic(Workload.AGED, 200, 0), 1);
     double visits = 0;
     int atHome = 0;
     for (int draw = 0; draw < DRAWS; draw++) {
@@ -60,6 +60,25 @@ class WalksTest {
       atHome += walk.writable.size();
     }
     assertThat(atHome / visits).isCloseTo((1 - 2.0 / 3 - 0.1) * 0.9, within(0.01));
+  }
+
+  @Test
+  void aCrowdReadsItsZoneOneTimeInTwentyAndRaisesCountersAtTheirRate() {
+    var crowd = new Walks(SHIP, Fixtures.traffic(Workload.CROWD, 200, 1), 1);
+    int zone = SHIP.firstColdPage() - 108;
+    double readers = 0;
+    int raises = 0;
+    for (int draw = 0; draw < DRAWS; draw++) {
+      crowd.engineer(walk, 7, 10.0 * draw / DRAWS, random);
+      readers +=
+          walk.visits.stream().anyMatch(it -> it.assembly() >= zone && it.assembly() < zone + 100)
+              ? 1
+              : 0;
+      raises += walk.kind == Kind.COUNTER ? 1 : 0;
+    }
+    assertThat(readers / DRAWS).isCloseTo(0.05, within(0.01));
+    assertThat(raises).isCloseTo(600, within(60));
+    assertThat(crowd.favourites(7)).contains(zone, zone + 99);
   }
 
   @Test
