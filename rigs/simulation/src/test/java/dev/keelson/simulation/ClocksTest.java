@@ -8,8 +8,10 @@ import dev.keelson.client.Snapshot;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Cluster;
 import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Network;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -142,6 +144,22 @@ class ClocksTest {
     scene.world.run(SECONDS);
     long meanwhile = user.increment(counter);
     assertThat(answer.get()).isEqualTo(meanwhile);
+  }
+
+  @Test
+  void pulsesThatArriveLateAfterARestartMisdateNoCommit() {
+    List<Machine> all = scene.cluster.machines();
+    Network network = scene.cluster.network();
+    all.forEach(from -> all.forEach(to -> network.cut(from.id(), to.id(), Network.Cut.STALLS)));
+    scene.world.run(SECONDS / 2);
+    all.forEach(Machine::crash);
+    scene.world.run(SECONDS);
+    all.forEach(Machine::start);
+    network.mendAll();
+    Instant began = now();
+    long number = scene.connect(all.getFirst()).increment(counter);
+    assertThat(user.<Instant>call(db -> db.history().commit(number).time()))
+        .isBetween(began, now());
   }
 
   /** Makes commits for about three seconds. By true time, the last commit by then. */

@@ -24,6 +24,9 @@ public final class ClusterClock {
   /** A clock that has been set is believed once it has stayed so for this long. */
   private static final long SETTLING_MILLIS = 30_000;
 
+  /** No message is taken to have been on its way for longer. */
+  private static final long LATEST_MILLIS = 30_000;
+
   /** A peer's time of day, and the steady time at which it arrived. */
   private record Reading(long millis, long atMillis) {}
 
@@ -57,10 +60,13 @@ public final class ClusterClock {
    */
   public void onReading(int peer, long millis, long transitMicros) {
     Reading reading = new Reading(millis, steadyMillis());
-    if (readings.putIfAbsent(peer, reading) == null) {
+    // A first reading counts however long it took, unless that alone could put it so far behind.
+    long behindMillis = host.wallMillis() - millis;
+    boolean mayOnlyBeLate = behindMillis > TOLERANCE_MILLIS && behindMillis <= LATEST_MILLIS;
+    boolean counts =
+        transitMicros <= TOLERANCE_MILLIS * 1000 || !(readings.containsKey(peer) || mayOnlyBeLate);
+    if (counts && readings.put(peer, reading) == null) {
       believe(); // A new vote may move the time, though no clock has been set.
-    } else if (transitMicros <= TOLERANCE_MILLIS * 1000) {
-      readings.put(peer, reading);
     }
   }
 
