@@ -16,7 +16,7 @@ its codec. A digest of all of them, with their times, shows that a seed replays 
 
 A seed draws 1 to 7 nodes, tiny sizes for everything in `Tuning`, 2 to 5 clients of 1 to 3 threads
 with caches down to nothing, and a mix of calls and faults from which some kinds are left out.
-`Seat` lists the calls and `Nemesis` the faults. After 1 to 16 s of faults all is mended, and `Audit`
+`Seat` and [`Writer`](every-way-of-writing.md) list the calls and `Nemesis` the faults. After 1 to 16 s of faults all is mended, and `Audit`
 demands recovery, a commit from every client, up-to-date watches, replicas equal to the history and,
 in a fifth of the runs, no garbage. In 8% of the runs every disk is also rolled back to one moment;
 after that, no call may return having seen the lost history.

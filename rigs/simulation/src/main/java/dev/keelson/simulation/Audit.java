@@ -59,6 +59,19 @@ final class Audit {
     world.await(PATIENCE_MICROS, this::isHealthy, () -> "no recovery. " + cluster.describe());
   }
 
+  /** Waits until the members also have the history, after which another disk may be replaced. */
+  void awaitSafety() {
+    world.await(
+        PATIENCE_MICROS,
+        () -> isHealthy() && members().stream().allMatch(Audit::isRefilled),
+        () -> "history is fetched for ever. " + cluster.describe());
+  }
+
+  /** Whether a node that is up says that it lacks neither data nor history. */
+  static boolean isRefilled(Machine machine) {
+    return machine.status().waiting().isEmpty() && machine.measure("history_fetching") == 0;
+  }
+
   /**
    * Every client can commit again and sees the present, every watch catches up, a new client finds
    * all that was committed and nothing else, and the whole record satisfies the oracle.
@@ -75,7 +88,13 @@ final class Audit {
     Seat visitor = workload.newVisitor();
     demand(visitor, visitor::scan);
     oracle.check();
-    demand(visitor, new Historian(workload, visitor)::audit);
+    awaitSafety();
+    HistoryAudit history = new HistoryAudit(workload, visitor);
+    demand(visitor, history::checkPast);
+    workload
+        .timeAnswers()
+        .forEach((time, number) -> demand(visitor, () -> history.checkAnswerStands(time, number)));
+    demand(visitor, history::checkPresent);
     visitor.workstation().crash();
     oracle.check();
     askAfterAnOldCommit();
@@ -145,8 +164,9 @@ final class Audit {
   }
 
   private static boolean isReady(Machine machine, NodeStatus leader) {
-    NodeStatus status = machine.status();
-    return status.waiting().isEmpty() && status.term() == leader.term();
+    return machine.isUp()
+        && machine.status().waiting().isEmpty()
+        && machine.status().term() == leader.term();
   }
 
   List<Machine> members() {

@@ -119,6 +119,29 @@ final class Body {
     run.end();
   }
 
+  /** Creates an object on a page of its own, which no other body hears of. */
+  long fill(Transaction tx, int length) {
+    byte[] value = run.value(length);
+    long id = tx.createApart(value);
+    run.create(id, value);
+    run.end();
+    return id;
+  }
+
+  /** Deletes those of these objects that exist, and writes nothing else. */
+  void delete(Transaction tx, List<Long> ids) {
+    for (long id : ids) {
+      byte[] value = tx.get(id);
+      run.read(id, value);
+      if (value != null) {
+        tx.delete(id);
+        run.put(id, null);
+      }
+    }
+    tx.setMessage(run.sign());
+    run.end();
+  }
+
   void get(View view, long... ids) {
     for (long id : ids) {
       run.read(id, view.get(id));

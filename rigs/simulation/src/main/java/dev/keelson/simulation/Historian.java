@@ -10,22 +10,23 @@ import dev.keelson.simulation.oracle.Oracle;
 import dev.keelson.simulation.oracle.Run;
 import dev.keelson.simulation.world.Violation;
 import dev.keelson.simulation.world.World;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /** Reads the past through one client. It may be gone, but what is read must be what was. */
 final class Historian {
   private final World world;
+  private final Workload workload;
   private final Oracle oracle;
   private final Catalogue catalogue;
   private final Seat seat;
 
   Historian(Workload workload, Seat seat) {
     this.world = workload.world();
+    this.workload = workload;
     this.oracle = workload.oracle();
     this.catalogue = workload.catalogue();
     this.seat = seat;
@@ -37,49 +38,17 @@ final class Historian {
         attempt(
             history -> {
               long number = world.random().nextLong(history.newest() + 1);
-              switch (world.random().nextInt(4)) {
+              switch (world.random().nextInt(5)) {
                 case 0 -> scan(history, number);
                 case 1 -> history.commitsAfter(number).limit(5).forEach(this::note);
                 case 2 -> readVersions(history, catalogue.any());
+                case 3 -> askForTime(history);
                 default -> readSome(history, number);
               }
             });
   }
 
-  /**
-   * Reads a few whole store snapshots, and all of the log that is kept. The oracle must be up to
-   * date.
-   */
-  Optional<KeelsonException> audit() {
-    for (int i = 0; i < 4; i++) {
-      long number = world.random().nextLong(oracle.history().last() + 1);
-      if (attempt(history -> scan(history, number)).orElse(null) instanceof KeelsonException e) {
-        return Optional.of(e);
-      }
-    }
-    return attempt(
-        history -> {
-          long[] next = {history.oldest() + 1};
-          history.commitsAfter(next[0] - 1).forEach(commit -> check(commit, next[0]++));
-        });
-  }
-
-  private void check(Commit commit, long number) {
-    Set<Long> listed = new TreeSet<>(commit.written());
-    listed.addAll(commit.deleted());
-    Set<Long> changed =
-        oracle.history().ids(0, Long.MAX_VALUE).stream()
-            .filter(id -> oracle.history().at(id, number).number() == number)
-            .collect(Collectors.toSet());
-    if (commit.number() != number
-        || !listed.equals(changed)
-        || !commit.message().equals(oracle.messageOf(number))) {
-      throw new Violation("history", commit + " is given for " + number + ", of " + changed);
-    }
-    world.trace().count("commits checked in the log", 1);
-  }
-
-  private void scan(History history, long number) {
+  void scan(History history, long number) {
     try (Snapshot past = history.asOf(number)) {
       observe(
           number,
@@ -87,6 +56,25 @@ final class Historian {
             past.scan(run::read);
             run.sawEverything();
           });
+    }
+  }
+
+  /** About now, so that later commits could still fall before it. */
+  private void askForTime(History history) {
+    Instant time = workload.clocks().trueTime().plusMillis(world.random().nextInt(-2000, 500));
+    commitAt(history, time).ifPresent(number -> workload.timeAnswers().put(time, number));
+  }
+
+  /** Empty if the time is said to name no one commit, which only a wrong clock can cause. */
+  OptionalLong commitAt(History history, Instant time) {
+    try {
+      return OptionalLong.of(history.commitAt(time));
+    } catch (IllegalArgumentException e) {
+      if (workload.clocks().worstErrorMillis() == 0 && !oracle.wasRewound()) {
+        throw new Violation("time", "all clocks are right, and yet: " + e.getMessage());
+      }
+      world.trace().count("times refused", 1);
+      return OptionalLong.empty();
     }
   }
 
@@ -130,7 +118,8 @@ final class Historian {
     operation.returned(0);
   }
 
-  private Optional<KeelsonException> attempt(Consumer<History> reads) {
+  /** Returns the library's complaint, unless it is that the past is gone. */
+  Optional<KeelsonException> attempt(Consumer<History> reads) {
     try {
       reads.accept(seat.database().history());
       world.trace().count("past read", 1);

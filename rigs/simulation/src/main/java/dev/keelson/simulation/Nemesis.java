@@ -58,6 +58,7 @@ final class Nemesis implements Tap {
     STUCK_DISK(1),
     FULL_DISK(1),
     CLOCK_JUMP(1),
+    WRONG_TIME_OF_DAY(2),
     VOUCH(2),
     ADD_NODE(1),
     DRAIN_NODE(1),
@@ -215,6 +216,7 @@ final class Nemesis implements Tap {
         later(() -> machine.setDiskStuck(false));
       }
       case FULL_DISK -> {
+        workload.oracle().excuseLostHistory();
         machine.setDiskFull(true);
         later(() -> machine.setDiskFull(false));
       }
@@ -227,6 +229,8 @@ final class Nemesis implements Tap {
           jump.accept(workstation.program());
         }
       }
+      case WRONG_TIME_OF_DAY ->
+          later(workload.clocks().step(world.chance(0.7) ? List.of(machine) : cluster.machines()));
       case VOUCH -> cluster.running().forEach(this::vouch);
       case ADD_NODE -> addNode();
       case DRAIN_NODE -> order(new Request.Admin.DrainNode(machine.id()));
@@ -267,6 +271,8 @@ final class Nemesis implements Tap {
   private void damage(Machine machine, Disk disk) {
     if (damaged.contains(machine) || damaged.size() < tolerableLosses) {
       damaged.add(machine);
+      // Amid crashes this can lose a commit's record. See journal/every-way-of-writing.md.
+      workload.oracle().excuseLostHistory();
       world.trace().note(machine, "loses data");
       machine.replaceDisk(disk);
     }

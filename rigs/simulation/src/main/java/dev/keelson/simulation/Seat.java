@@ -212,15 +212,23 @@ final class Seat {
     return transact(
         Kind.READ,
         operation -> {
-          Run run = operation.newRun();
           try (Snapshot snapshot = database().snapshot()) {
-            run.claim(snapshot.commitNumber());
-            snapshot.scan(run::read);
-            run.sawEverything();
-            body(run).readRoots(snapshot);
+            return scan(snapshot, operation.newRun());
           }
-          return 0;
         });
+  }
+
+  /** Reads every object and root of a snapshot that was opened earlier. */
+  Optional<KeelsonException> scan(Snapshot snapshot) {
+    return transact(Kind.OFFLINE, operation -> scan(snapshot, operation.newRun()));
+  }
+
+  private long scan(Snapshot snapshot, Run run) {
+    run.claim(snapshot.commitNumber());
+    snapshot.scan(run::read);
+    run.sawEverything();
+    body(run).readRoots(snapshot);
+    return 0;
   }
 
   private void work() {

@@ -9,6 +9,7 @@ import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Trace;
 import dev.keelson.simulation.world.World;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -66,8 +67,12 @@ public final class Simulation {
     world.trace().note("setup", "runs", setup.toString());
     if (world.chance(0.5)) {
       cluster.limitHistory(world.spread(1000, 60_000), world.spread(1 << 10, 4 << 20));
+      oracle.excuseLostHistory();
+    } else {
+      cluster.limitHistory(Duration.ofDays(1).toMillis(), Long.MAX_VALUE);
     }
     cluster.found(setup.nodes(), setup.shards(), setup.replication());
+    cluster.machines().forEach(workload.clocks()::mend);
     cluster.network().setConditions(setup.conditions().calmed());
     audit.awaitHealth();
     Seat founder = workload.newVisitor();
@@ -89,11 +94,22 @@ public final class Simulation {
     world
         .trace()
         .count("runs with 50 changes a second", oracle.mostChangesInASecond() >= 50 ? 1 : 0);
+    drill(new Drills(cluster, workload, audit, setup.replication()));
     audit.checkReplicas();
     if (world.chance(0.2)) {
       audit.checkGarbage();
     }
     cluster.running().forEach(Machine::tally);
+  }
+
+  private void drill(Drills drills) {
+    if (world.chance(0.1)) {
+      drills.replaceEverything();
+      audit.checkClients();
+    } else if (!setup.largeObjects() && world.chance(0.15)) {
+      drills.fillSmallDisks();
+      audit.checkClients();
+    }
   }
 
   private void storm(Nemesis nemesis, boolean holdTransactionsOpen) {

@@ -12,9 +12,12 @@ import dev.keelson.simulation.world.Workstation;
 import dev.keelson.simulation.world.World;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The applications of one run, and what they share. */
@@ -28,6 +31,7 @@ final class Workload implements AutoCloseable {
   private final Cluster cluster;
   private final Oracle oracle;
   private final Catalogue catalogue;
+  private final Clocks clocks;
   private final CacheFiles cacheFiles;
   private final Menu<Seat.Task> tasks;
   private final Menu<Writer.Way> ways;
@@ -35,6 +39,7 @@ final class Workload implements AutoCloseable {
   private final long longestPauseMicros;
   private final List<Seat> seats = new ArrayList<>();
   private final ArrayDeque<Doubt> doubts = new ArrayDeque<>();
+  private final Map<Instant, Long> timeAnswers = new TreeMap<>();
   private long rushEndMicros;
   private boolean resting;
   private boolean holdsTransactionsOpen;
@@ -44,6 +49,7 @@ final class Workload implements AutoCloseable {
     this.cluster = cluster;
     this.oracle = oracle;
     this.catalogue = new Catalogue(world, setup.largeObjects());
+    this.clocks = new Clocks(world);
     this.cacheFiles = new CacheFiles(world);
     this.tasks = new Menu<>(world, Seat.Task.values(), task -> task.weight);
     this.ways = new Menu<>(world, Writer.Way.values(), _ -> 1);
@@ -61,6 +67,15 @@ final class Workload implements AutoCloseable {
 
   Catalogue catalogue() {
     return catalogue;
+  }
+
+  Clocks clocks() {
+    return clocks;
+  }
+
+  /** The commits to which times have led so far. */
+  Map<Instant, Long> timeAnswers() {
+    return timeAnswers;
   }
 
   List<Seat> seats() {
@@ -129,6 +144,7 @@ final class Workload implements AutoCloseable {
     resting = false;
     rushEndMicros = world.nowMicros() + rushMicros;
     doubts.clear();
+    timeAnswers.clear();
   }
 
   boolean isResting() {

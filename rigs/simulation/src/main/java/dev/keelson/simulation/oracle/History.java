@@ -34,6 +34,13 @@ public final class History {
     return objects.subMap(from, to).keySet();
   }
 
+  /** What the newest versions of all objects take. */
+  public long liveBytes() {
+    return ids(0, Long.MAX_VALUE).stream()
+        .mapToLong(id -> at(id, last).value() instanceof byte[] value ? value.length : 0)
+        .sum();
+  }
+
   void append(Map<Long, byte @Nullable []> writes) {
     last++;
     writes.forEach(

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -52,6 +53,7 @@ public final class Oracle implements Tap {
 
   private long ticks;
   private long rewoundAt;
+  private boolean mustKeepAllHistory = true;
 
   public Oracle(World world) {
     this.world = world;
@@ -147,6 +149,28 @@ public final class Oracle implements Tap {
   /** What the commit with this number said of itself, as of the last check. */
   public String messageOf(long number) {
     return commits.get((int) number - 1).run.message;
+  }
+
+  /** The objects that the commit with this number wrote or deleted, as of the last check. */
+  public Set<Long> objectsOf(long number) {
+    return commits.get((int) number - 1).run.writes.keySet().stream()
+        .filter(id -> id > 0)
+        .collect(Collectors.toSet());
+  }
+
+  /** Whether this time lies between a commit's request and its answer, give or take so much. */
+  public boolean mayHaveCommittedAt(long number, long micros, long errorMicros) {
+    Fate fate = commits.get((int) number - 1);
+    return micros >= fate.sentMicros - errorMicros && micros <= fate.answeredMicros + errorMicros;
+  }
+
+  /** Something has happened for which the nodes may drop history, such as a full disk. */
+  public void excuseLostHistory() {
+    mustKeepAllHistory = false;
+  }
+
+  public boolean mustKeepAllHistory() {
+    return mustKeepAllHistory;
   }
 
   /** The most changes that any one object has had within a second, as of the last check. */

@@ -24,6 +24,7 @@ public final class Machine {
   private boolean diskIsStuck;
   private boolean diskIsFull;
   private long capacityBytes = Long.MAX_VALUE;
+  private long reserveBytes = RESERVE_BYTES;
   private long clockErrorMillis;
 
   Machine(Cluster cluster, int id) {
@@ -155,6 +156,10 @@ public final class Machine {
     capacityBytes = bytes;
   }
 
+  public void growReserve(long bytes) {
+    reserveBytes += bytes;
+  }
+
   public boolean isOverCapacity() {
     return capacityBytes != Long.MAX_VALUE && disk.liveBytes() + disk.logBytes() > capacityBytes;
   }
@@ -197,7 +202,7 @@ public final class Machine {
 
   /** A real disk would have refused the checkpoint, and could then not even delete. */
   void checkReserve() {
-    if (capacityBytes != Long.MAX_VALUE && disk.liveBytes() > capacityBytes + RESERVE_BYTES) {
+    if (capacityBytes != Long.MAX_VALUE && disk.liveBytes() > capacityBytes + reserveBytes) {
       throw new Violation(
           "disk", this + " stores " + disk.liveBytes() + " bytes, with room for " + capacityBytes);
     }

@@ -1,0 +1,147 @@
+package dev.keelson.simulation;
+
+import static dev.keelson.simulation.world.Cluster.PATIENCE_MICROS;
+import static dev.keelson.simulation.world.World.MILLIS;
+
+import dev.keelson.client.Commit;
+import dev.keelson.client.History;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.simulation.oracle.Oracle;
+import dev.keelson.simulation.world.Cluster;
+import dev.keelson.simulation.world.Violation;
+import dev.keelson.simulation.world.World;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Holds the history of a cluster at rest against the oracle's record: how far back it goes, its
+ * commits, its store snapshots and its times. The oracle must be up to date.
+ */
+final class HistoryAudit {
+  /** Nodes smooth over a step this small, and hear of each other's clocks this late at most. */
+  private static final long SMOOTHED_MILLIS = 2000;
+
+  private final World world;
+  private final Oracle oracle;
+  private final Clocks clocks;
+  private final Seat seat;
+  private final Historian historian;
+
+  HistoryAudit(Workload workload, Seat seat) {
+    this.world = workload.world();
+    this.oracle = workload.oracle();
+    this.clocks = workload.clocks();
+    this.seat = seat;
+    this.historian = new Historian(workload, seat);
+  }
+
+  /** All from {@code oldest()} on can be read, and that is all there ever was unless excused. */
+  Optional<KeelsonException> checkPast() {
+    return historian.attempt(
+        history -> {
+          long oldest = history.oldest();
+          if (oracle.mustKeepAllHistory() && oldest != 0) {
+            throw new Violation("history", "all before commit " + oldest + " is lost");
+          }
+          try {
+            readFrom(history, oldest);
+          } catch (SnapshotTooOldException e) {
+            if (oracle.mustKeepAllHistory() || history.oldest() <= oldest) {
+              throw new Violation("history", "it begins at " + oldest + ", and yet: " + e);
+            }
+          }
+          world.trace().count(oldest == 0 ? "whole histories checked" : "cut histories checked", 1);
+        });
+  }
+
+  /** A time that led to a commit during the faults leads to no other now. */
+  Optional<KeelsonException> checkAnswerStands(Instant time, long number) {
+    return historian.attempt(
+        history -> {
+          long now = historian.commitAt(history, time).orElse(number);
+          if (now != number) {
+            throw new Violation("time", time + " led to commit " + number + ", and now to " + now);
+          }
+        });
+  }
+
+  /** With the clocks right again, a time since the last commit soon leads to it. */
+  Optional<KeelsonException> checkPresent() {
+    return historian.attempt(
+        history -> {
+          seat.workstation().sleep(slackMillis() * MILLIS);
+          long start = world.nowMicros();
+          while (!leadsToLastCommit(history)) {
+            if (world.nowMicros() - start > PATIENCE_MICROS / 2) {
+              throw new Violation("time", "the present is refused, though all clocks are right");
+            }
+          }
+          world.trace().count("present times checked", 1);
+        });
+  }
+
+  private boolean leadsToLastCommit(History history) {
+    seat.workstation().sleep(2 * Clocks.SKEW_MILLIS * MILLIS);
+    Instant time = clocks.trueTime();
+    OptionalLong number = historian.commitAt(history, time);
+    long last = oracle.history().last();
+    if (number.orElse(last) != last) {
+      throw new Violation("time", time + " leads to commit " + number.getAsLong() + " of " + last);
+    }
+    return number.isPresent();
+  }
+
+  private long slackMillis() {
+    return clocks.worstErrorMillis() > Clocks.SKEW_MILLIS ? SMOOTHED_MILLIS : 1;
+  }
+
+  private void readFrom(History history, long oldest) {
+    long last = oracle.history().last();
+    historian.scan(history, oldest);
+    for (int i = 0; i < 3; i++) {
+      historian.scan(history, world.random().nextLong(oldest, last + 1));
+    }
+    long[] next = {oldest + 1};
+    history.commitsAfter(oldest).forEach(commit -> check(commit, next[0]++));
+    if (next[0] != last + 1) {
+      throw new Violation("history", "the log ends before commit " + next[0] + " of " + last);
+    }
+    if (oldest < last) {
+      checkOwnTime(history, history.commit(world.random().nextLong(oldest, last) + 1));
+    }
+  }
+
+  private void check(Commit commit, long number) {
+    Set<Long> listed = new TreeSet<>(commit.written());
+    listed.addAll(commit.deleted());
+    if (commit.number() != number
+        || !listed.equals(oracle.objectsOf(number))
+        || !commit.message().equals(oracle.messageOf(number))) {
+      throw new Violation(
+          "history", commit + " is given for " + number + ", of " + oracle.objectsOf(number));
+    }
+    long micros = (commit.time().toEpochMilli() - Cluster.START_MILLIS) * MILLIS;
+    if (!oracle.mayHaveCommittedAt(
+        number, micros, (clocks.worstErrorMillis() + slackMillis()) * MILLIS)) {
+      throw new Violation("time", commit + " was made at another time, by any clock");
+    }
+    world.trace().count("commits checked in the log", 1);
+  }
+
+  /** A commit's own time leads to the last commit that has that time. */
+  private void checkOwnTime(History history, Commit commit) {
+    Instant time = commit.time();
+    long last = commit.number();
+    while (last < oracle.history().last() && history.commit(last + 1).time().equals(time)) {
+      last++;
+    }
+    long number = historian.commitAt(history, time).orElse(last);
+    if (number != last) {
+      throw new Violation("time", "the time of " + commit + " leads to commit " + number);
+    }
+  }
+}
