@@ -37,6 +37,7 @@ final class Desk {
     this.workload = workload;
     this.seat = seat;
     this.session = work.openSession();
+    seat.keep(session);
   }
 
   void work() {

@@ -63,6 +63,7 @@ final class Seat {
   private final Workstation workstation;
   private final ClientOptions options;
   private final List<OpenWatch> watches = new ArrayList<>();
+  private final List<Work.Session> sessions = new ArrayList<>();
   private final Writer writer;
   private final boolean keepsIndex;
   private @Nullable Database database;
@@ -80,6 +81,11 @@ final class Seat {
     this.options = options;
     this.keepsIndex = keepsIndex;
     this.writer = new Writer(workload, this);
+  }
+
+  /** The cache grows when a session is collected, which no seed could replay. So none is. */
+  void keep(Work.Session session) {
+    sessions.add(session);
   }
 
   boolean keepsIndex() {

@@ -2,6 +2,7 @@ package dev.keelson.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.client.Commit;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
 import dev.keelson.protocol.Ids;
@@ -158,7 +159,7 @@ class BulkTest {
     scene.await("pieces", () -> writesInPieces() > 0);
 
     rival.increment(counter);
-    assertThat(load.get()).isPositive();
+    assertThat(load.get()).as("its second run writes nothing").isEqualTo(Commit.NONE);
 
     assertThat(sent.stream().filter(PeerMessage.Unstage.class::isInstance))
         .isNotEmpty()
