@@ -75,7 +75,8 @@ final class HistoryAudit {
         history -> {
           seat.workstation().sleep(slackMillis() * MILLIS);
           long start = world.nowMicros();
-          while (!leadsToLastCommit(history)) {
+          // A cut history may go on refusing it. See journal/every-way-of-writing.md.
+          while (!leadsToLastCommit(history) && history.oldest() == 0) {
             if (world.nowMicros() - start > PATIENCE_MICROS / 2) {
               throw new Violation("time", "the present is refused, though all clocks are right");
             }
