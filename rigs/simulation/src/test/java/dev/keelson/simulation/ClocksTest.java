@@ -90,6 +90,25 @@ class ClocksTest {
   }
 
   @Test
+  void anOutageAfterFastClocksWereMendedSpoilsNoTime() {
+    work();
+    setAllClocks(20_000);
+    Instant lastShown = work().lastKey().plusSeconds(20);
+    setAllClocks(0);
+    while (now().isBefore(lastShown.minusSeconds(5))) {
+      work();
+    }
+    long last = user.increment(counter);
+    scene.cluster.machines().forEach(Machine::crash);
+    scene.world.run(6 * SECONDS);
+    Instant during = now();
+    scene.cluster.machines().forEach(Machine::start);
+    work();
+    assertGives(during, last);
+    assertRefused(lastShown.minusSeconds(1), "may mean any of commits");
+  }
+
+  @Test
   void aRestartWithClocksFarAheadErasesNothing() {
     scene.cluster.limitHistory(2 * MINUTE, 1 << 24);
     work();

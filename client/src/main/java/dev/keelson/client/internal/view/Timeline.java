@@ -28,6 +28,9 @@ public record Timeline(PastReads reads) {
   /** A workstation's clock may be this far ahead of the servers', and still ask about its now. */
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
 
+  /** Two leaders' clocks may differ by this much, and neither be outvoted. */
+  private static final Duration SKEW = Duration.ofSeconds(1);
+
   /** Commits whose times rise. At any time from one to the other, one of them was the last. */
   private record Run(long first, long last, Instant from, Instant to) {}
 
@@ -131,7 +134,7 @@ public record Timeline(PastReads reads) {
    */
   private static boolean isSkipped(List<Run> runs, int index) {
     Run next = runs.get(index + 1);
-    return isPassedBetween(runs.subList(0, index), runs.get(index).from, next.from)
+    return mayCatchUp(runs.subList(0, index), runs.get(index), runs.get(index).from, next)
         || beginsBefore(runs, index + 2, next.to);
   }
 
@@ -146,16 +149,24 @@ public record Timeline(PastReads reads) {
     for (int i = index;
         i + 1 < runs.size() && !runs.get(i + 1).from.isBefore(runs.get(i).to);
         i++) {
-      if (isPassedBetween(runs.subList(0, index), runs.get(i).to, runs.get(i + 1).from)) {
+      if (mayCatchUp(runs.subList(0, index), runs.get(i), runs.get(i).to, runs.get(i + 1))) {
         return true;
       }
     }
     return false;
   }
 
-  /** Whether one of these runs ended after one time and by another. */
-  private static boolean isPassedBetween(List<Run> runs, Instant after, Instant through) {
-    return runs.stream().anyMatch(run -> run.to.isAfter(after) && !run.to.isAfter(through));
+  /**
+   * Whether the gap between a run and the next may be the jump of a slow clock that was put right.
+   * Then it passes the end of an earlier run, and is as long as the clock was behind that.
+   *
+   * @param after only earlier runs that ended after this time count
+   */
+  private static boolean mayCatchUp(List<Run> earlier, Run run, Instant after, Run next) {
+    Instant reach = run.from.plus(Duration.between(run.to, next.from)).plus(SKEW);
+    return earlier.stream()
+        .map(Run::to)
+        .anyMatch(end -> end.isAfter(after) && !end.isAfter(next.from) && !end.isAfter(reach));
   }
 
   private long search(Run run, Instant time) {
