@@ -33,6 +33,19 @@ A fetch used to stop at 90% of the share. The first shard could then take all th
 
 The price is a whole shard for each such pin, on the nodes that did not have it. A peer also tells a fetching node of its pins, since that node may finish before the next heartbeat.
 
+## Too old while a node is dead
+
+Only "too old" from every holder was final, and a dead node never says so. `versions` and `oldest` did not wait for it. Every other call for a dropped commit ended in `UnavailableException` at its timeout.
+A torture run met this with a new node, but any dead node does it.
+
+| option | |
+|---|---|
+| Take "out of reach" for too old, as `versions` did | A gateway also says it when one holder lacks the commit and the others are just slow, or when it is cut off itself |
+| Say too old at the timeout | 30 s for each such call |
+| **On "out of reach", ask for `oldest()`, and say too old if the commit is before it** | It takes a quorum read and a second search, about 2 s in all. The calls cannot disagree with `oldest()`, and `versions` needs no rule of its own |
+
+So what only a dead node has kept is too old until that node returns. A `snapshot` and a backup, which were pinned while they were the present, still wait.
+
 ## Times
 
 | option | |
@@ -45,6 +58,18 @@ The price is a whole shard for each such pin, on the nodes that did not have it.
 
 What cannot be known is refused. If most clocks were wrong for a while, nothing tells when between two commits they went wrong, so that whole gap has no sure commit.
 If they were wrong by less than the pause before the next commit, nothing shows it, and the times are simply those of the servers. The same holds once the commits from before a slow spell have been dropped.
+
+After clocks were set back, a later gap may be an outage, or the jump of a slow clock that was put right. Every gap that passed the time from which they were set back used to be refused.
+But such a jump is at least as long as the clock was behind, so a gap that is over a second shorter is now answered. A longer one cannot be. These two leave the same times in the log:
+
+| | first gap, 3 s | then | second gap, 4 s |
+|---|---|---|---|
+| Fast, then mended | The clocks jump ahead | They are put right | An outage |
+| Slow, then mended | An outage | They fall 3 s behind | They are put right, in an outage of 1 s |
+
+A time early in the second gap means the last commit before it in the first case, and an earlier commit in the second. Recording each step of the clocks would tell them apart, but not if the step falls while the nodes are down.
+So the torture run does not demand answers for the times of outages once most clocks have been wrong.
+
 A node that leads straight after its restart does not know the last time in the log, so the moments by which its clock is behind may be refused as coming twice.
 
 The history ages by the monotonic clock, whose leaps count only as far as the time of day agrees, continued from the last checkpoint. Nodes exchange ages, not times. Counting the time that a node was down would need the time of day, and a machine that boots with a wrong one is the usual case.

@@ -64,8 +64,8 @@ audit. That is loose, but needs no model of the nodes' spans, and an erased hist
 - That run left its other small disk at 43 MiB. One client goes on creating in one shard, so the load now takes a new client every 8 MiB.
 - With four equally hot objects, the hottest had 34 changes a second under faults at a load average of 60. One of them now gets over half of that work.
 
-## Open
+## Found late
 
 A run of 330 s with all faults on five nodes (seed 21, 473,523 transactions, 24 faults, no lost commit) had one `CALLER_ERROR`. Full disks had dropped old history, and a node that
-had just joined was dead. A question about the past then waited out its client's timeout of 4 s, with "No node that has that commit answered". Probably the commit was gone
-from the others, and only the dead node could have said that it lacked it too.
+had just joined was dead. A question about the past then waited out its client's timeout of 4 s, with "No node that has that commit answered". Such a commit is
+now [too old](history-that-survives.md#too-old-while-a-node-is-dead).

@@ -16,13 +16,18 @@ import dev.keelson.simulation.world.Cluster;
 import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Tap;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The past outlasts the nodes that first held it. */
 class HistoryTest {
@@ -166,6 +171,67 @@ class HistoryTest {
     scene.followers().getFirst().crash();
     List<History.Revision> kept = user.call(db -> db.history().versions(counters[0]).toList());
     assertThat(kept).hasSizeBetween(5, 15).noneMatch(History.Revision::first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatWasDroppedIsTooOldWhileANodeIsDead(boolean isNew) {
+    scene.cluster.limitHistory(10_000, 1 << 20);
+    Instant early = now();
+    work(30);
+    Machine dead = isNew ? scene.cluster.addMachine() : scene.followers().getFirst();
+    if (isNew) {
+      dead.start();
+      scene.order(scene.leader(), new Request.Admin.AddNode(dead.id(), dead.address(), ""));
+      scene.world.run(SECONDS / 10);
+    }
+    dead.crash();
+    List<Function<History, Object>> calls =
+        List.of(
+            history -> history.commit(2),
+            history -> history.asOf(2),
+            history -> history.changes(2),
+            history -> history.undo(2),
+            history -> history.commitsAfter(2).toList(),
+            history -> history.follow(2).next(Duration.ZERO),
+            history -> history.commit(history.oldest()),
+            history -> history.commitAt(early));
+    for (Function<History, Object> call : calls) {
+      assertThatThrownBy(() -> user.call(db -> call.apply(db.history())))
+          .isInstanceOf(SnapshotTooOldException.class);
+    }
+    assertThat(read(user, states.size() - 1)).isEqualTo(states.getLast());
+  }
+
+  @Test
+  void aShardThatDroppedAnOpenedCommitIsTooOldWhileANodeIsDead() {
+    Scene four = new Scene(4, 1 << 12);
+    four.cluster.limitHistory(Long.MAX_VALUE, 400_000);
+    User writer = four.connect(four.leader());
+    long id = writer.create(1)[0];
+    for (int i = 0; i < 60; i++) {
+      writer.call(db -> db.write(tx -> tx.overwrite(id, new byte[20_000])));
+      four.world.run(SECONDS / 2);
+    }
+    four.world.run(15 * SECONDS);
+    List<Consumer<Snapshot>> reads = List.of(past -> past.get(id), past -> past.scan((_, _) -> {}));
+    for (Machine dead : four.followers()) {
+      dead.crash();
+      for (Consumer<Snapshot> read : reads) {
+        assertThatThrownBy(
+                () ->
+                    writer.call(
+                        db -> {
+                          try (Snapshot past = db.history().asOf(1)) {
+                            read.accept(past);
+                            return true;
+                          }
+                        }))
+            .isInstanceOf(SnapshotTooOldException.class);
+      }
+      dead.start();
+      four.world.run(15 * SECONDS);
+    }
   }
 
   @Test

@@ -19,21 +19,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/**
- * Asks about the past of one database. The cache, which follows the present, is left alone.
- *
- * @param awaitsSilentNodes whether to wait for what the nodes that answer no longer have
- */
-public record PastReads(Session session, Fetcher fetcher, Cache cache, boolean awaitsSilentNodes) {
-  public PastReads(Session session, Fetcher fetcher, Cache cache) {
-    this(session, fetcher, cache, true);
-  }
-
-  /** For a walk to the history's end. What only a silent node may have counts as too old. */
-  PastReads withinReach() {
-    return new PastReads(session, fetcher, cache, false);
-  }
-
+/** Asks about the past of one database. The cache, which follows the present, is left alone. */
+public record PastReads(Session session, Fetcher fetcher, Cache cache) {
   /** The present, which the gateway has then reached too. */
   public long newest() {
     return fetcher.readIndex(cache, fetcher.newDeadline());
@@ -86,18 +73,37 @@ public record PastReads(Session session, Fetcher fetcher, Cache cache, boolean a
   /** Makes a call about this commit. */
   public <R extends Reply> R call(long commit, Request request, Class<R> expected) {
     List<R> reply = new ArrayList<>(1);
+    // A commit's record is dropped with the state before it.
+    boolean isOfRecords = request instanceof Request.Log || request instanceof Request.Commits;
     try {
-      Runnable ask =
+      persist(
+          isOfRecords ? commit - 1 : commit,
           () ->
-              reply.add(new Caller(session, fetcher.newDeadline()).call(cache, request, expected));
-      if (awaitsSilentNodes) {
-        fetcher.persist(ask, fetcher::newDeadline, () -> false);
-      } else {
-        ask.run();
-      }
-    } catch (SnapshotTooOldException | OutOfReachException e) {
-      throw new SnapshotTooOldException("The history no longer reaches back to commit " + commit);
+              reply.add(new Caller(session, fetcher.newDeadline()).call(cache, request, expected)));
+    } catch (SnapshotTooOldException e) {
+      throw tooOld(commit);
     }
     return reply.getFirst();
+  }
+
+  /**
+   * Repeats a read that needs the history back to this commit. A dead node never says that it lacks
+   * it too, so the history begins where that of the nodes which answer does.
+   */
+  void persist(long commit, Runnable read) {
+    fetcher.persist(
+        () -> {
+          try {
+            read.run();
+          } catch (OutOfReachException e) {
+            throw commit < new CommitLog(this).earliest(newest()).number() ? tooOld(commit) : e;
+          }
+        },
+        fetcher::newDeadline,
+        () -> false);
+  }
+
+  private static SnapshotTooOldException tooOld(long commit) {
+    return new SnapshotTooOldException("The history no longer reaches back to commit " + commit);
   }
 }

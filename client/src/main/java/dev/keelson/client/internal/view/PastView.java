@@ -93,7 +93,7 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
   @Override
   public void scan(Visitor visitor) {
     checkOpen();
-    new Scan(reads.session(), reads.fetcher(), cache, commit).visitAll(visitor);
+    new Scan(reads, commit).visitAll(visitor);
   }
 
   @Override

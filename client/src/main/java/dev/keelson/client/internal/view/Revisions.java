@@ -29,7 +29,7 @@ public final class Revisions {
   private int batch = FIRST_BATCH;
 
   private Revisions(PastReads reads, long id) {
-    this.reads = reads.withinReach();
+    this.reads = reads;
     this.id = id;
     if (BaseView.isObject(id)) {
       fetchOne(reads.newest());
