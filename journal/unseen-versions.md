@@ -68,5 +68,7 @@ The display laid an unsaved leaf over a tree in which a colleague had split or j
 
 Every change of a node's key range writes that node. So if the two sides wrote different nodes, the mixed tree is right, and it is still shown.
 
-`put` and `remove` are not refused, so that a user's work is kept. They rest on the edit that clashes, and are redone with it. Nor are bodies under `redo`, which would otherwise
-fail whenever a colleague committed meanwhile. A display may also be overtaken by its own session's save on another thread. It then runs again.
+At first `put` and `remove` were not refused, and an edit was checked only when its body had ended. The simulation then saw `remove` miss a key that the session had just put,
+and a body handed repeated entries. Now every walk of the tree is checked, before it and again after it, since loading a node can advance the snapshot. Counting the unsaved nodes as read would also have
+held the snapshot, but given the edit clashes on nodes that it never needed. `putAll` answers nothing, so it still passes. A `redo` that a colleague's commit overtakes starts again.
+A display may also be overtaken by its own session's save on another thread. It then runs again.

@@ -51,10 +51,9 @@ public interface EditingSession {
     void addPart(long root, long part);
 
     /**
-     * Is called before the structure is read.
+     * Is called before the structure is read, and again before what was read is used.
      *
-     * @throws ConflictException if a commit has replaced one of its unsaved parts. An edit throws
-     *     it when its body has ended.
+     * @throws ConflictException if a commit has replaced one of its unsaved parts.
      */
     void checkWhole(long root);
   }

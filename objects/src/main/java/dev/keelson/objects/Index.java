@@ -46,30 +46,26 @@ public final class Index<K extends Comparable<? super K>, V> implements Handle {
 
   /** The reference under this key, if any. */
   public Optional<Ref<V>> get(ObjectView view, K key) {
+    Objects.requireNonNull(key, "key");
     try (var held = view.guard.lock()) {
-      view.nodes(nodes).checkWhole(root);
-      return find(view, key);
+      NodeStore store = view.nodes(nodes);
+      return store.walk(root, () -> find(store, key));
     }
   }
 
-  /** Unchecked, so that a session can go on editing an index in which an edit clashes. */
-  private Optional<Ref<V>> find(ObjectView view, K key) {
-    try (var held = view.guard.lock()) {
-      Objects.requireNonNull(key, "key");
-      NodeStore store = view.nodes(nodes);
-      Node node = store.load(root);
-      while (!node.isLeaf()) {
-        node = store.load(node.id(node.childFor(key)));
-      }
-      int position = node.search(key);
-      return position < 0 ? Optional.empty() : Optional.of(new Ref<>(values, node.id(position)));
+  private Optional<Ref<V>> find(NodeStore store, K key) {
+    Node node = store.load(root);
+    while (!node.isLeaf()) {
+      node = store.load(node.id(node.childFor(key)));
     }
+    int position = node.search(key);
+    return position < 0 ? Optional.empty() : Optional.of(new Ref<>(values, node.id(position)));
   }
 
   /** Adds or replaces an entry, and returns the reference that was there. */
   public Optional<Ref<V>> put(ObjectTransaction tx, K key, Ref<V> value) {
     try (var held = tx.guard.lock()) {
-      Optional<Ref<V>> before = find(tx, key);
+      Optional<Ref<V>> before = get(tx, key);
       putAll(tx, Map.of(key, value));
       return before;
     }
@@ -96,7 +92,7 @@ public final class Index<K extends Comparable<? super K>, V> implements Handle {
   /** Removes an entry, and returns the reference that was there. The object itself stays. */
   public Optional<Ref<V>> remove(ObjectTransaction tx, K key) {
     try (var held = tx.guard.lock()) {
-      Optional<Ref<V>> before = find(tx, key);
+      Optional<Ref<V>> before = get(tx, key);
       if (before.isPresent()) {
         change(tx, tree -> tree.remove(key));
       }

@@ -5,9 +5,8 @@ import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * The index nodes with one type of key, as one view sees them. The client caches only what is
@@ -21,7 +20,6 @@ final class NodeStore {
   private final View view;
   private final NodeCodec codec;
   private final Map<Long, Node> written = new HashMap<>();
-  private final Set<Long> whole = new HashSet<>();
 
   NodeStore(View view, NodeCodec codec, ViewGuard guard) {
     this.guard = guard;
@@ -29,11 +27,24 @@ final class NodeStore {
     this.codec = codec;
   }
 
-  /** Refuses to answer from an index whose unsaved nodes no longer fit the committed ones. */
-  void checkWhole(long root) {
-    if (view instanceof Structures session && !whole.contains(root)) {
+  /**
+   * Reads an index, unless its unsaved nodes no longer fit the committed ones. That is asked again
+   * afterwards, since loading a node can advance the view's snapshot.
+   */
+  <T> T walk(long root, Supplier<T> reading) {
+    try (var held = guard.lock()) {
+      checkWhole(root);
+      try {
+        return reading.get();
+      } finally {
+        checkWhole(root);
+      }
+    }
+  }
+
+  private void checkWhole(long root) {
+    if (view instanceof Structures session) {
       session.checkWhole(root);
-      whole.add(root);
     }
   }
 

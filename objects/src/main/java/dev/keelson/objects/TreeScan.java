@@ -17,6 +17,9 @@ final class TreeScan<E> implements Spliterator<E> {
     E of(Object key, long id);
   }
 
+  /** A leaf, and the key at which the next one in the scan's direction takes over, if any. */
+  private record Reached(Node leaf, @Nullable Object fence) {}
+
   private final NodeStore nodes;
   private final long root;
   private final boolean ascending;
@@ -66,36 +69,38 @@ final class TreeScan<E> implements Spliterator<E> {
     return true;
   }
 
+  private Reached descend() {
+    Object fence = null;
+    long id = root;
+    Node node = nodes.load(id);
+    while (!node.isLeaf()) {
+      int first = from == null ? 0 : node.childFor(from);
+      int last = to == null ? node.size() - 1 : node.childBelow(to);
+      // A scan that ends within its first leaf, as most short ones do, fetches nothing more.
+      if (node.height() == 1 && pastFirstLeaf && id != prefetchedBranch) {
+        nodes.prefetch(node.ids(first, last + 1));
+        prefetchedBranch = id;
+      }
+      if (first < last) {
+        fence = node.key(ascending ? first + 1 : last);
+      }
+      id = node.id(ascending ? first : last);
+      node = nodes.load(id);
+    }
+    return new Reached(node, fence);
+  }
+
   private void nextLeaf() {
-    try (var held = nodes.guard.lock()) {
-      nodes.checkWhole(root);
-      Object fence = null;
-      long id = root;
-      Node node = nodes.load(id);
-      while (!node.isLeaf()) {
-        int first = from == null ? 0 : node.childFor(from);
-        int last = to == null ? node.size() - 1 : node.childBelow(to);
-        // A scan that ends within its first leaf, as most short ones do, fetches nothing more.
-        if (node.height() == 1 && pastFirstLeaf && id != prefetchedBranch) {
-          nodes.prefetch(node.ids(first, last + 1));
-          prefetchedBranch = id;
-        }
-        if (first < last) {
-          fence = node.key(ascending ? first + 1 : last);
-        }
-        id = node.id(ascending ? first : last);
-        node = nodes.load(id);
-      }
-      leaf = node;
-      low = from == null ? 0 : node.ceiling(from);
-      high = to == null ? node.size() : node.ceiling(to);
-      pastFirstLeaf = true;
-      exhausted = fence == null;
-      if (ascending) {
-        from = fence;
-      } else {
-        to = fence;
-      }
+    Reached reached = nodes.walk(root, this::descend);
+    leaf = reached.leaf;
+    low = from == null ? 0 : leaf.ceiling(from);
+    high = to == null ? leaf.size() : leaf.ceiling(to);
+    pastFirstLeaf = true;
+    exhausted = reached.fence == null;
+    if (ascending) {
+      from = reached.fence;
+    } else {
+      to = reached.fence;
     }
   }
 

@@ -7,11 +7,14 @@ import dev.keelson.client.ConflictException;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.EditingSession.Edit;
 import dev.keelson.testkit.TestDatabase;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -127,6 +130,12 @@ class SessionDisplayTest {
       isRefused(() -> session.read(lookUp), right);
       isRefused(() -> list.apply(session.offline()), right);
       isRefused(() -> session.update("list", list::apply), right);
+      isRefused(() -> seenInAnEdit(list::apply), right);
+      isRefused(() -> seenInAnEdit(tx -> index.remove(tx, own)), Optional.of(pipe));
+      for (int key : changed) {
+        Optional<Ref<Pipe>> former = keys.contains(key) ? Optional.of(pipe) : Optional.empty();
+        isRefused(() -> seenInAnEdit(tx -> index.put(tx, key, pipe)), former);
+      }
       session.redo();
       assertThat(session.read(list)).isEqualTo(right);
       session.save();
@@ -148,7 +157,9 @@ class SessionDisplayTest {
     assertThat(session.<Long>read(view -> index.entries(view).count())).isEqualTo(2);
 
     bob.write(tx -> index.put(tx, 3, pipe));
-    session.write("add more", tx -> index.put(tx, 4, pipe));
+    assertThatThrownBy(() -> session.write("replace", tx -> index.put(tx, 3, pipe)))
+        .isInstanceOf(ConflictException.class);
+    session.write("add more", tx -> index.putAll(tx, Map.of(4, pipe)));
     session.redo();
     assertThat(session.<Long>read(view -> index.entries(view).count())).isEqualTo(4);
   }
@@ -179,6 +190,22 @@ class SessionDisplayTest {
     isRefused(() -> session.update("list", list::apply), names);
     session.redo();
     assertThat(session.read(list)).isEqualTo(names);
+  }
+
+  /** What an edit's body is handed. The body then gives up, so no later check can hide it. */
+  private <T> T seenInAnEdit(Function<ObjectTransaction, T> body) {
+    List<T> seen = new ArrayList<>();
+    try {
+      session.write(
+          "look",
+          tx -> {
+            seen.add(body.apply(tx));
+            throw new CancellationException();
+          });
+    } catch (CancellationException e) {
+      return seen.getFirst();
+    }
+    throw new AssertionError("The body's exception was lost");
   }
 
   /** Fails on a wrong answer. */

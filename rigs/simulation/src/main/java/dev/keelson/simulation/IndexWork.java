@@ -10,6 +10,7 @@ import dev.keelson.objects.OpenObjectTransaction;
 import dev.keelson.objects.Ref;
 import dev.keelson.objects.Root;
 import dev.keelson.simulation.oracle.Run;
+import dev.keelson.simulation.world.Violation;
 import dev.keelson.simulation.world.World;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -109,7 +110,8 @@ final class IndexWork implements Work {
     int least = from;
     for (Map.Entry<Integer, Ref<Part>> entry : entries) {
       if (entry.getKey() < least || entry.getKey() >= from + count) {
-        run.sawNonsense("lists, for " + count + " keys from " + from + ", " + entries);
+        throw new Violation(
+            "sense", run + " lists, for " + count + " keys from " + from + ", " + entries);
       }
       least = entry.getKey() + 1;
       found.put(entry.getKey(), entry.getValue());

@@ -3,6 +3,8 @@ package dev.keelson.client.internal.txn;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.OverlayView;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * What an editing session shows: the database with the unsaved edits laid over it. It notes the
@@ -11,6 +13,7 @@ import dev.keelson.client.internal.view.OverlayView;
 final class Display extends OverlayView implements EditingSession.Structures {
   private final BaseView committed;
   private final EditLog log;
+  private final Set<Long> wholeRoots = new HashSet<>();
   private final Overlay overlay;
   private final ShownVersions shownBefore;
   private final ShownVersions shown;
@@ -59,11 +62,15 @@ final class Display extends OverlayView implements EditingSession.Structures {
   @Override
   public void checkWhole(long root) {
     try (var guard = viewLock.acquire()) {
+      if (wholeRoots.contains(root)) {
+        return;
+      }
       long[] parts = log.partsOf(root);
       committed.prefetch(parts);
       for (long part : parts) {
         checkPart(part);
       }
+      wholeRoots.add(root);
     }
   }
 

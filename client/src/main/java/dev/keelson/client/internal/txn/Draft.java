@@ -26,8 +26,8 @@ final class Draft extends Tx implements EditingSession.Structures {
 
   private final EditLog earlier;
 
-  /** The unsaved parts of the structures that the body read. */
-  private final PageMasks partsRead = new PageMasks();
+  /** By the root of a structure, the snapshot that its unsaved parts were last found to fit. */
+  private final Map<Long, Long> wholeAt = new HashMap<>();
 
   private final PageMasks bucketsRead = new PageMasks();
 
@@ -69,24 +69,33 @@ final class Draft extends Tx implements EditingSession.Structures {
     }
   }
 
+  /** The parts do not count as read, so they are checked again if the snapshot has advanced. */
   @Override
   public void checkWhole(long root) {
     try (var guard = viewLock.acquire()) {
-      LongStream.of(earlier.partsOf(root)).forEach(partsRead::add);
+      while (wholeAt.getOrDefault(root, -1L) != snapshot()) {
+        long checked = snapshot();
+        PageMasks unsaved = new PageMasks();
+        LongStream.of(earlier.partsOf(root)).forEach(unsaved::add);
+        checkParts(unsaved);
+        wholeAt.put(root, checked);
+      }
     }
   }
 
-  /**
-   * Refuses what the body made of a structure that the earlier edits no longer fit. It is asked
-   * last, when the snapshot has stopped advancing, so that the parts need not count as read.
-   */
-  void checkStructures() {
+  /** Refuses what the body made of roots that the earlier edits no longer fit. It is asked last. */
+  void checkRoots() {
     try (var guard = viewLock.acquire()) {
-      partsRead.addAll(bucketsRead.without(writes.ids()));
-      if (partsRead.pageCount() > 0) {
-        prefetch(partsRead);
-        partsRead.toSet().forEach(this::checkPart);
-      }
+      PageMasks onlyRead = new PageMasks();
+      onlyRead.addAll(bucketsRead.without(writes.ids()));
+      checkParts(onlyRead);
+    }
+  }
+
+  private void checkParts(PageMasks unsaved) {
+    if (unsaved.pageCount() > 0) {
+      prefetch(unsaved);
+      unsaved.toSet().forEach(this::checkPart);
     }
   }
 

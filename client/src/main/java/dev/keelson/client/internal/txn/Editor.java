@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * later version, and repeats their writes. So the usual validation covers every read.
  */
 public final class Editor implements EditingSession {
+  private static final int REDO_ATTEMPTS = 10;
+
   private enum Run {
     FIRST,
     /** The user has chosen to redo it on whatever is there now, and nobody sees its result. */
@@ -166,7 +168,16 @@ public final class Editor implements EditingSession {
 
   @Override
   public List<Edit> redo() {
-    return exclusively(this::redoClashing);
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return exclusively(this::redoClashing);
+      } catch (ConflictException e) {
+        // A colleague has changed an index between two of the edits.
+        if (attempt == REDO_ATTEMPTS) {
+          throw e;
+        }
+      }
+    }
   }
 
   @Override
@@ -267,7 +278,7 @@ public final class Editor implements EditingSession {
           });
       draft.checkOpen();
       if (run == Run.FIRST) {
-        draft.checkStructures();
+        draft.checkRoots();
       }
       draft.endReading();
       if (draft.wasInterrupted()) {

@@ -143,13 +143,10 @@ public final class Run {
     return this;
   }
 
-  /**
-   * It has seen what no database ever held. An edit may, when it is laid over one that clashes, but
-   * must then never be saved.
-   */
-  public void sawNonsense(String what) {
+  /** It has not seen its own write. A save that repeats such an edit must not commit. */
+  private void sawNonsense(String what) {
     fault = what;
-    if (!isEdit && !saves) {
+    if (!saves) {
       checkSense();
     }
   }
