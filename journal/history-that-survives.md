@@ -46,6 +46,20 @@ A torture run met this with a new node, but any dead node does it.
 
 So what only a dead node has kept is too old until that node returns. A `snapshot` and a backup, which were pinned while they were the present, still wait.
 
+Only a pin that lasts 3.5 s gets a copy. But a small shard moves in under a second, and 6 seeds of 4,000 lost a young snapshot that way.
+Copying for every pin had kept a move unfinished for a minute, and waiting for every young pin would never end under a steady run of reads.
+So a replica waits only for the pins that it heard of while it caught up, until each has lasted or expired. Short reads cost a move one more lease, and no copy.
+
+## Records in a log that a snapshot replaces
+
+A snapshot of the log carries no records of commits. In 1 seed of 5,000, the last copy of one lay in the log of a node that had crashed before its checkpoint, and was then sent a snapshot.
+
+| option | |
+|---|---|
+| Send the records with the snapshot | The sender may lack them too, as it did here |
+| Apply the node's own entries first | A second crash before the checkpoint loses them again, since a start replays the snapshot and applies nothing before it |
+| **Take the records out of the replaced entries, also at a start** | It goes beside the rescue of their writes. The snapshot's epochs tell which were committed |
+
 ## Times
 
 | option | |

@@ -5,7 +5,6 @@ import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 
 import dev.keelson.client.Snapshot;
-import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.protocol.Request;
 import dev.keelson.simulation.world.Cluster;
 import dev.keelson.simulation.world.Disk;
@@ -57,9 +56,7 @@ final class Drills {
       }
       audit.awaitSafety();
     }
-    // A young snapshot can still be lost here. See journal/every-way-of-writing.md.
-    audit.demand(
-        holder, () -> holder.scan(snapshot).filter(e -> !(e instanceof SnapshotTooOldException)));
+    audit.demand(holder, () -> holder.scan(snapshot));
     holder.workstation().crash();
     workload.redirect(audit.members());
     workload.awaitRest();

@@ -86,6 +86,7 @@ final class Nemesis implements Tap {
   private final Menu<Fault> faults;
   private final int tolerableLosses;
   private final Set<Machine> damaged = new LinkedHashSet<>();
+  private final Set<Machine> lackingHistory = new LinkedHashSet<>();
   private final Map<Machine, Disk> oldCopies = new HashMap<>();
   private final List<Runnable> remedies = new ArrayList<>();
   private final Map<Machine, Class<?>> deafTo = new HashMap<>();
@@ -115,6 +116,7 @@ final class Nemesis implements Tap {
     while (world.nowMicros() < end) {
       world.run(world.spread(10 * MILLIS, longestGapMicros));
       damaged.removeIf(machine -> machine.isUp() && machine.status().waiting().isEmpty());
+      lackingHistory.removeIf(machine -> machine.isUp() && Audit.isRefilled(machine));
       Machine copied = world.pick(cluster.machines());
       oldCopies.put(copied, copied.disk().afterPowerCut(world));
       Fault fault = faults.next();
@@ -271,8 +273,9 @@ final class Nemesis implements Tap {
   private void damage(Machine machine, Disk disk) {
     if (damaged.contains(machine) || damaged.size() < tolerableLosses) {
       damaged.add(machine);
-      // Amid crashes this can lose a commit's record. See journal/every-way-of-writing.md.
-      workload.oracle().excuseLostHistory();
+      if (lackingHistory.add(machine) && lackingHistory.size() > tolerableLosses) {
+        workload.oracle().excuseLostHistory();
+      }
       world.trace().note(machine, "loses data");
       machine.replaceDisk(disk);
     }

@@ -141,6 +141,19 @@ class HistoryTest {
   }
 
   @Test
+  void aYoungPinSurvivesTheLossOfEachDiskInTurnWhereNoHistoryIsKept() {
+    scene.cluster.limitHistory(0, 0);
+    Snapshot snapshot = user.call(db -> db.snapshot());
+    work(1);
+    for (Machine machine : founders) {
+      machine.replaceDisk(new Disk());
+      machine.start();
+      awaitSafety();
+    }
+    assertThat(scan(snapshot)).containsExactly((byte) 0, (byte) 0, (byte) 0);
+  }
+
+  @Test
   void shortReadsOfOldCommitsMakeNoNodeFetch() {
     scene.cluster.limitHistory(2000, 1 << 20);
     work(20);

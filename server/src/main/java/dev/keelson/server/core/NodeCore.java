@@ -15,6 +15,7 @@ import dev.keelson.server.outliers.Outliers;
 import dev.keelson.server.replication.QuorumRead;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.sequencer.Sequencer;
+import dev.keelson.server.shard.CommitLog;
 import dev.keelson.server.shard.HistoryImage;
 import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.shard.Shards;
@@ -60,6 +61,7 @@ public final class NodeCore implements NodeLogic {
   private final Period offering = new Period(PeerMessage.LoadReport.PERIOD_MICROS);
   private @Nullable Sequencer sequencer;
   private Consumer<Staged> rescue;
+  private Consumer<CommitLog.Entry> rescueRecord;
   private int announcedLeader;
   private boolean announcedReady;
 
@@ -72,13 +74,19 @@ public final class NodeCore implements NodeLogic {
     reader = new ShardReader(context, feed);
 
     // A snapshot may replace entries whose writes this node has acknowledged, now or in its last
-    // run.
+    // run, and entries of commits that no other node has a record of.
     List<Staged> staged = new ArrayList<>();
+    List<CommitLog.Entry> records = new ArrayList<>();
     rescue = staged::add;
+    rescueRecord = records::add;
     feed.subscribe(
         new LedgerView.Listener() {
+          private Ledger replaced = feed.ledger();
+
           @Override
           public void onGap(long lastNumber) {
+            CommitLog.committedIn(raft.unapplied(), replaced, feed.ledger()).forEach(rescueRecord);
+            replaced = feed.ledger();
             raft.unapplied().flatMap(Feed::writesIn).forEach(rescue);
           }
         });
@@ -97,8 +105,11 @@ public final class NodeCore implements NodeLogic {
       stages.replay(record, staged::add);
     }
 
-    shards = new Shards(context, feed, reader, recovered.objects(), shardsImage, history, staged);
+    shards =
+        new Shards(
+            context, feed, reader, recovered.objects(), shardsImage, history, staged, records);
     rescue = shards::rescue;
+    rescueRecord = shards::rescue;
     gateways = new Gateways(context, raft, quorumRead, feed, shards, this::status);
     checkpointer = new Checkpointer(context, raft, shards);
     outliers =

@@ -60,6 +60,10 @@ final class Backfill {
   private final IntToLongFunction applied;
 
   private final Map<Want, Attempt> attempts = new HashMap<>();
+
+  /** When each shard was last seen unready, or asking for a hole that might be filled. */
+  private final Map<ShardHistory, Long> caughtUpMicros = new HashMap<>();
+
   private @Nullable Fetch fetch;
   private long fetchedVersions;
 
@@ -83,6 +87,12 @@ final class Backfill {
   }
 
   void tick() {
+    caughtUpMicros.keySet().retainAll(history.shards());
+    for (ShardHistory shard : history.shards()) {
+      if (applied.applyAsLong(shard.shard) < 0) {
+        caughtUpMicros.put(shard, context.now());
+      }
+    }
     if (fetch != null) {
       fetch.tick();
       return;
@@ -108,9 +118,26 @@ final class Backfill {
     return hasWant(shard, state -> state == State.NEEDED);
   }
 
-  /** Whether it lacks part of it, or has yet to hear that from a peer. */
+  /** Whether it lacks part of it, or has yet to hear that from a peer or a pin's holder. */
   boolean mayLack(int shard) {
-    return hasWant(shard, state -> state != State.GONE);
+    return hasWant(shard, state -> state != State.GONE) || awaitsPin(history.shard(shard));
+  }
+
+  /**
+   * Whether a pin that it cannot serve is too young to say if it is worth a copy. Only those that
+   * were held while it caught up count, so a steady run of short reads ends the wait all the same.
+   */
+  private boolean awaitsPin(ShardHistory shard) {
+    return caughtUpMicros.get(shard) instanceof Long micros
+        && pins.undecidedSince(micros).anyMatch(pin -> lacksPin(shard, pin));
+  }
+
+  private boolean lacksPin(ShardHistory shard, long pin) {
+    return shard.shard != CommitLog.SHARD
+        && pin >= 0
+        && pin <= applied.applyAsLong(shard.shard)
+        && !shard.ranges(history.spans).covers(pin, pin)
+        && shard.copyAt(pin) == null;
   }
 
   boolean hasUnsavedFetches() {
@@ -155,11 +182,9 @@ final class Backfill {
         number = range.from() - 1) {
       wants.add(new Hole(shard, range.from()));
     }
-    if (shard.shard != CommitLog.SHARD) {
-      for (long pin : pins.lasting()) {
-        if (pin >= 0 && pin <= newest && !ranges.covers(pin, pin) && shard.copyAt(pin) == null) {
-          wants.add(new Pinned(shard, pin));
-        }
+    for (long pin : pins.lasting()) {
+      if (lacksPin(shard, pin)) {
+        wants.add(new Pinned(shard, pin));
       }
     }
     return wants;
@@ -192,6 +217,9 @@ final class Backfill {
     State before = stateOf(want);
     fetchedVersions = fetchedVersions();
     fetch = null;
+    if (want instanceof Hole && before != State.GONE) {
+      caughtUpMicros.put(want.shard(), context.now());
+    }
     long soon = context.now() + Fetch.RETRY_MICROS;
     switch (end) {
       case FILLED -> {

@@ -4,6 +4,7 @@ import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Output;
 import dev.keelson.server.ledger.Decision;
+import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.ClusterClock;
 import dev.keelson.server.wire.Batch;
@@ -12,6 +13,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Records who made each commit, when, and what it wrote. Every node does, from the feed.
@@ -22,24 +25,61 @@ import java.util.Objects;
 public final class CommitLog {
   public static final int SHARD = Ids.MAX_SHARDS;
 
-  private record Noted(Decision decision, String author) {}
+  /** A commit's record, with its number. */
+  public record Entry(long number, CommitRecord record) {}
+
+  /** A commit whose time and message come later in its batch. */
+  private record Noted(long number, Command.Commit commit, String author) {
+    static Noted lastIn(Ledger ledger, Command.Commit commit) {
+      String author = ledger.clients().nameOf(commit.id().client());
+      return new Noted(ledger.commitNumber(), commit, Objects.requireNonNullElse(author, ""));
+    }
+  }
 
   private final ClusterClock clock;
   private final LedgerView feed;
   private final History history;
   private final List<Noted> batch = new ArrayList<>();
-  private final Long2ObjectOpenHashMap<String> messages = new Long2ObjectOpenHashMap<>();
   private final Output encoded = new Output();
   private long applied;
 
-  /** Goes on after the last commit that the checkpoint had. */
-  CommitLog(ClusterClock clock, LedgerView feed, History history, long applied) {
+  /** Goes on after the last commit that the checkpoint had, with those rescued since. */
+  CommitLog(
+      ClusterClock clock, LedgerView feed, History history, long applied, List<Entry> rescued) {
     this.clock = clock;
     this.feed = feed;
     this.history = history;
     this.applied = applied;
     history.startShard(SHARD, applied, 0);
+    rescued.forEach(this::add);
     onGap();
+  }
+
+  /**
+   * The records in the log entries that a snapshot replaces, as far as the snapshot proves them
+   * committed. No other node may have them: one that is sent a snapshot gets no records with it.
+   *
+   * @param entries those that follow the present ledger
+   */
+  public static List<Entry> committedIn(Stream<byte[]> entries, Ledger present, Ledger snapshot) {
+    List<Entry> found = new ArrayList<>();
+    Ledger ledger = new Ledger(present.image());
+    entries
+        .map(Batch.CODEC::decode)
+        .forEachOrdered(
+            batch -> {
+              List<Noted> commits = new ArrayList<>();
+              ledger.advanceTo(batch.timeMillis());
+              for (Command command : batch.commands()) {
+                ledger.apply(command);
+                if (command instanceof Command.Commit commit
+                    && snapshot.descendsFrom(ledger.epoch(), ledger.commitNumber())) {
+                  commits.add(Noted.lastIn(ledger, commit));
+                }
+              }
+              describe(commits, batch, found::add);
+            });
+    return found;
   }
 
   static long idOf(long number) {
@@ -51,48 +91,64 @@ public final class CommitLog {
   }
 
   void onDecision(Decision decision) {
-    String author = feed.ledger().clients().nameOf(decision.commit().id().client());
-    batch.add(new Noted(decision, Objects.requireNonNullElse(author, "")));
+    batch.add(Noted.lastIn(feed.ledger(), decision.commit()));
   }
 
   void onBatch(Batch whole) {
-    long millis = 0;
     for (Command command : whole.commands()) {
       if (command instanceof Command.Timestamp stamp) {
-        millis = stamp.millis();
-        clock.onLogged(millis);
-      } else if (command instanceof Command.Message message) {
-        messages.put(message.stageKey(), message.text());
+        clock.onLogged(stamp.millis());
       }
     }
-    // The first release's entries have no time. Its commits are left out.
-    if (millis != 0) {
-      for (Noted noted : batch) {
-        record(noted, millis);
-      }
-    }
+    describe(batch, whole, this::add);
     batch.clear();
-    messages.clear();
     onGap();
   }
 
   /** Notes that the commits which the ledger has beyond the last recorded one were missed. */
   void onGap() {
-    long number = feed.ledger().commitNumber();
+    missThrough(feed.ledger().commitNumber());
+  }
+
+  /** Records a commit, unless the log has passed it. */
+  void add(Entry entry) {
+    if (entry.number > applied) {
+      missThrough(entry.number - 1);
+      encoded.clear();
+      CommitRecord.CODEC.write(entry.record, encoded);
+      applied = entry.number;
+      history.generation().add(idOf(applied), applied, false, encoded.array(), encoded.size());
+    }
+  }
+
+  private void missThrough(long number) {
     if (number > applied) {
       history.addGap(SHARD, applied + 1, number);
       applied = number;
     }
   }
 
-  private void record(Noted noted, long millis) {
-    Command.Commit commit = noted.decision.commit();
-    String message = messages.isEmpty() ? "" : messages.getOrDefault(commit.stageKey(), "");
-    encoded.clear();
-    CommitRecord.CODEC.write(
-        new CommitRecord(millis, noted.author, message, commit.written(), commit.deleted()),
-        encoded);
-    applied = noted.decision.number();
-    history.generation().add(idOf(applied), applied, false, encoded.array(), encoded.size());
+  private static void describe(List<Noted> commits, Batch batch, Consumer<Entry> visitor) {
+    long millis = 0;
+    Long2ObjectOpenHashMap<String> messages = new Long2ObjectOpenHashMap<>(0);
+    for (Command command : batch.commands()) {
+      if (command instanceof Command.Timestamp stamp) {
+        millis = stamp.millis();
+      } else if (command instanceof Command.Message message) {
+        messages.put(message.stageKey(), message.text());
+      }
+    }
+    // The first release's entries have no time. Its commits are left out.
+    if (millis != 0) {
+      for (Noted noted : commits) {
+        Command.Commit commit = noted.commit;
+        String message = messages.getOrDefault(commit.stageKey(), "");
+        visitor.accept(
+            new Entry(
+                noted.number,
+                new CommitRecord(
+                    millis, noted.author, message, commit.written(), commit.deleted())));
+      }
+    }
   }
 }

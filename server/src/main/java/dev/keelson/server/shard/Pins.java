@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** The snapshots that clients are still reading, each under a lease that their gateways renew. */
 final class Pins {
@@ -53,13 +54,13 @@ final class Pins {
   }
 
   /**
-   * Tells a peer that is about to fetch history, and may not have heard from the gateways yet. It
-   * does not pass them on, so two nodes cannot keep a pin alive between them.
+   * Tells a peer that is about to copy a shard or its history, and may not have heard from the
+   * gateways yet. It does not pass them on, so two nodes cannot keep a pin alive between them.
    */
   void tell(int peer) {
     long[] renewed =
         expiries.entrySet().stream()
-            .filter(pin -> lasting.contains(pin.getKey()) && pin.getValue() > unrenewedExpiry())
+            .filter(pin -> pin.getValue() > unrenewedExpiry())
             .mapToLong(Map.Entry::getKey)
             .toArray();
     if (renewed.length > 0) {
@@ -70,7 +71,7 @@ final class Pins {
   void onTold(PeerMessage.KnownPins known) {
     for (long snapshot : known.snapshots()) {
       expiries.merge(snapshot, unrenewedExpiry(), Math::max);
-      lasting.add(snapshot);
+      starts.putIfAbsent(snapshot, context.now());
     }
   }
 
@@ -80,6 +81,13 @@ final class Pins {
    */
   Set<Long> lasting() {
     return lasting;
+  }
+
+  /** Those that were held by about this time, and have neither lasted nor expired yet. */
+  Stream<Long> undecidedSince(long micros) {
+    return starts.entrySet().stream()
+        .filter(pin -> pin.getValue() <= micros + RENEWED_MICROS && !lasting.contains(pin.getKey()))
+        .map(Map.Entry::getKey);
   }
 
   void expire() {

@@ -1,5 +1,6 @@
 package dev.keelson.server.shard;
 
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.host.Checkpoint;
@@ -92,12 +93,13 @@ public final class Shards implements LedgerView.Listener {
       StoredObjects stored,
       ShardsImage image,
       HistoryImage past,
-      List<Staged> staged) {
+      List<Staged> staged,
+      List<CommitLog.Entry> records) {
     this.context = context;
     this.feed = feed;
     this.peers = peers;
     this.history = new History(context, stored, past);
-    this.commitLog = new CommitLog(context.clock, feed, history, past.commitNumber());
+    this.commitLog = new CommitLog(context.clock, feed, history, past.commitNumber(), records);
     this.retention = new Retention(context, history);
     this.merger = new FileMerger(context, history);
     this.pins = new Pins(context, feed);
@@ -214,13 +216,23 @@ public final class Shards implements LedgerView.Listener {
       }
       case PeerMessage.Pins wanted -> pins.renew(wanted);
       case PeerMessage.KnownPins known -> pins.onTold(known);
-      case PeerMessage.Read read when read.query() instanceof PeerMessage.Past past -> {
-        if (past instanceof PeerMessage.StretchTo && read.identity() == feed.identity()) {
-          pins.tell(from);
-        }
-        historyReads.onRead(from, read, past);
-      }
-      case PeerMessage.Read read -> reads.onRead(from, read);
+      case PeerMessage.Read read -> onRead(from, read);
+    }
+  }
+
+  private void onRead(int from, PeerMessage.Read read) {
+    // A node that keeps no history asks for none, so it must hear of the pins as it copies.
+    boolean catchesUp =
+        read.query() instanceof PeerMessage.StretchTo
+            || (read.query() instanceof PeerMessage.RangeAt range
+                && range.fromId() == Ids.firstOf(read.shard()));
+    if (catchesUp && read.identity() == feed.identity()) {
+      pins.tell(from);
+    }
+    if (read.query() instanceof PeerMessage.Past past) {
+      historyReads.onRead(from, read, past);
+    } else {
+      reads.onRead(from, read);
     }
   }
 
@@ -301,6 +313,11 @@ public final class Shards implements LedgerView.Listener {
   /** Keeps writes that came in a log which a snapshot is replacing. They are on disk with it. */
   public void rescue(Staged staged) {
     staging.keep(staged);
+  }
+
+  /** Keeps a commit's record from such a log. */
+  public void rescue(CommitLog.Entry record) {
+    commitLog.add(record);
   }
 
   /** Whether something waits for a checkpoint. */
