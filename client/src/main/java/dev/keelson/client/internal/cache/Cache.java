@@ -71,6 +71,8 @@ public final class Cache {
 
   public final Granularity granularity;
 
+  public final DecodedShare decodedShare;
+
   public final Budget budget;
 
   private final long budgetBytes;
@@ -102,6 +104,10 @@ public final class Cache {
 
   private @Nullable PageMasks watchedChanges;
   private boolean followsAllPages;
+
+  /** Whether any page has had to go for lack of room. */
+  private boolean hasOverflowed;
+
   private long lastHotRead;
   private long lastHotReadAt;
   private long identity;
@@ -120,6 +126,7 @@ public final class Cache {
     this.budget = budget;
     this.budgetBytes = budget.cacheBytes();
     this.pool = new ArrayPool(budgetBytes / POOL_SHARE);
+    this.decodedShare = new DecodedShare(pages, budgetBytes);
     this.granularity = new Granularity(pages, budgetBytes);
   }
 
@@ -275,12 +282,27 @@ public final class Cache {
   }
 
   public void keepDecoded(long id, long number, Object decoder, Object value, long bytes) {
-    Page page = pages.get(Ids.page(id));
-    if (page != null && page.number(Ids.slot(id)) == number && page.length(Ids.slot(id)) >= 0) {
-      page.keepDecoded(Ids.slot(id), decoder, value, bytes);
-      eviction.charge(page);
-      trim();
+    if (decodedShare.renew()) {
+      eviction.onNewPeriod();
+      // What is kept whole for offline work is worth more than any decoded value.
+      decodedShare.hasColdPages = hasOverflowed || !followsAllPages;
     }
+    Page page = pages.get(Ids.page(id));
+    int slot = Ids.slot(id);
+    if (page == null
+        || page.number(slot) != number
+        || page.length(slot) < 0
+        || bytes > Math.min(budgetBytes, Integer.MAX_VALUE)) {
+      return;
+    }
+    page.keepDecoded(slot, decoder, value, (int) bytes);
+    eviction.charge(page);
+    while (isOverfull() && eviction.dropColdDecoded(decodedShare::isCold)) {}
+    decodedShare.hasRoom = !isOverfull();
+    while (isOverfull() && decodedShare.mayDisplacePages(page)) {
+      decodedShare.hasColdPages = remove(eviction.evictCold(decodedShare::isCold));
+    }
+    trim();
   }
 
   // Sessions.
@@ -513,13 +535,22 @@ public final class Cache {
     if (bytes() - eviction.decodedBytes() > budget.room() - budgetBytes / LAST_ROOM_SHARE) {
       granularity.onShortOfRoom();
     }
-    while (bytes() + pool.bytes() > budget.room() && (eviction.dropDecoded() || evict())) {}
+    while (isOverfull() && (eviction.dropDecoded() || evict())) {}
     pool.free(readers.values());
+  }
+
+  private boolean isOverfull() {
+    return bytes() + pool.bytes() > budget.room();
   }
 
   /** Tells whether there was anything to evict. */
   private boolean evict() {
-    if (!(eviction.evict() instanceof Eviction.Victim(Page page, long keep))) {
+    hasOverflowed = true;
+    return remove(eviction.evict());
+  }
+
+  private boolean remove(Eviction.@Nullable Victim victim) {
+    if (!(victim instanceof Eviction.Victim(Page page, long keep))) {
       return false;
     } else if (keep != 0) {
       thin(page, keep | watchedSlots(page.id));
@@ -552,6 +583,7 @@ public final class Cache {
   private Page addEmpty(long id, long verified) {
     Page page = new Page(id, verified, pool);
     page.lastUsed = clock - 1;
+    page.readIn = decodedShare.period();
     pages.add(page);
     return page;
   }

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.cache;
 
+import java.util.function.Predicate;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * <p>In the main queue, a page of which little is read keeps just those objects, as in Thor's
  * hybrid adaptive caching (Castro and others, SOSP 1997).
  *
- * <p>Decoded values can be made again without a round trip, so they go first, down to a small
- * share.
+ * <p>Decoded values can be made again without a round trip, so they go first: down to what they
+ * have earned by displacing cold pages (see {@link DecodedShare}), or else to a small share.
  */
 final class Eviction {
   enum Place {
@@ -28,7 +29,10 @@ final class Eviction {
   record Victim(Page page, long keep) {}
 
   private static final int PROBATION_SHARE = 8;
-  private static final int DECODED_SHARE = 16;
+  private static final int DECODED_SHARE = 32;
+
+  /** A page that goes for lack of room takes this share of its weight from what values earned. */
+  private static final int FORFEIT_SHARE = 4;
 
   /** With this many objects in use, a page is well clustered, and stays or goes as one. */
   private static final int DENSE_SLOTS = 16;
@@ -41,6 +45,13 @@ final class Eviction {
   private final LinkedHashMap<Page, Long> decoded = new LinkedHashMap<>();
 
   private long decodedBytes;
+  private long earnedBytes;
+
+  // How much of each queue has not yet been searched for cold pages in this period.
+  private int unsearchedDecoded;
+  private int unsearchedProbation;
+  private int unsearchedMain;
+
   private long probationBytes;
   private long bytes;
 
@@ -54,7 +65,7 @@ final class Eviction {
 
   /** Drops the decoded values of one page that has not been used lately, unless they are few. */
   boolean dropDecoded() {
-    while (decodedBytes > bytes / DECODED_SHARE) {
+    while (decodedBytes > Math.max(earnedBytes, bytes / DECODED_SHARE)) {
       Map.Entry<Page, Long> oldest = decoded.pollFirstEntry();
       Page page = oldest.getKey();
       if (page.lastUsed == oldest.getValue()) {
@@ -65,6 +76,49 @@ final class Eviction {
       decoded.put(page, page.lastUsed);
     }
     return false;
+  }
+
+  /** Lets each queue be searched once more, since other pages may now be cold. */
+  void onNewPeriod() {
+    unsearchedDecoded = decoded.size();
+    unsearchedProbation = probation.size();
+    unsearchedMain = main.size();
+  }
+
+  /** Drops the decoded values of one cold page, if it finds any. */
+  boolean dropColdDecoded(Predicate<Page> isCold) {
+    for (; unsearchedDecoded > 0 && !decoded.isEmpty(); unsearchedDecoded--) {
+      Map.Entry<Page, Long> oldest = decoded.pollFirstEntry();
+      Page page = oldest.getKey();
+      if (isCold.test(page)) {
+        unsearchedDecoded--;
+        page.dropDecoded();
+        charge(page);
+        return true;
+      }
+      decoded.put(page, oldest.getValue());
+    }
+    return false;
+  }
+
+  /** Takes a cold page off the books, if it finds one. Decoded values earn its room. */
+  @Nullable Victim evictCold(Predicate<Page> isCold) {
+    unsearchedProbation = Math.min(unsearchedProbation, probation.size());
+    unsearchedMain = Math.min(unsearchedMain, main.size());
+    while (unsearchedProbation + unsearchedMain > 0) {
+      boolean onProbation = unsearchedProbation > 0;
+      unsearchedProbation -= onProbation ? 1 : 0;
+      unsearchedMain -= onProbation ? 0 : 1;
+      ArrayDeque<Page> queue = onProbation ? probation : main;
+      Page page = queue.removeFirst();
+      if (isCold.test(page)) {
+        probationBytes -= onProbation ? page.chargedBytes : 0;
+        earnedBytes = decodedBytes;
+        return discharge(page);
+      }
+      queue.add(page);
+    }
+    return null;
   }
 
   /** Accounts for a page that is new or whose weight has changed, and makes it a candidate. */
@@ -82,6 +136,13 @@ final class Eviction {
 
   /** Finds what is least useful, if anything. A page that keeps nothing is taken off the books. */
   @Nullable Victim evict() {
+    long before = bytes;
+    Victim victim = findVictim();
+    earnedBytes -= Math.min(earnedBytes, (before - bytes) / FORFEIT_SHARE);
+    return victim;
+  }
+
+  private @Nullable Victim findVictim() {
     while (!probation.isEmpty() || !main.isEmpty()) {
       if (main.isEmpty() || probationBytes > bytes / PROBATION_SHARE) {
         Page page = probation.removeFirst();
@@ -136,6 +197,7 @@ final class Eviction {
       decoded.remove(page);
     }
     decodedBytes += weight - page.chargedDecodedBytes;
+    earnedBytes = Math.min(earnedBytes, decodedBytes);
     page.chargedDecodedBytes = weight;
   }
 

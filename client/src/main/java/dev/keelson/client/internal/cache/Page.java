@@ -30,9 +30,8 @@ public final class Page {
   private static final VarHandle PATCH = MethodHandles.arrayElementVarHandle(Copy[].class);
 
   /** The page, the headers of its parts, and its places in the table and in eviction's queues. */
-  private static final int OVERHEAD_BYTES = 352;
+  private static final int OVERHEAD_BYTES = 360;
 
-  private static final int DECODED_OVERHEAD_BYTES = 40;
   private static final long SLOT_ARRAY_BYTES = Layout.references(Ids.SLOTS);
 
   /** A page that changes gets a quarter again, to take further changes in place. */
@@ -41,16 +40,16 @@ public final class Page {
   private static final int MAX_RECENT_PATCHES = 16;
   private static final int MAX_USES = 3;
 
-  /** A decoder's result for one version, and the one that another decoder made before. */
-  record Decoded(Object decoder, long number, Object value, long weight, @Nullable Decoded other) {}
-
   public final long id;
   private final ArrayPool pool;
   private volatile long verified;
   private volatile long newest;
   private volatile Packed packed = Packed.EMPTY;
   private volatile @Nullable Copy @Nullable [] patches;
-  private volatile @Nullable Decoded @Nullable [] decoded;
+
+  /** See {@link DecodedSlots}. */
+  private volatile @Nullable Object @Nullable [] decoded;
+
   private long patchedSlots;
   private long withheldSlots;
   private long looseBytes;
@@ -69,6 +68,12 @@ public final class Page {
   public long guessedSlots;
 
   int changesSinceUse;
+
+  // The periods of {@link DecodedShare} in which it was last read and last decoded from, and whether
+  // it was decoded from in the one before that too.
+  int readIn;
+  int decodedIn = -1;
+  boolean decodedBefore;
 
   /** The slots that were read in this period, which ends when eviction next comes by. */
   private long readSlots;
@@ -149,23 +154,36 @@ public final class Page {
   }
 
   /** Notes that the transaction which began at this tick of the cache's clock reads the page. */
-  public void touch(long clock) {
-    if (lastUsed != clock) {
+  public void touch(long clock, int period) {
+    // An older transaction does not count again, or two would keep taking the line from each other.
+    if (lastUsed < clock || (uses == 0 && lastUsed != clock)) {
       lastUsed = clock;
       uses = Math.min(uses + 1, MAX_USES);
       changesSinceUse = 0;
     }
+    if (readIn != period) {
+      readIn = period;
+    }
   }
 
-  @SuppressWarnings("ReferenceEquality") // Results are cached by decoder identity.
+  /** What a decoder made of the version with this number, if that is the head. As {@link #peek}. */
   public @Nullable Object decoded(int slot, long number, Object decoder) {
-    @Nullable Decoded[] all = decoded;
-    for (Decoded one = all == null ? null : all[slot]; one != null; one = one.other) {
-      if (one.number == number && one.decoder == decoder) {
-        return one.value;
-      }
-    }
-    return null;
+    Object value = DecodedSlots.find(decoded, slot, decoder);
+    return value != null && peek(slot, 0, new Cursor()) == number ? value : null;
+  }
+
+  /**
+   * What a decoder made of the slot's version at a snapshot, if the page as a whole is current
+   * there. That spares a look at the head.
+   */
+  public @Nullable Object decodedAt(int slot, long snapshot, Object decoder) {
+    Object value = snapshot <= verified ? DecodedSlots.find(decoded, slot, decoder) : null;
+    return newest <= snapshot ? value : null;
+  }
+
+  /** Without the lock it is true at least of a large value that has been decoded. */
+  public boolean isPatched(int slot) {
+    return (patchedSlots & 1L << slot) != 0;
   }
 
   // The rest needs the client's lock.
@@ -225,10 +243,10 @@ public final class Page {
   /** Forgets all but these slots. */
   void retain(long slots) {
     long dropped = known() & ~slots;
+    dropDecoded();
     replace(packed.copy(known() & slots, 0, 0, pool));
     for (long rest = dropped; rest != 0; rest &= rest - 1) {
       int slot = Long.numberOfTrailingZeros(rest);
-      setDecoded(slot, null);
       if ((patchedSlots & 1L << slot) != 0) {
         setPatch(slot, null);
       }
@@ -248,22 +266,25 @@ public final class Page {
   }
 
   void setHead(int slot, Copy head) {
+    newest = Math.max(newest, head.number());
+    decodedBytes -= DecodedSlots.clear(decoded, slot);
     setPatch(slot, head);
     packed.markLoose(slot);
     noteWithheld(slot, head);
-    newest = Math.max(newest, head.number());
     saved = false;
-    setDecoded(slot, null);
   }
 
-  /** Remembers what a decoder made of the head, next to at most one other decoder's result. */
-  void keepDecoded(int slot, Object decoder, Object value, long bytes) {
-    @Nullable Decoded[] all = decoded;
-    Decoded last = all == null ? null : all[slot];
-    Decoded other =
-        last == null ? null : new Decoded(last.decoder, last.number, last.value, last.weight, null);
-    long weight = DECODED_OVERHEAD_BYTES + bytes;
-    setDecoded(slot, new Decoded(decoder, number(slot), value, weight, other));
+  /** Remembers what a decoder made of the head. */
+  void keepDecoded(int slot, Object decoder, Object value, int bytes) {
+    @Nullable Object[] layer = decoded;
+    if (layer == null) {
+      layer = DecodedSlots.newLayer();
+      decodedBytes = DecodedSlots.LAYER_BYTES;
+      decoded = layer;
+    }
+    if (DecodedSlots.find(layer, slot, decoder) == null) {
+      decodedBytes += DecodedSlots.put(layer, slot, decoder, value, bytes);
+    }
   }
 
   boolean hasPatches() {
@@ -358,24 +379,6 @@ public final class Page {
       }
       freshSlots |= 1L << slot;
     }
-  }
-
-  private void setDecoded(int slot, @Nullable Decoded value) {
-    @Nullable Decoded[] all = decoded;
-    if (all == null) {
-      if (value == null) {
-        return;
-      }
-      all = new Decoded[Ids.SLOTS];
-      decodedBytes = SLOT_ARRAY_BYTES;
-      decoded = all;
-    }
-    decodedBytes += weightOf(value) - weightOf(all[slot]);
-    all[slot] = value;
-  }
-
-  private static long weightOf(@Nullable Decoded value) {
-    return value == null ? 0 : value.weight + weightOf(value.other);
   }
 
   private void setPatch(int slot, @Nullable Copy patch) {

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.PageMasks;
@@ -60,6 +61,12 @@ final class Draft extends Tx implements EditingSession.Structures {
     } else {
       super.locate(id, need);
     }
+  }
+
+  /** An edit needs the number of all that it reads. */
+  @Override
+  protected boolean tryToNoteRead(long id, Page holder) {
+    return false;
   }
 
   @Override

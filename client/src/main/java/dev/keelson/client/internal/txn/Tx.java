@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.protocol.Ids;
+import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.Commit;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.DatabaseReplacedException;
@@ -105,6 +107,16 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     } else {
       pointAt(write);
     }
+  }
+
+  /** A large value is always patched, and must be located for its length. */
+  @Override
+  protected boolean tryToNoteRead(long id, Page holder) {
+    return writes.get(id) == null
+        && deferred == null
+        && !holder.isPatched(Ids.slot(id))
+        && (seen == null || reads.contains(id) || holder.find(Ids.slot(id), snapshot(), clock, at))
+        && super.tryToNoteRead(id, holder);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.view;
 
+import dev.keelson.client.internal.cache.DecodedShare;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
@@ -46,6 +47,8 @@ public abstract class BaseView implements View {
   /** The page of the last object located, if it is cached. */
   @Nullable Page page;
 
+  final DecodedShare.Tally decodes = new DecodedShare.Tally();
+
   BaseView(Session session, Cache cache) {
     this.session = session;
     this.cache = cache;
@@ -78,8 +81,12 @@ public abstract class BaseView implements View {
   }
 
   @Override
+  @SuppressWarnings("unchecked") // What is kept under a decoder is what that decoder returned.
   public final <T> @Nullable T get(long id, Decoder<T> decoder) {
     try (var guard = viewLock.acquire()) {
+      if (readDecoded(id, decoder) instanceof Object kept) {
+        return (T) kept;
+      }
       return find(id) ? decode(id, decoder) : null;
     }
   }
@@ -152,11 +159,12 @@ public abstract class BaseView implements View {
     int reentries = viewLock.reentries();
     if (page != null && at.isNumbered()) {
       long number = at.number();
-      if (page.decoded(Ids.slot(id), number, decoder) instanceof Object kept) {
+      Page holder = page;
+      if (decodedOn(holder, id, number, decoder) instanceof Object kept) {
         return (T) kept;
       }
       T value = decoder.decode(at.copyOfValue());
-      if (mayKeep(value, reentries)) {
+      if (mayKeep(value, reentries) && cache.decodedShare.onDecoded(holder, id, decodes)) {
         session.keepDecoded(cache, id, number, decoder, value);
       }
       return value;
@@ -173,6 +181,15 @@ public abstract class BaseView implements View {
   /** A decoder that used the view made its value from more than this one version. */
   private boolean mayKeep(@Nullable Object value, int reentriesBefore) {
     return value != null && viewLock.reentries() == reentriesBefore && !isMutable(value);
+  }
+
+  /** Reads an object without locating it, if its decoded value is at hand. Otherwise null. */
+  @Nullable Object readDecoded(long id, Decoder<?> decoder) {
+    return null;
+  }
+
+  @Nullable Object decodedOn(Page holder, long id, long number, Decoder<?> decoder) {
+    return holder.decoded(Ids.slot(id), number, decoder);
   }
 
   /** What a view has kept of decoding an object that is on no cached page, or null. */

@@ -1,5 +1,8 @@
 package dev.keelson.client.internal.view;
 
+import org.jspecify.annotations.Nullable;
+import dev.keelson.client.internal.cache.Page;
+import dev.keelson.client.Decoder;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
@@ -24,6 +27,14 @@ public final class OfflineView extends BaseView {
   @Override
   public void locate(long id, Need need) {
     session.runInOrder(() -> find(id, need));
+  }
+
+  /** The cache does not count this view as open, so it may look at a head only under the lock. */
+  @Override
+  @Nullable Object decodedOn(Page holder, long id, long number, Decoder<?> decoder) {
+    try (var held = session.lock()) {
+      return super.decodedOn(holder, id, number, decoder);
+    }
   }
 
   private void pinPresent() {

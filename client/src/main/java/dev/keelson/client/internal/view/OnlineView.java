@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.view;
 
+import dev.keelson.client.Decoder;
 import dev.keelson.client.internal.ahead.Trail;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Cursor;
@@ -82,9 +83,9 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     trail.add(id);
     pageId = Ids.page(id);
     page = cache.page(pageId);
-    mayBeCold = page != null && page.lastUsed != clock;
+    mayBeCold = page != null && page.lastUsed < clock;
     if (page != null) {
-      page.touch(clock);
+      page.touch(clock, cache.decodedShare.period());
       noteIfGuessed(page, id);
     } else {
       page = heldPage(pageId);
@@ -102,6 +103,29 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     return current != null
         && current.find(Ids.slot(id), snapshot, clock, at)
         && (at.length != Cursor.WITHHELD || need != Need.VALUE);
+  }
+
+  /** Leaves the page at hand as it is, and reads ahead nothing, since no bytes are needed. */
+  @Override
+  final @Nullable Object readDecoded(long id, Decoder<?> decoder) {
+    Page holder = cache.page(Ids.page(id));
+    if (holder == null || ended) {
+      return null;
+    }
+    Object value = holder.decodedAt(Ids.slot(id), snapshot, decoder);
+    if (value == null || !tryToNoteRead(id, holder)) {
+      return null;
+    }
+    trail.addIfTurn(id);
+    holder.touch(clock, cache.decodedShare.period());
+    holder.noteRead(Ids.slot(id));
+    countHit(id);
+    return value;
+  }
+
+  /** Notes a read of an object that is current on this page, unless that needs it located. */
+  protected boolean tryToNoteRead(long id, Page holder) {
+    return false;
   }
 
   public final void countHit(long id) {
@@ -248,6 +272,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
           session.runInOrder(held::close);
         }
         session.closeReader(cache, this);
+        cache.decodedShare.report(decodes);
         session.counters.onReads(hits, misses);
       }
     }
@@ -281,7 +306,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     int sum = 0;
     for (int i = from; i < to; i++) {
       boolean turns = i == from || Ids.page(ids[i]) != Ids.page(ids[i - 1]);
-      if (turns && cache.page(Ids.page(ids[i])) instanceof Page next && next.lastUsed != clock) {
+      if (turns && cache.page(Ids.page(ids[i])) instanceof Page next && next.lastUsed < clock) {
         cold |= 1L << (i - from);
         sum += (int) next.packed().entry(Ids.slot(ids[i]));
       }

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.view;
 
+import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.internal.cache.Cursor;
@@ -76,6 +77,11 @@ public class OverlayView extends BaseView {
       page = below.page;
       at.pointAt(below.at);
     }
+  }
+
+  @Override
+  @Nullable Object decodedOn(Page holder, long id, long number, Decoder<?> decoder) {
+    return below.decodedOn(holder, id, number, decoder);
   }
 
   @Override

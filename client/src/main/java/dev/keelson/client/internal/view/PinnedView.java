@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.view;
 
+import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.session.Session;
@@ -19,6 +20,11 @@ public final class PinnedView extends OnlineView implements Snapshot {
     } else {
       load(id, need);
     }
+  }
+
+  @Override
+  protected boolean tryToNoteRead(long id, Page holder) {
+    return true;
   }
 
   @Override

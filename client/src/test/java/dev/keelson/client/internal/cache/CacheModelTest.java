@@ -210,7 +210,7 @@ class CacheModelTest {
       Copy base = page == null ? null : page.head(Ids.slot(id)).deltaBase();
       Ask ask;
       if (page != null) {
-        page.touch(cache.clock());
+        page.touch(cache.clock(), cache.decodedShare.period());
         page.noteRead(Ids.slot(id));
       }
       if (random.nextBoolean()) {
