@@ -35,6 +35,7 @@ import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Fetcher;
 import dev.keelson.client.internal.view.OfflineView;
 import dev.keelson.client.internal.view.PinnedView;
+import dev.keelson.client.internal.view.Refiller;
 import dev.keelson.client.internal.view.Revalidator;
 import dev.keelson.client.internal.view.Watches;
 import dev.keelson.protocol.Limits;
@@ -69,6 +70,7 @@ public final class Client implements Database {
   private final Locks locks;
   private final Watches watches;
   private final Revalidator revalidator;
+  private final Refiller refiller;
   private final @Nullable CacheFile cacheFile;
 
   /** Makes no connection until the first call. */
@@ -81,11 +83,13 @@ public final class Client implements Database {
     locks = transactions.locks;
     watches = new Watches(session, fetcher);
     revalidator = new Revalidator(session, fetcher);
+    refiller = new Refiller(session, fetcher);
     bodies = transactions.bodies;
     runner = new Runner(transactions);
     session.addTenant(locks);
     session.addTenant(watches);
     session.addTenant(revalidator);
+    session.addTenant(refiller);
     // A later run could take a rehearsal's objects for the live database's, and read them offline.
     Path path = options.rehearsal() ? null : options.cacheFile();
     cacheFile = path == null ? null : CacheFile.open(path, session);
@@ -110,7 +114,7 @@ public final class Client implements Database {
 
   /** With pages from a cache file a client can start offline. Its session keeps trying. */
   private void start() {
-    if (session.stats().cachedBytes() == 0) {
+    if (cacheFile == null || !cacheFile.hadPages()) {
       inOneHistory(cache -> fetcher.readIndex(cache, fetcher.newDeadline()));
       return;
     }
@@ -118,7 +122,11 @@ public final class Client implements Database {
     try {
       inOneHistory(
           cache -> fetcher.readIndex(cache, new Deadline(session.platform, patienceNanos)));
-      revalidator.await(patienceNanos);
+      if (cacheFile.wasLoadedAtOnce()) {
+        long deadlineNanos = session.platform.nanoTime() + patienceNanos;
+        revalidator.await(patienceNanos);
+        refiller.await(deadlineNanos);
+      }
     } catch (UnavailableException | OverloadedException e) {
       LOG.log(Level.DEBUG, "Starting offline, from the cache file", e);
     }
@@ -262,6 +270,7 @@ public final class Client implements Database {
   public void close() {
     watches.close();
     locks.close(Math.min(timeoutNanos, CLOSE_PATIENCE_NANOS));
+    refiller.await(session.platform.nanoTime() + Math.min(timeoutNanos, CLOSE_PATIENCE_NANOS));
     session.close();
     if (cacheFile != null) {
       cacheFile.close();

@@ -69,6 +69,8 @@ public final class Cache {
 
   public final OfflinePins offlinePins = new OfflinePins();
 
+  public final Unloaded unloaded = new Unloaded();
+
   public final Granularity granularity;
 
   public final DecodedShare decodedShare;
@@ -92,6 +94,9 @@ public final class Cache {
 
   /** Tracked pages with changes that came without their values, the latest last. */
   private final LinkedHashSet<Long> toRefresh = new LinkedHashSet<>();
+
+  /** Pages that may have {@link Page#lostSlots}, if the cache is kept whole. */
+  private final LinkedHashSet<Long> toRefill = new LinkedHashSet<>();
 
   /** Pages that changed under an open view, and are best packed when there is none. */
   private final ArrayDeque<Long> toTidy = new ArrayDeque<>();
@@ -334,6 +339,7 @@ public final class Cache {
   /** Empties this cache, which may be pointed at for long, and returns another in its place. */
   public Cache replace() {
     isVoid = true;
+    unloaded.end();
     while (evict()) {}
     oldCopies.trim(0, 0);
     Cache next = new Cache(budget);
@@ -384,6 +390,25 @@ public final class Cache {
       }
     }
     return taken;
+  }
+
+  public boolean hasLostValues() {
+    while (!toRefill.isEmpty() && lostSlots(toRefill.getFirst()) == 0) {
+      toRefill.removeFirst();
+    }
+    return !toRefill.isEmpty();
+  }
+
+  /** The objects whose values were cached until changes came without them. */
+  public PageMasks lostValues() {
+    toRefill.removeIf(id -> lostSlots(id) == 0);
+    PageMasks lost = new PageMasks();
+    toRefill.forEach(id -> lost.addAt(lost.indexOf(id), lostSlots(id)));
+    return lost;
+  }
+
+  private long lostSlots(long id) {
+    return pages.get(id) instanceof Page page ? page.lostSlots : 0;
   }
 
   // Watches. A watched page stays tracked: it never goes cold, and eviction takes only its values.
@@ -451,7 +476,7 @@ public final class Cache {
     PageQuery query = ask.query();
     Page page = pages.get(query.page());
     boolean adds = query.since() == 0 && query.track() && query.mask() != 0;
-    if (page == null && adds) {
+    if (page == null && adds && !unloaded.contains(query.page())) {
       page = addEmpty(query.page(), snapshot);
     } else if (page == null) {
       offerAll(snapshot, ask, image, query.mask());
@@ -508,7 +533,7 @@ public final class Cache {
       Page page = pages.get(pageId);
       if (page != null) {
         fillOwn(page, number, writes.subList(from, to));
-      } else if (wasEmpty.test(pageId)) {
+      } else if (wasEmpty.test(pageId) && !unloaded.contains(pageId)) {
         List<Version> versions =
             writes.subList(from, to).stream().map(write -> versionOf(write, number)).toList();
         add(pageId, number, versions).uses = 1;
@@ -521,9 +546,16 @@ public final class Cache {
     return add(id, verified, Ids.ALL_SLOTS, versions);
   }
 
+  /** Whether a page of the cache file would displace nothing but decoded values. */
+  public boolean hasRoomForSaved(long bytes) {
+    return bytes() - eviction.decodedBytes() + pool.bytes() + bytes <= budget.room();
+  }
+
   /** Adds some slots of a page from the cache file. Pages come most recently used first. */
-  public void restore(long id, long verified, long known, List<Version> versions) {
+  public void restore(long id, long verified, long known, long lost, List<Version> versions) {
     Page page = add(id, verified, known, versions);
+    page.lostSlots = lost;
+    settle(page);
     page.lastUsed = -pages.size();
     page.saved = true;
     toVerify.add(id);
@@ -707,6 +739,9 @@ public final class Cache {
     page.tidy(clock, readers.isEmpty());
     if (!readers.isEmpty() && page.hasPatches() && toTidy.size() < MAX_TO_TIDY) {
       toTidy.add(page.id);
+    }
+    if (followsAllPages && page.lostSlots != 0) {
+      toRefill.add(page.id);
     }
     eviction.charge(page);
   }

@@ -8,9 +8,9 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>Decoding again is cheap beside fetching again, and keeping a value that is dropped unread
  * costs more than both decodes, since the collector must copy it. So a value never displaces what
- * is in use. Use is judged in <i>periods</i>. One ends when decodes have come back to their pages so
- * often that any page of the working set has been read. A page that was read neither in this period
- * nor in the last is <i>cold</i>.
+ * is in use. Use is judged in <i>periods</i>. One ends when decodes have come back to their pages
+ * so often that any page of the working set has been read. A page that was read neither in this
+ * period nor in the last is <i>cold</i>.
  *
  * <p>A value is kept if there is free room or a cold page's values can go; or if its page was also
  * decoded from in the last period and a cold page can go; or if the same object was decoded just

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * have read.
  *
  * <p>Readers take no lock. A pair is cleared only when its head is replaced, which a reader notices
- * from the page. Any other removal drops whole layers, so no value is paired with the wrong decoder.
+ * from the page. Any other removal drops whole layers, so no value is paired with the wrong
+ * decoder.
  */
 final class DecodedSlots {
   private static final VarHandle CELL = MethodHandles.arrayElementVarHandle(Object[].class);

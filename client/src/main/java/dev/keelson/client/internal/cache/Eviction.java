@@ -1,10 +1,10 @@
 package dev.keelson.client.internal.cache;
 
-import java.util.function.Predicate;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

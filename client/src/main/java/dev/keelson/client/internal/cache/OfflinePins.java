@@ -1,40 +1,42 @@
 package dev.keelson.client.internal.cache;
 
-import java.util.LinkedHashMap;
+import java.util.TreeMap;
 
 /**
  * The commit numbers at which offline views are reading. The cache keeps replaced versions for
  * them, as it does for open views. An offline view is never closed, so its pin expires when unused.
- * Guarded by the client's lock.
+ * There is at most one for each answer that moved the cache in that time. Guarded by the client's
+ * lock.
  */
 public final class OfflinePins {
-  private static final int MAX_PINS = 16;
   private static final long IDLE_NANOS = 600_000_000_000L;
   private static final long LONGEST_TICK_NANOS = 10_000_000_000L;
 
-  /** When each number was last used, the least recent first. */
-  private final LinkedHashMap<Long, Long> usedAt = new LinkedHashMap<>();
+  /** When each number was last used. */
+  private final TreeMap<Long, Long> usedAt = new TreeMap<>();
 
   /** The time of the last call of {@link #expire}, which spares each read a look at the clock. */
   private long nowNanos;
 
+  private long sweptNanos;
   private boolean clockSet;
 
   public void renew(long number) {
-    usedAt.putLast(number, nowNanos);
-    if (usedAt.size() > MAX_PINS) {
-      usedAt.pollFirstEntry();
-    }
+    usedAt.put(number, nowNanos);
   }
 
   /** Is called every few seconds while a session is open. Other time does not count as idle. */
   public void expire(long nanos) {
     if (!clockSet || nanos - nowNanos > LONGEST_TICK_NANOS) {
       usedAt.replaceAll((key, old) -> nanos);
+      sweptNanos = nanos;
     }
     clockSet = true;
     nowNanos = nanos;
-    usedAt.values().removeIf(used -> nanos - used > IDLE_NANOS);
+    if (nanos - sweptNanos >= LONGEST_TICK_NANOS) {
+      sweptNanos = nanos;
+      usedAt.values().removeIf(used -> nanos - used > IDLE_NANOS);
+    }
   }
 
   boolean isEmpty() {
@@ -43,11 +45,11 @@ public final class OfflinePins {
 
   /** Whether a pin lies in this range, both ends included. */
   boolean anyIn(long from, long to) {
-    return !isEmpty() && usedAt.keySet().stream().anyMatch(pin -> from <= pin && pin <= to);
+    return usedAt.ceilingKey(from) instanceof Long pin && pin <= to;
   }
 
   /** The lowest pin, or {@link Long#MAX_VALUE}. */
   long lowest() {
-    return usedAt.keySet().stream().mapToLong(pin -> pin).min().orElse(Long.MAX_VALUE);
+    return isEmpty() ? Long.MAX_VALUE : usedAt.firstKey();
   }
 }

@@ -52,6 +52,10 @@ public final class Page {
 
   private long patchedSlots;
   private long withheldSlots;
+
+  /** The withheld slots of which an earlier value was cached. */
+  long lostSlots;
+
   private long looseBytes;
   private long decodedBytes;
 
@@ -69,7 +73,8 @@ public final class Page {
 
   int changesSinceUse;
 
-  // The periods of {@link DecodedShare} in which it was last read and last decoded from, and whether
+  // The periods of {@link DecodedShare} in which it was last read and last decoded from, and
+  // whether
   // it was decoded from in the one before that too.
   int readIn;
   int decodedIn = -1;
@@ -225,6 +230,10 @@ public final class Page {
     return newest > snapshot ? known() : withheldSlots;
   }
 
+  public long lostSlots() {
+    return lostSlots;
+  }
+
   long readSlots() {
     return readSlots;
   }
@@ -252,6 +261,7 @@ public final class Page {
       }
     }
     withheldSlots &= slots;
+    lostSlots &= slots;
     freshSlots &= slots;
     saved = false;
   }
@@ -266,6 +276,7 @@ public final class Page {
   }
 
   void setHead(int slot, Copy head) {
+    lostSlots |= head.isWithheld() && length(slot) >= 0 ? 1L << slot : 0;
     newest = Math.max(newest, head.number());
     decodedBytes -= DecodedSlots.clear(decoded, slot);
     setPatch(slot, head);
@@ -329,6 +340,7 @@ public final class Page {
       heads[index++] = Copy.of(number(slot), length(slot) != Cursor.ABSENT, null);
     }
     dropDecoded();
+    lostSlots = 0;
     replace(pack(Packed.EMPTY, known(), heads));
     patches = null;
     patchedSlots = 0;
@@ -394,6 +406,7 @@ public final class Page {
   }
 
   private void noteWithheld(int slot, Copy head) {
+    lostSlots &= head.isWithheld() ? Ids.ALL_SLOTS : ~(1L << slot);
     withheldSlots = head.isWithheld() ? withheldSlots | 1L << slot : withheldSlots & ~(1L << slot);
   }
 

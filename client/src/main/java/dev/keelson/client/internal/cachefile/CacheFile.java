@@ -4,6 +4,7 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Page;
+import dev.keelson.client.internal.session.ClientLock;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
@@ -19,13 +20,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Keeps the cache between runs. Changed pages are appended every few seconds, and the file is
  * compacted when it is mostly garbage, and emptied when its history is void. Each page carries its
  * own verified number, so any subset of the records is a valid cache and damage only costs a
  * refetch (I6). The last record names the history, which the next session checks (I10).
+ *
+ * <p>A large file is loaded in the background, and a page that is needed sooner by whoever needs
+ * it.
  */
 public final class CacheFile {
   private static final System.Logger LOG = System.getLogger(CacheFile.class.getName());
@@ -34,6 +37,9 @@ public final class CacheFile {
 
   /** Up to this many pages, an index is cheap enough to follow every change. */
   private static final int SMALL_INDEX_PAGES = 4096;
+
+  /** Loading this much takes about as long as connecting. */
+  private static final long AT_ONCE_BYTES = 32 << 20;
 
   private static final long RECORD_BYTES = 2L * Limits.OBJECT_BYTES;
 
@@ -45,12 +51,14 @@ public final class CacheFile {
   private final FileChannel lock;
   private final PageLog log;
 
-  /** Is held while the file is written. Not a monitor, since the client's lock is taken inside. */
-  private final ReentrantLock writing = new ReentrantLock();
+  /** Guards the file and all below. The client's lock is taken inside it. */
+  private final ClientLock fileLock = new ClientLock();
 
   /** The cache whose history the file holds. */
   private Cache saving;
 
+  private boolean hadPages;
+  private boolean loadedAtOnce;
   private int rounds;
   private boolean closed;
 
@@ -67,7 +75,7 @@ public final class CacheFile {
     try {
       Path absolute = given.toAbsolutePath();
       Path folder = Files.createDirectories(Objects.requireNonNull(absolute.getParent()));
-      Path path = folder.toRealPath().resolve(absolute.getFileName());
+      Path path = realPath(folder.toRealPath().resolve(absolute.getFileName()));
       // A lock file shows that this was a cache file, however damaged it is now.
       if (Files.isDirectory(path)
           || (!Files.exists(sibling(path, ".lock")) && RecordFile.isForeign(path))) {
@@ -87,16 +95,21 @@ public final class CacheFile {
     }
   }
 
+  public boolean hadPages() {
+    return hadPages;
+  }
+
+  public boolean wasLoadedAtOnce() {
+    return loadedAtOnce;
+  }
+
   /** Saves what has changed and lets go of the file. */
   public void close() {
-    writing.lock();
-    try {
+    try (var held = fileLock.acquire()) {
       if (!closed) {
         closed = true;
         saveAndRelease();
       }
-    } finally {
-      writing.unlock();
     }
   }
 
@@ -121,12 +134,19 @@ public final class CacheFile {
       }
       CacheFile opened = new CacheFile(path, session, lock);
       opened.load();
-      opened.scheduleRound();
       return opened;
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
     }
+  }
+
+  /** Where symbolic links lead, so that a file has one lock. Its last link may lead to nothing. */
+  private static Path realPath(Path path) throws IOException {
+    if (Files.isSymbolicLink(path)) {
+      Files.newByteChannel(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE).close();
+    }
+    return Files.exists(path) ? path.toRealPath() : path;
   }
 
   private static KeelsonException inUse(Path path) {
@@ -142,32 +162,67 @@ public final class CacheFile {
     saving.followAllPages();
     PageLog.Stamp stamp = log.stamp();
     saving.moveTo(stamp.identity(), stamp.epoch(), stamp.through());
-    for (long id : log.pageIds()) {
-      if (log.read(id) instanceof SavedPages.Heads one) {
-        long bytes = one.versions().stream().mapToLong(version -> version.bytes().length).sum();
-        if (saving.bytes() + bytes > saving.budget.room()) {
-          break;
-        }
-        saving.restore(id, one.verified(), one.known(), one.versions());
-      }
+    long[] ids = log.pageIds();
+    Cache cache = saving;
+    cache.unloaded.begin(ids, id -> loadPage(cache, id));
+    hadPages = ids.length > 0;
+    loadedAtOnce = Math.min(log.pageBytes(), cache.budgetBytes()) <= AT_ONCE_BYTES;
+    if (loadedAtOnce) {
+      loadAll(cache, ids);
+    } else {
+      schedule(() -> loadAll(cache, ids));
     }
-    saving.trim();
   }
 
-  private void scheduleRound() {
+  /** Loads pages while they fit, and then begins to save. */
+  private void loadAll(Cache cache, long[] ids) {
+    try {
+      for (int i = 0; i < ids.length && loadPage(cache, ids[i]); i++) {}
+    } finally {
+      session.runInOrder(cache.unloaded::end);
+      schedule(this::round);
+    }
+  }
+
+  /** Tells whether to go on with others. A page that cannot be read only costs a refetch. */
+  private boolean loadPage(Cache cache, long id) {
+    if (!session.callInOrder(() -> cache.unloaded.contains(id))) {
+      return !cache.isVoid();
+    }
+    SavedPages.Heads saved = null;
+    try (var held = fileLock.acquire()) {
+      if (closed) {
+        return false;
+      }
+      saved = log.read(id);
+    } catch (IOException e) {
+      LOG.log(Level.WARNING, "Cannot read the cache file " + path, e);
+    }
+    try (var held = session.lock()) {
+      if (!cache.unloaded.take(id) || saved == null) {
+        return true;
+      }
+      long bytes = saved.versions().stream().mapToLong(version -> version.bytes().length).sum();
+      if (!cache.hasRoomForSaved(bytes)) {
+        return false;
+      }
+      cache.restore(id, saved.verified(), saved.known(), saved.lost(), saved.versions());
+      cache.trim();
+      return true;
+    }
+  }
+
+  private void schedule(Runnable task) {
     session.platform.schedule(
-        PERIOD_NANOS, () -> session.platform.startPreemptible("keelson-cache-file", this::round));
+        PERIOD_NANOS, () -> session.platform.startPreemptible("keelson-cache-file", task));
   }
 
   private void round() {
-    writing.lock();
-    try {
+    try (var held = fileLock.acquire()) {
       if (!closed) {
         save(++rounds % ROUNDS_AN_INDEX == 0);
-        scheduleRound();
+        schedule(this::round);
       }
-    } finally {
-      writing.unlock();
     }
   }
 
@@ -230,7 +285,7 @@ public final class CacheFile {
     }
     long verified = Math.min(page.verified(), cache.through());
     var stamp = new PageLog.Stamp(cache.identity(), cache.epoch(), cache.through());
-    return SavedPages.of(stamp, page.id, verified, page.known(), versions);
+    return SavedPages.of(stamp, page.id, verified, page.known(), page.lostSlots(), versions);
   }
 
   private static long fingerprint(Page page) {

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * The contents of a cache file: a log of {@link SavedPages}, and where each page's last record
  * lies. It may hold more pages than memory does, so a run with a small cache loses none.
  *
- * <p>Most of a file may be replaced records, so opening it only skims them. A record is checked
- * when its page is read.
+ * <p>Opening a file that was closed reads only its directory. After a crash the records are
+ * skimmed. A record is checked when its page is read.
  */
 final class PageLog implements AutoCloseable {
   static final Codec<SavedPages> CODEC = Codec.of(SavedPages.class);
@@ -63,7 +63,13 @@ final class PageLog implements AutoCloseable {
     this.path = path;
     this.file = new RecordFile(path);
     this.account = budget.fileIndex;
-    recover();
+    if (file.readLast() instanceof byte[] last
+        && last[0] == SavedPages.DIRECTORY_TAG
+        && CODEC.decode(last) instanceof SavedPages.Directory directory) {
+      adopt(directory);
+    } else {
+      recover();
+    }
     capacityBytes = Math.max(capacityBytes, budget.cacheBytes());
   }
 
@@ -72,17 +78,28 @@ final class PageLog implements AutoCloseable {
   }
 
   /** The pages' ids, the most recently used first. */
-  List<Long> pageIds() {
-    return List.copyOf(pages.keySet());
+  long[] pageIds() {
+    return pages.keySet().stream().mapToLong(id -> id).toArray();
+  }
+
+  /** The size of the pages' last records. */
+  long pageBytes() {
+    long bytes = 0;
+    for (Located located : pages.values()) {
+      bytes += located.bytes;
+    }
+    return bytes;
   }
 
   /** A page as of the file's last record, or null if it is damaged or not there. */
   SavedPages.@Nullable Heads read(long id) throws IOException {
     if (pages.get(id) instanceof Located located
-        && readAt(located.position) instanceof SavedPages.Heads one) {
+        && readAt(located.position) instanceof SavedPages.Heads one
+        && one.page() == id
+        && one.identity() == stamp.identity) {
       long indexed = located.fingerprint == fingerprintOf(one) ? located.verified : 0;
       return SavedPages.of(
-          stamp, id, Math.max(one.verified(), indexed), one.known(), one.versions());
+          stamp, id, Math.max(one.verified(), indexed), one.known(), one.lost(), one.versions());
     }
     return null;
   }
@@ -99,12 +116,12 @@ final class PageLog implements AutoCloseable {
   void appendIndex(SavedPages.Index inMemory) throws IOException {
     stamp = stampOf(inMemory);
     promote(inMemory, file.size());
-    long bytes = pages.values().stream().mapToLong(Located::bytes).sum();
+    long bytes = pageBytes();
     while (bytes > capacityBytes) {
       bytes -= pages.pollLastEntry().getValue().bytes;
     }
     charge();
-    file.append(CODEC.encode(index(pages)));
+    file.appendFindable(CODEC.encode(directory(pages)));
   }
 
   /** Empties the file, whose history has become void. */
@@ -116,8 +133,8 @@ final class PageLog implements AutoCloseable {
 
   /** Whether it is time to compact. After a failure that waits until the file has doubled. */
   boolean isMostlyGarbage() {
-    long bytes = pages.values().stream().mapToLong(Located::bytes).sum();
-    return file.size() > 2 * Math.max(Math.min(bytes, capacityBytes), failedAtBytes) + SLACK_BYTES;
+    return file.size()
+        > 2 * Math.max(Math.min(pageBytes(), capacityBytes), failedAtBytes) + SLACK_BYTES;
   }
 
   /** Replaces the file by one with only each page's last record. A failure leaves it as it was. */
@@ -155,9 +172,39 @@ final class PageLog implements AutoCloseable {
           to.append(record);
         }
       }
-      to.append(CODEC.encode(index(copied)));
+      to.appendFindable(CODEC.encode(directory(copied)));
     }
     return copied;
+  }
+
+  private void adopt(SavedPages.Directory directory) {
+    stamp = stampOf(directory);
+    int count = (int) Math.min(directory.pages().length, account.limit() / ENTRY_BYTES);
+    pages = LinkedHashMap.newLinkedHashMap(count);
+    for (int i = 0; i < count; i++) {
+      int bytes = (int) directory.lengths()[i];
+      pages.put(
+          directory.pages()[i],
+          new Located(
+              directory.positions()[i],
+              bytes,
+              directory.fingerprints()[i],
+              directory.verified()[i]));
+      capacityBytes += bytes;
+    }
+    charge();
+  }
+
+  private static SavedPages.@Nullable Index asIndex(@Nullable SavedPages record) {
+    return record instanceof SavedPages.Directory all
+        ? new SavedPages.Index(
+            all.identity(),
+            all.epoch(),
+            all.through(),
+            all.pages(),
+            all.fingerprints(),
+            all.verified())
+        : record instanceof SavedPages.Index index ? index : null;
   }
 
   /** Each index lists every page before it, so only the last intact one is read. */
@@ -171,7 +218,7 @@ final class PageLog implements AutoCloseable {
                     page -> add(page, new Located(record.position(), record.length())),
                     () -> indexes.addFirst(record.position())));
     for (long position : indexes) {
-      if (readAt(position) instanceof SavedPages.Index index) {
+      if (asIndex(readAt(position)) instanceof SavedPages.Index index) {
         List<Long> later =
             pages.keySet().stream().takeWhile(id -> locate(id).position > position).toList();
         capacityBytes = promote(index, position);
@@ -228,14 +275,17 @@ final class PageLog implements AutoCloseable {
     return bytes;
   }
 
-  private SavedPages.Index index(SequencedMap<Long, Located> of) {
-    return new SavedPages.Index(
+  private SavedPages.Directory directory(SequencedMap<Long, Located> of) {
+    return new SavedPages.Directory(
         stamp.identity,
         stamp.epoch,
         stamp.through,
         of.keySet().stream().mapToLong(id -> id).toArray(),
         of.values().stream().mapToLong(Located::fingerprint).toArray(),
-        of.values().stream().mapToLong(Located::verified).toArray());
+        of.values().stream().mapToLong(Located::verified).toArray(),
+        of.values().stream().mapToLong(Located::position).toArray(),
+        of.values().stream().mapToLong(Located::bytes).toArray(),
+        new byte[RecordFile.TRAILER_BYTES]);
   }
 
   private static long fingerprintOf(SavedPages.Heads page) {

@@ -3,6 +3,7 @@ package dev.keelson.client.internal.cachefile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -20,10 +21,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordFile implements AutoCloseable {
   private static final byte[] MAGIC = "KEELSON CACHE".getBytes(StandardCharsets.US_ASCII);
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
-  /** Its records are all valid in this format too. */
-  private static final int PREVIOUS_FORMAT = 1;
+  /** Its records, and those of the formats between, are all valid in this format too. */
+  private static final int OLDEST_FORMAT = 1;
+
+  static final int TRAILER_BYTES = Integer.BYTES;
 
   private static final int START = MAGIC.length + 1;
   private static final int HEAD_BYTES = 12;
@@ -38,13 +41,18 @@ final class RecordFile implements AutoCloseable {
   RecordFile(Path path) throws IOException {
     createPrivate(path);
     file = new RandomAccessFile(path.toFile(), "rw");
+    if (!tryLock()) {
+      file.close();
+      throw new IOException("another client is using it under another name");
+    }
     byte[] start = Arrays.copyOf(MAGIC, START);
     start[MAGIC.length] = FORMAT;
     byte[] found = new byte[START];
     boolean readable =
         file.read(found) == START
             && Arrays.equals(found, 0, MAGIC.length, MAGIC, 0, MAGIC.length)
-            && (found[MAGIC.length] == FORMAT || found[MAGIC.length] == PREVIOUS_FORMAT);
+            && found[MAGIC.length] >= OLDEST_FORMAT
+            && found[MAGIC.length] <= FORMAT;
     // Some file systems flush a file that was cut to nothing as it closes, even if it was empty.
     if (!readable && file.length() > 0) {
       file.setLength(0);
@@ -116,6 +124,25 @@ final class RecordFile implements AutoCloseable {
     size += whole.capacity();
   }
 
+  /** Appends a record whose last bytes are spare, and puts its length there. */
+  void appendFindable(byte[] record) throws IOException {
+    ByteBuffer.wrap(record).putInt(record.length - TRAILER_BYTES, record.length);
+    append(record);
+  }
+
+  /** The last record, if it is intact and was {@linkplain #appendFindable findable}. */
+  byte @Nullable [] readLast() throws IOException {
+    file.seek(size - TRAILER_BYTES);
+    int length = file.readInt();
+    long position = size - HEAD_BYTES - length;
+    return length > 0
+            && position >= START
+            && read(position) instanceof byte[] record
+            && record.length == length
+        ? record
+        : null;
+  }
+
   /** Removes every record. */
   void clear() throws IOException {
     file.setLength(START);
@@ -125,6 +152,15 @@ final class RecordFile implements AutoCloseable {
   @Override
   public void close() throws IOException {
     file.close();
+  }
+
+  /** Finds a user of the file through a hard link. The byte that is locked is never read. */
+  private boolean tryLock() throws IOException {
+    try {
+      return file.getChannel().tryLock(Long.MAX_VALUE - 1, 1, false) != null;
+    } catch (OverlappingFileLockException inThisProcess) {
+      return false;
+    }
   }
 
   /** The record that starts here, or null. Leaves the file after what it has read. */

@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 /** A record of the cache file, with the place at which the cache stood when it was written. */
 public sealed interface SavedPages {
   int INDEX_TAG = 2;
+  int DIRECTORY_TAG = 4;
 
   /** Enough of a record for {@link #pageOf}: a tag and four numbers. */
   int START_BYTES = 41;
@@ -31,7 +32,8 @@ public sealed interface SavedPages {
   static OptionalLong pageOf(byte[] start) {
     try {
       Input in = new Input(start, 0, start.length);
-      if (in.readByte() == INDEX_TAG) {
+      int tag = in.readByte();
+      if (tag == INDEX_TAG || tag == DIRECTORY_TAG) {
         return OptionalLong.empty();
       }
       in.readVarLong(); // The identity, the epoch and the number come first.
@@ -43,7 +45,12 @@ public sealed interface SavedPages {
     }
   }
 
-  static Heads of(PageLog.Stamp at, long page, long verified, long known, List<Version> versions) {
+  static Heads of(
+      PageLog.Stamp at, long page, long verified, long known, long lost, List<Version> versions) {
+    if (lost != 0) {
+      return new Lacking(
+          at.identity(), at.epoch(), at.through(), page, verified, known, lost, versions);
+    }
     return known == Ids.ALL_SLOTS
         ? new One(at.identity(), at.epoch(), at.through(), page, verified, versions)
         : new Part(at.identity(), at.epoch(), at.through(), page, verified, known, versions);
@@ -59,6 +66,11 @@ public sealed interface SavedPages {
 
     /** Those of the known slots that were ever used. */
     List<Version> versions();
+
+    /** The slots whose values are withheld, and are to be fetched. */
+    default long lost() {
+      return 0;
+    }
   }
 
   /** A whole page. Format 1 had no other kind. */
@@ -84,6 +96,19 @@ public sealed interface SavedPages {
       List<Version> versions)
       implements Heads {}
 
+  /** Slots of a page, of which some have lost their values. */
+  @Tag(5)
+  record Lacking(
+      long identity,
+      long epoch,
+      long through,
+      long page,
+      long verified,
+      long known,
+      long lost,
+      List<Version> versions)
+      implements Heads {}
+
   /**
    * The pages that were cached, the most recently used first. One whose {@link #fingerprint} is
    * still the one given here is verified up to the number given here, without being written again.
@@ -91,5 +116,23 @@ public sealed interface SavedPages {
   @Tag(INDEX_TAG)
   record Index(
       long identity, long epoch, long through, long[] pages, long[] fingerprints, long[] verified)
+      implements SavedPages {}
+
+  /**
+   * An index that also says where each page lies. The last record of a file that was closed is one.
+   *
+   * @param trailer the room for {@link RecordFile#appendFindable}
+   */
+  @Tag(DIRECTORY_TAG)
+  record Directory(
+      long identity,
+      long epoch,
+      long through,
+      long[] pages,
+      long[] fingerprints,
+      long[] verified,
+      long[] positions,
+      long[] lengths,
+      byte[] trailer)
       implements SavedPages {}
 }

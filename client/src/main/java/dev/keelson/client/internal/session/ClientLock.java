@@ -10,8 +10,8 @@ import java.util.concurrent.locks.ReentrantLock;
  * and the application has every carrier busy or pinned, all of them wait for the application. So
  * each waiter also tries again by itself, at growing intervals.
  *
- * <p>The holder must never block, not even on a monitor: a virtual thread would give up its
- * carrier, and might not get another.
+ * <p>The holder of the client's lock must never block, not even on a monitor: a virtual thread
+ * would give up its carrier, and might not get another.
  */
 public final class ClientLock implements AutoCloseable {
   private static final long FIRST_PATIENCE_MILLIS = 1;
@@ -20,7 +20,7 @@ public final class ClientLock implements AutoCloseable {
   private final ReentrantLock lock = new ReentrantLock();
 
   /** Takes the lock, for a try-with-resources. An interrupt stays set. */
-  ClientLock acquire() {
+  public ClientLock acquire() {
     if (!lock.tryLock()) {
       await();
     }

@@ -1,8 +1,8 @@
 package dev.keelson.client.internal.txn;
 
-import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.protocol.ObjectSet;
 import java.util.HashMap;

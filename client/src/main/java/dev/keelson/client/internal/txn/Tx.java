@@ -1,7 +1,5 @@
 package dev.keelson.client.internal.txn;
 
-import dev.keelson.protocol.Ids;
-import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.Commit;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.DatabaseReplacedException;
@@ -12,9 +10,11 @@ import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Cursor;
+import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.cache.SeenVersions;
 import dev.keelson.client.internal.view.Roots;
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;

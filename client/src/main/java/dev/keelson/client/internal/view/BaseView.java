@@ -1,10 +1,10 @@
 package dev.keelson.client.internal.view;
 
-import dev.keelson.client.internal.cache.DecodedShare;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Cursor;
+import dev.keelson.client.internal.cache.DecodedShare;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Ids;

@@ -125,6 +125,7 @@ public final class Fetcher {
       Trail trail,
       @Nullable PageMasks reads,
       Consumer<Page> onArrival) {
+    cache.unloaded.load(Ids.page(id));
     boolean waited = readAhead.onMiss(cache, id, trail, reads);
     Caller caller = new Caller(session, timeoutNanos);
     @Nullable Found[] latest = {null};
@@ -171,6 +172,7 @@ public final class Fetcher {
    * @return those of them that were not cached
    */
   PageMasks prefetch(Cache cache, long snapshot, PageMasks wanted, Consumer<Page> onArrival) {
+    cache.unloaded.loadAll(wanted);
     PageMasks missed = new PageMasks();
     List<Ask> asks = new ArrayList<>();
     session.runInOrder(
@@ -204,6 +206,9 @@ public final class Fetcher {
 
   /** Has these objects tracked, as far as the gateway will. */
   void track(Cache cache, long snapshot, ObjectSet objects) {
+    for (int i = 0; i < objects.pageCount(); i++) {
+      cache.unloaded.load(objects.page(i));
+    }
     List<Ask> asks = new ArrayList<>();
     session.runInOrder(
         () -> {

@@ -1,14 +1,14 @@
 package dev.keelson.client.internal.view;
 
-import org.jspecify.annotations.Nullable;
-import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Ids;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the cache alone. Its pages may be verified up to different numbers, so the view keeps the
@@ -26,6 +26,7 @@ public final class OfflineView extends BaseView {
 
   @Override
   public void locate(long id, Need need) {
+    cache.unloaded.load(Ids.page(id));
     session.runInOrder(() -> find(id, need));
   }
 

@@ -1,9 +1,9 @@
 package dev.keelson.client.internal.view;
 
-import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.internal.cache.Cursor;
+import dev.keelson.client.internal.cache.Page;
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.List;

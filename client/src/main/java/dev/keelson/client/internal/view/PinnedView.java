@@ -1,8 +1,8 @@
 package dev.keelson.client.internal.view;
 
-import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.session.Session;
 
 /** A view whose snapshot never moves. */

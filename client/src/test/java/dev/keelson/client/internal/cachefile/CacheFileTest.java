@@ -33,7 +33,9 @@ class CacheFileTest extends ScriptedTest {
             "{1=(long long long long long (long long [VALUE, DELETED, WITHHELD, DELTA] bytes)*),"
                 + " 2=(long long long longs longs longs),"
                 + " 3=(long long long long long long (long long [VALUE, DELETED, WITHHELD, DELTA]"
-                + " bytes)*)}");
+                + " bytes)*), 4=(long long long longs longs longs longs longs bytes),"
+                + " 5=(long long long long long long long (long long [VALUE, DELETED, WITHHELD,"
+                + " DELTA] bytes)*)}");
   }
 
   @Test
@@ -72,7 +74,7 @@ class CacheFileTest extends ScriptedTest {
   void anIndexDoesNotVouchForARecordWithOtherSlots() throws IOException {
     try (PageLog log = new PageLog(folder.resolve("log"), new Budget(1 << 20))) {
       List<Version> versions = List.of(Version.deleted(X, 3), Version.deleted(NEAR_X, 2));
-      log.append(SavedPages.of(new PageLog.Stamp(7, 1, 5), Ids.page(X), 5, 0b11, versions));
+      log.append(SavedPages.of(new PageLog.Stamp(7, 1, 5), Ids.page(X), 5, 0b11, 0, versions));
       long[] page = {Ids.page(X)};
       long[] verified = {9};
       long[] fewer = {SavedPages.fingerprint(0b01, 3)};

@@ -1,0 +1,53 @@
+package dev.keelson.client.internal.cache;
+
+import dev.keelson.protocol.Ids;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cache file's pages that are still to be loaded. Whoever needs one first loads it. Until then
+ * the cache takes no slot of it from a gateway, which would stand in the way of the saved ones.
+ */
+public final class Unloaded {
+  /** Guarded by the client's lock. */
+  private PageMasks pages = new PageMasks();
+
+  private volatile @Nullable LongConsumer loader;
+
+  /** The loader must {@link #take} the page that it is given. Call it before the cache is used. */
+  public void begin(long[] ids, LongConsumer loader) {
+    for (long id : ids) {
+      pages.add(Ids.of(id, 0));
+    }
+    this.loader = loader;
+  }
+
+  /** Loads a page if it is still to be loaded. The caller must not hold the client's lock. */
+  public void load(long page) {
+    if (loader instanceof LongConsumer current) {
+      current.accept(page);
+    }
+  }
+
+  public void loadAll(PageMasks objects) {
+    for (int i = 0; loader != null && i < objects.pageCount(); i++) {
+      load(objects.page(i));
+    }
+  }
+
+  // The rest needs the client's lock.
+
+  public boolean contains(long page) {
+    return pages.maskOf(page) != 0;
+  }
+
+  /** Tells whether the page was still to be loaded. */
+  public boolean take(long page) {
+    return pages.remove(Ids.of(page, 0));
+  }
+
+  public void end() {
+    pages = new PageMasks();
+    loader = null;
+  }
+}
