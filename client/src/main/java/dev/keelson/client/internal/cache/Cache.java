@@ -109,10 +109,6 @@ public final class Cache {
 
   private @Nullable PageMasks watchedChanges;
   private boolean followsAllPages;
-
-  /** Whether any page has had to go for lack of room. */
-  private boolean hasOverflowed;
-
   private long lastHotRead;
   private long lastHotReadAt;
   private long identity;
@@ -290,7 +286,7 @@ public final class Cache {
     if (decodedShare.renew()) {
       eviction.onNewPeriod();
       // What is kept whole for offline work is worth more than any decoded value.
-      decodedShare.hasColdPages = hasOverflowed || !followsAllPages;
+      decodedShare.hasColdPages = eviction.hasOverflowed() || !followsAllPages;
     }
     Page page = pages.get(Ids.page(id));
     int slot = Ids.slot(id);
@@ -577,7 +573,6 @@ public final class Cache {
 
   /** Tells whether there was anything to evict. */
   private boolean evict() {
-    hasOverflowed = true;
     return remove(eviction.evict());
   }
 

@@ -46,6 +46,7 @@ final class Eviction {
 
   private long decodedBytes;
   private long earnedBytes;
+  private boolean hasOverflowed;
 
   // How much of each queue has not yet been searched for cold pages in this period.
   private int unsearchedDecoded;
@@ -63,9 +64,14 @@ final class Eviction {
     return decodedBytes;
   }
 
+  /** Whether any page has had to go for lack of room. Until then values have no share. */
+  boolean hasOverflowed() {
+    return hasOverflowed;
+  }
+
   /** Drops the decoded values of one page that has not been used lately, unless they are few. */
   boolean dropDecoded() {
-    while (decodedBytes > Math.max(earnedBytes, bytes / DECODED_SHARE)) {
+    while (decodedBytes > Math.max(earnedBytes, hasOverflowed ? bytes / DECODED_SHARE : 0)) {
       Map.Entry<Page, Long> oldest = decoded.pollFirstEntry();
       Page page = oldest.getKey();
       if (page.lastUsed == oldest.getValue()) {
@@ -136,6 +142,7 @@ final class Eviction {
 
   /** Finds what is least useful, if anything. A page that keeps nothing is taken off the books. */
   @Nullable Victim evict() {
+    hasOverflowed = true;
     long before = bytes;
     Victim victim = findVictim();
     earnedBytes -= Math.min(earnedBytes, (before - bytes) / FORFEIT_SHARE);

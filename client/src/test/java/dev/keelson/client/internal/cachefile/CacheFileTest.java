@@ -133,6 +133,37 @@ class CacheFileTest extends ScriptedTest {
   }
 
   @Test
+  void aFileInUseIsRefusedThroughAnyLink() throws IOException {
+    Files.createSymbolicLink(folder.resolve("first"), folder.resolve("cache"));
+    connect("first");
+    Files.createSymbolicLink(folder.resolve("soft"), folder.resolve("cache"));
+    Files.createLink(folder.resolve("hard"), folder.resolve("cache"));
+    for (String name : List.of("cache", "soft", "hard")) {
+      assertThatThrownBy(() -> connect(name)).hasMessageContaining("nother client is using");
+    }
+  }
+
+  @Test
+  void aLargeFileServesReadsBeforeItIsLoadedAndLosesNothing() {
+    long[] ids = fill(1500);
+    fetchedBytes(64 << 20, ids);
+    set(1, ids[1]);
+    ClientOptions options = ScriptedCluster.options().withCacheBytes(64 << 20);
+    try (Database db = cluster.connect(options.withCacheFile(folder.resolve("cache")))) {
+      assertThat(db.stats().cachedBytes()).isZero();
+      assertThat(read(db, ids[1])).isEqualTo(1);
+      assertThat(value(db.offline(), ids[9000])).isEqualTo(ids[9000]);
+      for (int i = 2; i < 2000; i++) { // In order, so that the client reads ahead.
+        assertThat(read(db, ids[i])).isEqualTo(ids[i]);
+      }
+    }
+    try (Database db = cluster.connect(options.withCacheFile(folder.resolve("cache")))) {
+      ScriptedCluster.awaitTrue(() -> db.stats().cachedBytes() > 400L * ids.length);
+    }
+    assertThat(fetchedBytes(64 << 20, ids)).isZero();
+  }
+
+  @Test
   void someOtherFileIsLeftAlone() throws IOException {
     Files.writeString(folder.resolve("notes"), "a year of notes");
     assertThatThrownBy(() -> connect("notes")).hasMessageContaining("not a cache file");

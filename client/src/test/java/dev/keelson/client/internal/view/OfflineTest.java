@@ -16,6 +16,9 @@ import dev.keelson.protocol.Request;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,6 +75,42 @@ class OfflineTest extends ScriptedTest {
   }
 
   @Test
+  void aViewOutlastsAnyNumberOfNewerOnes() {
+    Database db = cluster.connect(options());
+    View oldest = db.offline();
+    for (int i = 1; i <= 100; i++) {
+      set(i, ids[i]);
+      read(db, ids[0]);
+      assertThat(value(db.offline(), ids[0])).isEqualTo(ids[0]);
+    }
+    assertThat(Arrays.stream(ids).map(id -> value(oldest, id)).toArray()).isEqualTo(ids);
+  }
+
+  @Test
+  void valuesThatChangesCameWithoutAreFetchedForTheFile() {
+    try (Database db = cluster.connect(options())) {
+      changeToLargeValues();
+      read(db, ids[0]);
+      ScriptedCluster.awaitTrue(() -> showsThePresent(db.offline()));
+      changeToLargeValues();
+      read(db, ids[0]);
+    }
+    cutOff();
+    assertThat(showsThePresent(cluster.connect(impatient()).offline())).isTrue();
+  }
+
+  @Test
+  void valuesThatOneRunCouldNotFetchAreFetchedByTheNext() {
+    try (Database db = cluster.connect(options())) {
+      changeToLargeValues();
+      cluster.always(Request.Fetch.class, unanswered -> true);
+      read(db, ids[0]);
+    }
+    cluster.clearRules();
+    assertThat(showsThePresent(cluster.connect(options()).offline())).isTrue();
+  }
+
+  @Test
   void pagesThatChangeUnreadStayReadableWithTheRest() {
     Database db = cluster.connect(options());
     db.read(view -> view.getMany(ids));
@@ -115,6 +154,15 @@ class OfflineTest extends ScriptedTest {
           return true;
         });
     assertThatThrownBy(() -> cluster.connect(options())).isInstanceOf(AccessDeniedException.class);
+  }
+
+  private void changeToLargeValues() {
+    Map<Long, byte[]> values = new HashMap<>();
+    for (int i = 1; i < ids.length; i += 50) {
+      values.put(ids[i], new byte[9000]);
+      new Random(cluster.model.number + i).nextBytes(values.get(ids[i]));
+    }
+    cluster.commit(values);
   }
 
   private ClientOptions options() {
