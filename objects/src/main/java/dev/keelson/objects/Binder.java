@@ -1,18 +1,30 @@
 package dev.keelson.objects;
 
-import java.lang.reflect.ParameterizedType;
+import dev.keelson.objects.CollectionBinding.Kind;
 import java.lang.reflect.RecordComponent;
-import java.lang.reflect.Type;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.stream.Stream;
 
-/** Works out bindings from declared types, and refuses any type whose values could be mutated. */
+/** Works out bindings from declared types, and refuses any type that cannot be stored. */
 final class Binder {
-  private final Map<Class<?>, RecordBinding> records = new HashMap<>();
+  private static final Map<Class<?>, Kind> COLLECTIONS =
+      Map.of(
+          List.class, Kind.LIST,
+          Set.class, Kind.SET,
+          SortedSet.class, Kind.SORTED_SET,
+          NavigableSet.class, Kind.SORTED_SET,
+          EnumSet.class, Kind.ENUM_SET);
+
+  private final Map<Declared, RecordBinding> records = new HashMap<>();
 
   /** Whether to bind the types that references lead to as well. */
   private final boolean followsReferences;
@@ -23,101 +35,116 @@ final class Binder {
 
   /** The binding of an object's type. */
   static SealedBinding of(Class<?> type) {
-    return new Binder(false).family(type);
+    Binder binder = new Binder(false);
+    SealedBinding family = binder.family(Declared.of(type));
+    binder.records.values().forEach(RecordBinding::complete);
+    return family;
   }
 
   /** Refuses a type unless it can be read, and so can all that its references lead to. */
   static void checkReachable(Class<?> type) {
-    new Binder(true).family(type);
+    new Binder(true).family(Declared.of(type));
   }
 
   /** The binding of a record, or of all the records under a sealed interface. */
-  private SealedBinding family(Class<?> type) {
+  private SealedBinding family(Declared type) {
     return new SealedBinding(members(type).map(this::record).toList());
   }
 
-  private static Stream<Class<?>> members(Class<?> type) {
-    if (type.isRecord()) {
+  private static Stream<Declared> members(Declared type) {
+    Class<?> raw = type.raw();
+    if (raw.isRecord()) {
       return Stream.of(type);
     }
-    if (type.isInterface() && type.isSealed()) {
-      return Stream.of(type.getPermittedSubclasses()).flatMap(Binder::members);
+    if (raw.isInterface() && raw.isSealed()) {
+      return Stream.of(raw.getPermittedSubclasses()).map(type::subtype).flatMap(Binder::members);
     }
     throw new IllegalArgumentException(
-        type.getTypeName() + " is neither a record nor a sealed interface of records");
+        raw.getTypeName() + " is neither a record nor a sealed interface of records");
   }
 
-  private RecordBinding record(Class<?> type) {
+  private RecordBinding record(Declared type) {
     RecordBinding binding = records.get(type);
     if (binding == null) {
-      binding = new RecordBinding(type);
+      binding = new RecordBinding(type.raw());
       records.put(type, binding);
-      for (RecordComponent component : type.getRecordComponents()) {
+      for (RecordComponent component : type.raw().getRecordComponents()) {
         try {
-          binding.addField(component, bind(component.getGenericType()));
+          binding.addField(component, bind(type.resolve(component.getGenericType())));
         } catch (IllegalArgumentException e) {
           throw new IllegalArgumentException(
-              type.getSimpleName() + "." + component.getName() + ": " + e.getMessage(), e);
+              type.raw().getSimpleName() + "." + component.getName() + ": " + e.getMessage(), e);
         }
       }
     }
     return binding;
   }
 
-  private Binding bind(Type type) {
-    return switch (type) {
-      case Class<?> plain when plain.isRecord() -> record(plain);
-      case Class<?> plain when plain.isEnum() -> Scalar.ofEnum(plain);
-      case Class<?> plain when plain.isInterface() && plain.isSealed() -> family(plain);
-      case Class<?> plain -> Scalar.builtIn(plain).orElseThrow(() -> unsupported(type));
-      case ParameterizedType generic -> bindGeneric(generic);
-      default -> throw unsupported(type);
-    };
-  }
-
-  private Binding bindGeneric(ParameterizedType type) {
-    Type raw = type.getRawType();
-    Type[] arguments = type.getActualTypeArguments();
-    if (raw.equals(Ref.class) && arguments[0] instanceof Class<?> target) {
-      ObjectCodec<?> codec = target(target);
-      return Scalar.ofHandle(id -> new Ref<>(codec, id));
+  private Binding bind(Declared type) {
+    Class<?> raw = type.raw();
+    List<Declared> arguments = type.arguments();
+    if (Scalars.builtIn(raw).orElse(null) instanceof Scalar scalar) {
+      return scalar;
+    } else if (raw.isRecord()) {
+      return record(type);
+    } else if (raw.isEnum()) {
+      return EnumBinding.of(raw);
+    } else if (raw.isInterface() && raw.isSealed()) {
+      return family(type);
+    } else if (arguments.isEmpty()) {
+      throw unsupported(raw.getTypeName());
     }
-    if (raw.equals(Index.class)
-        && arguments[0] instanceof Class<?> key
-        && arguments[1] instanceof Class<?> target) {
-      NodeCodec nodes = NodeCodec.of(key);
-      ObjectCodec<?> codec = target(target);
-      return Scalar.ofHandle(id -> new Index<>(nodes, codec, id));
-    }
-    if (raw.equals(List.class) || raw.equals(Set.class)) {
-      return new CollectionBinding(bind(arguments[0]), raw.equals(Set.class));
-    }
-    if (raw.equals(Optional.class)) {
-      return new OptionalBinding(bind(arguments[0]));
-    }
-    if (raw.equals(Map.class)) {
-      if (!(bind(arguments[0]) instanceof Scalar key)) {
+    Declared first = arguments.getFirst();
+    if (raw == Ref.class) {
+      ObjectCodec<?> codec = target(first);
+      return Scalars.ofHandle(id -> new Ref<>(codec, id));
+    } else if (raw == Index.class) {
+      NodeCodec nodes = NodeCodec.of(first.raw());
+      ObjectCodec<?> codec = target(arguments.get(1));
+      return Scalars.ofHandle(id -> new Index<>(nodes, codec, id));
+    } else if (raw == Optional.class) {
+      return new OptionalBinding(bind(first));
+    } else if (raw.isArray() || COLLECTIONS.containsKey(raw)) {
+      Kind kind = COLLECTIONS.getOrDefault(raw, Kind.ARRAY);
+      checkOrder(kind == Kind.SORTED_SET, first);
+      return new CollectionBinding(bind(first), first.raw(), kind);
+    } else if (raw == Map.class || raw == SortedMap.class || raw == NavigableMap.class) {
+      if (!(bind(first) instanceof Scalar key) || first.raw().isArray()) {
         throw new IllegalArgumentException(
             "a map's keys must be text, numbers, times, enums or references");
       }
-      boolean text = arguments[0] instanceof Class<?> k && (k == String.class || k.isEnum());
-      return new MapBinding(key, bind(arguments[1]), text);
+      checkOrder(raw != Map.class, first);
+      boolean text = first.raw() == String.class || first.raw().isEnum();
+      return new MapBinding(key, bind(arguments.get(1)), text, raw != Map.class);
     }
-    throw unsupported(type);
+    throw unsupported(raw.getTypeName());
   }
 
-  private ObjectCodec<?> target(Class<?> type) {
+  private static void checkOrder(boolean sorted, Declared key) {
+    if (sorted && !Comparable.class.isAssignableFrom(key.raw())) {
+      throw new IllegalArgumentException(
+          key.raw().getTypeName() + " has no natural order, which a sorted map or set needs");
+    }
+  }
+
+  private ObjectCodec<?> target(Declared type) {
+    if (!type.arguments().isEmpty()) {
+      throw new IllegalArgumentException(
+          "an object of its own cannot have type arguments. Nest the %s in a record that has none"
+              .formatted(type.raw().getSimpleName()));
+    }
     if (followsReferences) {
       family(type);
     }
-    return ObjectCodec.of(type);
+    return ObjectCodec.of(type.raw());
   }
 
-  private static IllegalArgumentException unsupported(Type type) {
+  static IllegalArgumentException unsupported(String type) {
     return new IllegalArgumentException(
-        type.getTypeName()
+        type
             + " cannot be stored. Use primitives, String, BigDecimal, BigInteger, UUID, java.time"
-            + " values, Blob, enums, records without type parameters, sealed interfaces of"
-            + " records, Ref, Index, Optional, List, Set or Map.");
+            + " values, Blob, enums, records, sealed interfaces of records, Ref, Index, Optional,"
+            + " arrays, List, Set, SortedSet, EnumSet, Map or SortedMap. A generic record needs its"
+            + " type arguments, so it can only be nested in another.");
   }
 }

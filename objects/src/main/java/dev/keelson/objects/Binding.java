@@ -3,37 +3,34 @@ package dev.keelson.objects;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeType;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import com.fasterxml.jackson.databind.node.NullNode;
 import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Converts between the values of one Java type and their place in a {@link Document}. */
+/**
+ * Converts between the values of one Java type and their stored bytes, with no tree between. Only a
+ * {@link Merge} works on trees, and it gets them from {@link #view}.
+ */
 sealed interface Binding
     permits Scalar, OptionalBinding, CollectionBinding, MapBinding, RecordBinding, SealedBinding {
   JsonNode NOTHING = MissingNode.getInstance();
 
-  /** Is told of each record that is read, those inside it first. */
-  interface Listener {
-    Listener NONE = (record, node, hasUnknownFields) -> {};
+  /** Reads an item that is not null. */
+  Object read(Decoding in);
 
-    void onRecord(Object record, JsonNode node, boolean hasUnknownFields);
-  }
-
-  /** Says which stored node a record instance was read from, if any. */
-  interface Tracer {
-    Tracer NONE = record -> null;
-
-    @Nullable JsonNode originOf(Object record);
-  }
-
-  /** An immutable value, from a node that is neither null nor missing. */
-  Object read(JsonNode node, Listener listener);
+  void write(Encoding out, Object value);
 
   /**
-   * The node for a value that lies inside {@code depth} records. A traced record gets a {@link
-   * PassedOn}.
+   * Steps over an item that is not null, if this program's types hold all of it exactly: nothing in
+   * it is unknown, missing, rounded or collapsed. Writing over such an item loses nothing. If it is
+   * not one, the position is left anywhere.
    */
-  JsonNode write(Object value, int depth, Tracer tracer);
+  default boolean skipIfExact(Decoding in) {
+    int start = in.at;
+    Object value = read(in);
+    Encoding out = new Encoding(in.at - start, Encoding.Tracer.NONE);
+    write(out, value);
+    return out.equalsRange(in.bytes, start, in.at);
+  }
 
   /** The value of a field that the object's writer did not have. */
   default @Nullable Object whenMissing() {
@@ -55,9 +52,36 @@ sealed interface Binding
     return false;
   }
 
+  /** Whether values can contain an enum with a {@link Fallback}, outside any record. */
+  default boolean holdsFallbackEnum() {
+    return false;
+  }
+
+  /** Whether a node has an enum constant that reads as a {@link Fallback}, outside any record. */
+  default boolean hasUnknownConstant(JsonNode node) {
+    return false;
+  }
+
   /** The record that this node is, or null if it is something else. */
   default @Nullable RecordBinding recordIn(JsonNode node) {
     return null;
+  }
+
+  default @Nullable Object readNullable(Decoding in) {
+    return in.take(Cbor.NULL) ? whenNull() : read(in);
+  }
+
+  default void writeNullable(Encoding out, @Nullable Object value) {
+    if (value == null) {
+      out.put(Cbor.NULL);
+    } else {
+      write(out, value);
+    }
+  }
+
+  /** A null is not exact in a primitive, which would write it as zero. */
+  default boolean skipNullableIfExact(Decoding in) {
+    return in.take(Cbor.NULL) ? !(this instanceof Scalar && whenNull() != null) : skipIfExact(in);
   }
 
   /**
@@ -65,32 +89,32 @@ sealed interface Binding
    * types. It is {@link #NOTHING} if the program cannot read the node.
    */
   default JsonNode view(JsonNode stored) {
-    return view(stored, Listener.NONE, Tracer.NONE);
+    return view(stored, false);
   }
 
   /** A {@link #view} in which each record knows its stored node. */
   default JsonNode tracedView(JsonNode stored) {
-    var origins = new IdentityHashMap<Object, JsonNode>();
-    return view(
-        stored, (record, node, hasUnknownFields) -> origins.put(record, node), origins::get);
+    return holdsRecords() ? view(stored, true) : view(stored);
   }
 
-  private JsonNode view(JsonNode stored, Listener listener, Tracer tracer) {
+  private JsonNode view(JsonNode stored, boolean traced) {
+    CborOutput item = new CborOutput(Literal.INLINE);
+    item.node(stored);
+    Decoding in = new Decoding(item.toArray(), 0, traced);
+    Object value;
     try {
-      return writeNullable(readNullable(stored, listener), 0, tracer);
-    } catch (WrongTypeException e) {
+      value = stored.isMissingNode() ? whenMissing() : readNullable(in);
+    } catch (WrongTypeException | CborInput.Irregular e) {
       return NOTHING;
     }
-  }
-
-  default @Nullable Object readNullable(JsonNode node, Listener listener) {
-    if (node.isMissingNode()) {
-      return whenMissing();
+    Encoding.Tracer tracer = Encoding.Tracer.NONE;
+    if (in.traces != null) {
+      var origins = new IdentityHashMap<Object, Origin>(in.traces.size());
+      in.traces.forEach(trace -> origins.put(trace.record(), new Origin(in.bytes, trace.offset())));
+      tracer = (binding, record) -> origins.get(record);
     }
-    return node.isNull() ? whenNull() : read(node, listener);
-  }
-
-  default JsonNode writeNullable(@Nullable Object value, int depth, Tracer tracer) {
-    return value == null ? NullNode.getInstance() : write(value, depth, tracer);
+    Encoding out = new Encoding(item.size(), tracer);
+    writeNullable(out, value);
+    return Document.parse(out.toArray(), 0, out.size(), out.nodes());
   }
 }

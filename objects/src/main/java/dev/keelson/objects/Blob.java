@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Immutable bytes, for a field that holds a mesh or an image. Arrays cannot be fields. */
+/** Immutable bytes, for a field that holds a mesh or an image. */
 public final class Blob {
   private final byte[] bytes;
 
@@ -15,6 +15,16 @@ public final class Blob {
   /** A copy of these bytes. */
   public static Blob of(byte[] bytes) {
     return new Blob(bytes.clone());
+  }
+
+  /** These very bytes, which nobody else may hold. */
+  static Blob wrap(byte[] bytes) {
+    return new Blob(bytes);
+  }
+
+  /** The bytes themselves, which must not be changed. */
+  byte[] array() {
+    return bytes;
   }
 
   /** The number of bytes. */

@@ -1,60 +1,133 @@
 package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import java.util.ArrayList;
+import java.lang.reflect.Array;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Binds a list or a set to an array. */
-record CollectionBinding(Binding element, boolean isSet) implements Binding {
+/** Binds a list, a set or a Java array to a stored array, so a field can change between them. */
+record CollectionBinding(Binding element, Class<?> elementType, Kind kind) implements Binding {
+  enum Kind {
+    LIST,
+    ARRAY,
+    SET,
+    SORTED_SET,
+    ENUM_SET
+  }
+
+  boolean isSet() {
+    return kind != Kind.LIST && kind != Kind.ARRAY;
+  }
+
   @Override
-  public Object read(JsonNode node, Listener listener) {
-    if (!node.isArray()) {
-      throw WrongTypeException.expected("a list", node);
+  public Object read(Decoding in) {
+    if (!in.is(Cbor.ARRAY)) {
+      throw WrongTypeException.expected("a list", in.node());
     }
-    List<@Nullable Object> values = items(node, listener);
-    if (!isSet) {
-      return Collections.unmodifiableList(values);
+    in.descend();
+    int size = in.size();
+    int traced = in.traces == null ? 0 : in.traces.size();
+    Object value;
+    if (elementType.isPrimitive()) {
+      value = PrimitiveArrays.read((Scalar) element, in, size);
+    } else {
+      @Nullable Object[] items = new Object[size];
+      for (int i = 0; i < size; i++) {
+        items[i] = in.take(Cbor.NULL) ? element.whenNull() : element.read(in);
+      }
+      value = collect(items);
     }
-    Set<@Nullable Object> set = new LinkedHashSet<>(values);
-    if (set.size() < values.size()) {
+    if (in.traces != null && isSet() && ((Set<?>) value).size() < size) {
       // An element that stands for several stored ones must not be traced to one of them.
-      set = new LinkedHashSet<>(items(node, Listener.NONE));
+      in.traces.subList(traced, in.traces.size()).clear();
     }
-    return Collections.unmodifiableSet(set);
+    in.ascend();
+    return value;
   }
 
-  private List<@Nullable Object> items(JsonNode node, Listener listener) {
-    List<@Nullable Object> values = new ArrayList<>(node.size());
-    for (JsonNode item : node) {
-      values.add(element.readNullable(item, listener));
+  @SuppressWarnings({"unchecked", "rawtypes"}) // The binder has checked the type of the elements.
+  private Object collect(@Nullable Object[] items) {
+    List<@Nullable Object> list = Arrays.asList(items);
+    if (kind == Kind.LIST) {
+      return Collections.unmodifiableList(list);
+    } else if (kind == Kind.ARRAY) {
+      return list.toArray((Object[]) Array.newInstance(elementType, items.length));
+    } else if (kind == Kind.SET) {
+      return Collections.unmodifiableSet(new LinkedHashSet<>(list));
+    } else if (list.contains(null)) {
+      throw new WrongTypeException("it has a null, which a sorted set cannot hold");
+    } else if (kind == Kind.SORTED_SET) {
+      return Collections.unmodifiableNavigableSet(new TreeSet<>(list));
     }
-    return values;
+    Set<Object> constants = EnumSet.noneOf((Class) elementType);
+    constants.addAll(list);
+    return constants;
   }
 
   @Override
-  public JsonNode write(Object value, int depth, Tracer tracer) {
-    Collection<?> values = (Collection<?>) value;
-    ArrayNode array = JsonNodeFactory.instance.arrayNode(values.size());
-    for (Object item : values) {
-      array.add(element.writeNullable(item, depth, tracer));
+  public void write(Encoding out, Object value) {
+    if (elementType.isPrimitive()) {
+      out.open(Cbor.ARRAY, Array.getLength(value));
+      PrimitiveArrays.write((Scalar) element, out, value);
+      out.ascend();
+      return;
     }
-    return array;
+    // One call takes the elements, whatever the class of the collection, and they cannot change.
+    Object[] items = kind == Kind.ARRAY ? (Object[]) value : ((Collection<?>) value).toArray();
+    out.open(Cbor.ARRAY, items.length);
+    for (Object item : items) {
+      if (item == null) {
+        out.put(Cbor.NULL);
+      } else {
+        element.write(out, item);
+      }
+    }
+    out.ascend();
+    out.mayNotReadBack |= isSet() && value instanceof SortedSet<?> set && set.comparator() != null;
+  }
+
+  @Override
+  public boolean skipIfExact(Decoding in) {
+    if (isSet()) {
+      return Binding.super.skipIfExact(in);
+    } else if (!in.is(Cbor.ARRAY)) {
+      return false;
+    }
+    in.descend();
+    for (int left = in.length(); left > 0; left--) {
+      if (!(in.peek() == Cbor.NULL ? element.skipNullableIfExact(in) : element.skipIfExact(in))) {
+        return false;
+      }
+    }
+    in.ascend();
+    return true;
   }
 
   @Override
   public Object whenMissing() {
-    return isSet ? Set.of() : List.of();
+    return kind == Kind.ARRAY ? Array.newInstance(elementType, 0) : collect(new Object[0]);
   }
 
   @Override
   public boolean holdsRecords() {
     return element.holdsRecords();
+  }
+
+  @Override
+  public boolean holdsFallbackEnum() {
+    return element.holdsFallbackEnum();
+  }
+
+  @Override
+  public boolean hasUnknownConstant(JsonNode node) {
+    return holdsFallbackEnum() && node.valueStream().anyMatch(element::hasUnknownConstant);
   }
 }

@@ -5,8 +5,6 @@ import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.StreamWriteConstraints;
-import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.BigIntegerNode;
@@ -21,15 +19,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.dataformat.cbor.CBORFactory;
-import com.fasterxml.jackson.dataformat.cbor.CBORGenerator;
 import com.fasterxml.jackson.dataformat.cbor.CBORParser;
-import dev.keelson.client.LimitExceededException;
 import dev.keelson.protocol.Limits;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 
 /**
  * A typed object as it is stored, for tools that lack the application's classes.
@@ -46,20 +41,20 @@ public record Document(String type, ObjectNode fields) {
   public static final int MAX_DEPTH = 1000;
 
   private static final int FORMAT_VERSION = 1;
-  private static final int DOCUMENT_TAG = 0x4B45;
-  private static final int REFERENCE_TAG = 39;
 
   /** The document's tag and the head of its array. */
   private static final byte[] MAGIC = {(byte) 0xD9, 0x4B, 0x45, (byte) 0x83};
 
+  /** Those, and the format version. */
+  static final Literal START =
+      Literal.of(new byte[] {MAGIC[0], MAGIC[1], MAGIC[2], MAGIC[3], FORMAT_VERSION});
+
+  /** Reads every form of CBOR, since other programs may write documents too. */
   private static final CBORFactory CBOR =
       CBORFactory.builder()
-          .enable(CBORGenerator.Feature.ENCODE_USING_STANDARD_NEGATIVE_BIGINT_ENCODING)
           .enable(CBORParser.Feature.DECODE_USING_STANDARD_NEGATIVE_BIGINT_ENCODING)
           // Field names include the keys of users' maps, which would overflow a shared table.
           .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-          .streamWriteConstraints(
-              StreamWriteConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
           .streamReadConstraints(
               StreamReadConstraints.builder()
                   .maxNestingDepth(MAX_DEPTH + 1) // The parser counts a decimal as an array.
@@ -107,13 +102,14 @@ public record Document(String type, ObjectNode fields) {
         throw new WrongTypeException(
             "it is in format version " + in.getText() + ", which needs a newer Keelson library");
       }
-      if (read(in, next(in)) instanceof TextNode type
-          && read(in, next(in)) instanceof ObjectNode fields) {
+      Supplier<ObjectNode> maps = JsonNodeFactory.instance::objectNode;
+      if (read(in, next(in), maps) instanceof TextNode type
+          && read(in, next(in), maps) instanceof ObjectNode fields) {
         return new Document(type.textValue(), fields);
       }
       throw new JsonParseException(in, "no type and fields");
     } catch (IOException e) {
-      throw new WrongTypeException("it is not a well-formed typed object", e);
+      throw malformed(e);
     }
   }
 
@@ -124,41 +120,51 @@ public record Document(String type, ObjectNode fields) {
 
   /** The bytes to store, with the id in each reference replaced. */
   public byte[] encode(LongUnaryOperator ids) {
-    var bytes = new ByteArrayOutputStream(128);
-    try (CBORGenerator out = CBOR.createGenerator(bytes)) {
-      out.writeTag(DOCUMENT_TAG);
-      out.writeStartArray(null, 3);
-      out.writeNumber(FORMAT_VERSION);
-      out.writeString(type);
-      write(out, fields, ids);
-      out.writeEndArray();
-    } catch (StreamConstraintsException e) {
-      throw tooDeep(type);
-    } catch (IOException e) {
-      throw new IllegalArgumentException("Cannot store this " + type + ": " + e.getMessage(), e);
-    }
-    return bytes.toByteArray();
+    return write(ids).toArray();
   }
 
   /** The bytes to store, if they would also fit with any other ids, such as an import gives. */
   byte[] encodePortably() {
-    byte[] bytes = encode();
-    // A reference takes 3 to 11 bytes, so only a large object can outgrow the limit.
-    if (bytes.length > Limits.OBJECT_BYTES / 4 && bytes.length <= Limits.OBJECT_BYTES) {
-      int widest = encode(id -> Long.MAX_VALUE).length;
-      if (widest > Limits.OBJECT_BYTES) {
-        throw new LimitExceededException(
-            "This %s has %d bytes, counting 11 for each reference, and the limit is %d"
-                .formatted(type, widest, Limits.OBJECT_BYTES));
-      }
-    }
-    return bytes;
+    return write(LongUnaryOperator.identity()).toPortableArray(type);
   }
 
-  static LimitExceededException tooDeep(String type) {
-    return new LimitExceededException(
-        "This %.80s nests records and collections more than %d deep"
-            .formatted(type, MAX_DEPTH - 1));
+  private CborOutput write(LongUnaryOperator ids) {
+    CborOutput out = new CborOutput(256);
+    out.put(START);
+    out.descend();
+    out.text(type);
+    out.node(fields, ids);
+    return out;
+  }
+
+  /** All that comes before the fields of an object of this type. */
+  static Literal head(String type) {
+    CborOutput out = new CborOutput(type.length());
+    out.put(START);
+    out.text(type);
+    return Literal.of(out.toArray());
+  }
+
+  static byte[] bytesOf(JsonNode binary) {
+    return ((BinaryNode) binary).binaryValue();
+  }
+
+  /** The item that begins a range of bytes. */
+  static JsonNode parse(byte[] bytes, int from, int to) {
+    return parse(bytes, from, to, JsonNodeFactory.instance::objectNode);
+  }
+
+  /** The same, with an empty node for each of its maps taken from a supplier, in order. */
+  static JsonNode parse(byte[] bytes, int from, int to, Supplier<ObjectNode> maps) {
+    try (CBORParser in = CBOR.createParser(bytes, from, to - from)) {
+      return read(in, next(in), maps);
+    } catch (IOException e) {
+      throw malformed(e);
+    }
+  }
+
+  private static WrongTypeException malformed(IOException cause) {
+    return new WrongTypeException("it is not a well-formed typed object", cause);
   }
 
   private static JsonToken next(CBORParser in) throws IOException {
@@ -169,24 +175,25 @@ public record Document(String type, ObjectNode fields) {
     return token;
   }
 
-  private static JsonNode read(CBORParser in, JsonToken token) throws IOException {
+  private static JsonNode read(CBORParser in, JsonToken token, Supplier<ObjectNode> maps)
+      throws IOException {
     return switch (token) {
       case START_OBJECT -> {
-        ObjectNode object = JsonNodeFactory.instance.objectNode();
+        ObjectNode object = maps.get();
         while (next(in) == JsonToken.FIELD_NAME) {
-          object.set(in.currentName(), read(in, next(in)));
+          object.set(in.currentName(), read(in, next(in), maps));
         }
         yield object;
       }
       case START_ARRAY -> {
         ArrayNode array = JsonNodeFactory.instance.arrayNode();
         for (JsonToken item = next(in); item != JsonToken.END_ARRAY; item = next(in)) {
-          array.add(read(in, item));
+          array.add(read(in, item, maps));
         }
         yield array;
       }
       case VALUE_NUMBER_INT -> {
-        if (in.getCurrentTag() == REFERENCE_TAG) {
+        if (in.getCurrentTag() == Cbor.REFERENCE_TAG) {
           yield reference(in.getLongValue());
         }
         yield in.getNumberType() == JsonParser.NumberType.BIG_INTEGER
@@ -203,45 +210,5 @@ public record Document(String type, ObjectNode fields) {
       case VALUE_NULL -> NullNode.getInstance();
       default -> throw new JsonParseException(in, "unexpected " + token);
     };
-  }
-
-  private static void write(CBORGenerator out, JsonNode node, LongUnaryOperator ids)
-      throws IOException {
-    switch (node.getNodeType()) {
-      case OBJECT -> {
-        out.writeStartObject(null, node.size());
-        for (Map.Entry<String, JsonNode> field : node.properties()) {
-          out.writeFieldName(field.getKey());
-          write(out, field.getValue(), ids);
-        }
-        out.writeEndObject();
-      }
-      case ARRAY -> {
-        out.writeStartArray(null, node.size());
-        for (int i = 0; i < node.size(); i++) {
-          write(out, node.get(i), ids);
-        }
-        out.writeEndArray();
-      }
-      case POJO -> {
-        out.writeTag(REFERENCE_TAG);
-        out.writeNumber(ids.applyAsLong(target(node)));
-      }
-      case NUMBER -> {
-        if (node.isBigDecimal()) {
-          out.writeNumber(node.decimalValue());
-        } else if (node.isFloatingPointNumber()) {
-          out.writeNumber(node.doubleValue());
-        } else if (node.canConvertToLong()) {
-          out.writeNumber(node.longValue());
-        } else {
-          out.writeNumber(node.bigIntegerValue());
-        }
-      }
-      case STRING -> out.writeString(node.textValue());
-      case BINARY -> out.writeBinary(node.binaryValue());
-      case BOOLEAN -> out.writeBoolean(node.booleanValue());
-      case NULL, MISSING -> out.writeNull();
-    }
   }
 }

@@ -17,7 +17,12 @@ final class Inventory {
   private final List<PartlyKnown> partlyKnown = new ArrayList<>();
   private final Set<String> recordNames = new HashSet<>();
   private final Set<Value> exact = new HashSet<>();
+
+  /** Whole numbers and names that the program reads as others. To mix two up is a wrong answer. */
   private final Set<Value> rounded = new HashSet<>();
+
+  /** Fractions that it reads with fewer digits. Two that it reads alike are all but equal. */
+  private final Set<Value> shortened = new HashSet<>();
 
   Inventory() {
     this(record -> false);
@@ -70,7 +75,7 @@ final class Inventory {
         if (!unknown.isEmpty()) {
           partlyKnown.add(new PartlyKnown(record, node, path, unknown));
         }
-        for (RecordBinding.Field field : record.fields()) {
+        for (RecordField field : record.fields()) {
           add(field.binding(), node.path(field.name()), PartlyKnown.pathOf(path, field.name()));
         }
       }
@@ -82,7 +87,9 @@ final class Inventory {
       throw WrongTypeException.expected(scalar.description(), node);
     }
     JsonNode view = scalar.view(node);
-    (Views.sameValue(view, node) ? exact : rounded).add(new Value(path, view));
+    boolean isFraction = view.isDouble() && node.isFloatingPointNumber();
+    (Views.sameValue(view, node) ? exact : isFraction ? shortened : rounded)
+        .add(new Value(path, view));
   }
 
   void addName(RecordBinding record) {
@@ -108,6 +115,14 @@ final class Inventory {
 
   Set<Value> rounded() {
     return rounded;
+  }
+
+  Set<Value> shortened() {
+    return shortened;
+  }
+
+  Set<Value> exact() {
+    return exact;
   }
 
   boolean has(RecordBinding record) {

@@ -5,36 +5,108 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
-import java.util.ArrayList;
 import java.util.Collections;
+import java.util.ConcurrentModificationException;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Binds a map to an object if its keys are text, and otherwise to an array of {@code [key, value]}
  * pairs, in which a key can be a reference.
  */
-record MapBinding(Scalar key, Binding value, boolean textKeys) implements Binding {
+record MapBinding(Scalar key, Binding value, boolean textKeys, boolean isSorted)
+    implements Binding {
   record Entry(JsonNode key, JsonNode value) {}
 
   @Override
-  public Object read(JsonNode node, Listener listener) {
-    Map<Object, @Nullable Object> map = new LinkedHashMap<>();
-    entries(node).forEach((k, entry) -> map.put(k, value.readNullable(entry.value(), listener)));
-    return Collections.unmodifiableMap(map);
+  public Object read(Decoding in) {
+    boolean pairs = in.is(Cbor.ARRAY);
+    if (!pairs && !in.is(Cbor.MAP)) {
+      throw WrongTypeException.expected("a map", in.node());
+    }
+    in.descend();
+    int start = in.at;
+    int size = in.size();
+    Map<Object, @Nullable Object> map =
+        isSorted ? new TreeMap<>() : LinkedHashMap.newLinkedHashMap(size);
+    for (int i = 0; i < size; i++) {
+      if (pairs && !in.take(Cbor.ARRAY | 2)) {
+        throw irregular(in, start);
+      } else if (!pairs && !in.is(Cbor.TEXT)) {
+        throw new CborInput.Irregular();
+      }
+      Object k = key.read(in);
+      map.put(k, in.take(Cbor.NULL) ? value.whenNull() : value.read(in));
+    }
+    if (map.size() < size) {
+      throw irregular(in, start);
+    }
+    in.ascend();
+    return map instanceof TreeMap<Object, @Nullable Object> sorted
+        ? Collections.unmodifiableNavigableMap(sorted)
+        : Collections.unmodifiableMap(map);
+  }
+
+  /** Throws what is wrong with a map's entries, unless it is only how they are encoded. */
+  private CborInput.Irregular irregular(Decoding in, int start) {
+    in.at = start;
+    entries(in.node());
+    return new CborInput.Irregular();
   }
 
   @Override
-  public JsonNode write(Object map, int depth, Tracer tracer) {
-    List<Entry> entries = new ArrayList<>();
-    for (Map.Entry<?, ?> entry : ((Map<?, ?>) map).entrySet()) {
-      Object k = Objects.requireNonNull(entry.getKey(), "A stored map cannot have a null key");
-      entries.add(new Entry(key.write(k), value.writeNullable(entry.getValue(), depth, tracer)));
+  public void write(Encoding out, Object object) {
+    Map<?, ?> map = (Map<?, ?>) object;
+    int left = map.size();
+    out.open(textKeys ? Cbor.MAP : Cbor.ARRAY, left);
+    for (Map.Entry<?, ?> entry : map.entrySet()) {
+      if (!textKeys) {
+        out.open(Cbor.ARRAY, 2);
+      }
+      key.write(out, Objects.requireNonNull(entry.getKey(), "A stored map cannot have a null key"));
+      Object item = entry.getValue();
+      if (item == null) {
+        out.put(Cbor.NULL);
+      } else {
+        value.write(out, item);
+      }
+      if (!textKeys) {
+        out.ascend();
+      }
+      left--;
     }
-    return node(entries);
+    if (left != 0) {
+      throw new ConcurrentModificationException("A map changed while it was being stored");
+    }
+    out.ascend();
+    out.mayNotReadBack |=
+        map instanceof IdentityHashMap
+            || (isSorted && ((SortedMap<?, ?>) map).comparator() != null);
+  }
+
+  @Override
+  public boolean skipIfExact(Decoding in) {
+    if (isSorted) {
+      return Binding.super.skipIfExact(in);
+    } else if (!in.is(textKeys ? Cbor.MAP : Cbor.ARRAY)) {
+      return false;
+    }
+    in.descend();
+    for (int left = in.length(); left > 0; left--) {
+      if (!((textKeys || in.take(Cbor.ARRAY | 2))
+          && key.skipIfExact(in)
+          && (in.peek() == Cbor.NULL ? value.skipNullableIfExact(in) : value.skipIfExact(in)))) {
+        return false;
+      }
+    }
+    in.ascend();
+    return true;
   }
 
   JsonNode node(List<Entry> entries) {
@@ -76,11 +148,24 @@ record MapBinding(Scalar key, Binding value, boolean textKeys) implements Bindin
 
   @Override
   public Object whenMissing() {
-    return Map.of();
+    return isSorted ? Collections.emptyNavigableMap() : Map.of();
   }
 
   @Override
   public boolean holdsRecords() {
     return value.holdsRecords();
+  }
+
+  @Override
+  public boolean holdsFallbackEnum() {
+    return key.holdsFallbackEnum() || value.holdsFallbackEnum();
+  }
+
+  @Override
+  public boolean hasUnknownConstant(JsonNode node) {
+    return holdsFallbackEnum()
+        && node.isContainerNode()
+        && entries(node).values().stream()
+            .anyMatch(e -> key.hasUnknownConstant(e.key()) || value.hasUnknownConstant(e.value()));
   }
 }

@@ -118,10 +118,13 @@ final class Merge {
       RecordBinding record, JsonNode stored, JsonNode view, JsonNode written, String path) {
     ObjectNode merged = JsonNodeFactory.instance.objectNode().setAll((ObjectNode) stored);
     ObjectNode trial = JsonNodeFactory.instance.objectNode().setAll((ObjectNode) written);
-    for (RecordBinding.Field field : record.fields()) {
+    for (RecordField field : record.fields()) {
       Binding binding = field.binding();
       JsonNode before = stored.path(field.name());
       JsonNode after = written.path(field.name());
+      if (Views.identical(before, after) && !PassedOn.isOrHoldsOne(after)) {
+        continue;
+      }
       String fieldPath = PartlyKnown.pathOf(path, field.name());
       if (Views.unchanged(view.path(field.name()), after)) {
         if (Views.identical(binding.view(before), after)) {

@@ -34,7 +34,7 @@ final class MoveGuard {
       return new Likeness(
           namesIn(view),
           binding.fields().stream()
-              .filter(RecordBinding.Field::isKey)
+              .filter(RecordField::isKey)
               .map(field -> view.path(field.name()))
               .toList());
     }
@@ -128,7 +128,7 @@ final class MoveGuard {
 
     void add(Removal removal) {
       RecordBinding binding = removal.record.binding();
-      JsonNode view = binding.view(removal.record.stored());
+      JsonNode view = DeepStack.call(() -> binding.view(removal.record.stored()));
       if (view.isEmpty()) {
         return;
       }

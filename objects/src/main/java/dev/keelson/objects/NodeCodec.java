@@ -23,7 +23,7 @@ final class NodeCodec implements Decoder<Node> {
   private NodeCodec(Class<?> keyType) {
     type = "Index<" + keyType.getSimpleName() + ">";
     keys =
-        Scalar.builtIn(keyType)
+        Scalars.builtIn(keyType)
             .filter(scalar -> Comparable.class.isAssignableFrom(keyType))
             .orElseThrow(
                 () ->

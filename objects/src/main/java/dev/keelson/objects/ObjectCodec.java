@@ -1,8 +1,11 @@
 package dev.keelson.objects;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.Decoder;
+import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.View;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,15 +23,28 @@ final class ObjectCodec<T> implements Decoder<T> {
         }
       };
 
+  private static final Encoding.Tracer ORIGINS = Origins::of;
+
   /** What the cache keeps in place of a value that could be changed. Each read decodes its own. */
   private record Unshared(byte[] bytes) {}
 
-  /** Gives the cache a value, or {@link Unshared}. */
+  /** A value with unknown fields, and the heap that {@link Origins} spends on it. */
+  private record Remembered(Object value, long originBytes) {}
+
+  /** Gives the cache a value, a {@link Remembered} or an {@link Unshared}. */
   private final class ForCache implements Decoder<Object> {
     @Override
     public Object decode(byte[] bytes) {
-      Object value = type.cast(ObjectCodec.this.decode(bytes));
-      return Sharing.isImmutable(family(), value) ? value : new Unshared(bytes);
+      try {
+        return forCache(bytes);
+      } catch (DeepStack.Needed e) {
+        return DeepStack.callDeep(() -> forCache(bytes));
+      }
+    }
+
+    private Object forCache(byte[] bytes) {
+      Object read = read(bytes);
+      return Sharing.isImmutable(family(), valueOf(read)) ? read : new Unshared(bytes);
     }
 
     @Override
@@ -38,7 +54,7 @@ final class ObjectCodec<T> implements Decoder<T> {
 
     @Override
     public long extraBytes(Object value) {
-      return Origins.bytesFor(value);
+      return value instanceof Remembered remembered ? remembered.originBytes : 0;
     }
   }
 
@@ -48,6 +64,10 @@ final class ObjectCodec<T> implements Decoder<T> {
 
   /** Bound on first use, because types refer to each other in cycles. A race only repeats work. */
   private volatile @Nullable SealedBinding family;
+
+  // Hints, which threads write without a lock.
+  private boolean hasMetUnknown;
+  private int usualBytes;
 
   private ObjectCodec(Class<T> type) {
     this.type = type;
@@ -70,13 +90,60 @@ final class ObjectCodec<T> implements Decoder<T> {
   /** An object's value, or null if it does not exist. */
   @Nullable T get(View view, long id) {
     Object cached = view.get(id, forCache);
-    return cached instanceof Unshared unshared ? decode(unshared.bytes) : type.cast(cached);
+    if (cached == null) {
+      return null;
+    }
+    return cached instanceof Unshared unshared ? decode(unshared.bytes) : valueOf(cached);
   }
 
   @Override
   public T decode(byte[] bytes) {
-    Document document = Document.decode(bytes);
-    return type.cast(Origins.read(family().named(document.type()), document.fields(), bytes));
+    try {
+      return valueOf(read(bytes));
+    } catch (DeepStack.Needed e) {
+      return valueOf(DeepStack.callDeep(() -> read(bytes)));
+    }
+  }
+
+  @SuppressWarnings("unchecked") // It was read as one of the records of T.
+  private T valueOf(Object read) {
+    return (T) (read instanceof Remembered remembered ? remembered.value : read);
+  }
+
+  /** The value, or a {@link Remembered}. */
+  private Object read(byte[] bytes) {
+    try {
+      return read(bytes, hasMetUnknown);
+    } catch (CborInput.Irregular e) {
+      try {
+        return read(Document.decode(bytes).encode(), true);
+      } catch (CborInput.Irregular | IllegalArgumentException | LimitExceededException again) {
+        throw new WrongTypeException("it is not a well-formed " + type.getSimpleName(), again);
+      }
+    }
+  }
+
+  private Object read(byte[] bytes, boolean traced) {
+    Decoding in = new Decoding(bytes, 0, traced);
+    Object value = readObject(in);
+    if (in.unknowns == 0) {
+      return value;
+    } else if (in.traces == null) {
+      hasMetUnknown = true;
+      return read(bytes, true);
+    }
+    return new Remembered(value, Origins.remember(bytes, in.traces));
+  }
+
+  private Object readObject(Decoding in) {
+    if (!in.take(Document.START)) {
+      throw new CborInput.Irregular();
+    }
+    RecordBinding record = family().readName(in);
+    if (!in.is(Cbor.MAP)) {
+      throw new CborInput.Irregular();
+    }
+    return record.read(in);
   }
 
   /**
@@ -90,51 +157,142 @@ final class ObjectCodec<T> implements Decoder<T> {
     }
   }
 
-  /**
-   * What the program gives of a value. Later changes to the value's collections do not reach it.
-   */
-  Document write(T value) {
+  /** Takes a value for a write, and refuses one that would not read back. */
+  Written write(T value) {
     RecordBinding record = family().of(value);
     checkReachable();
-    ObjectNode fields = record.write(value, 0, Origins::of);
-    if (!Views.readsAs(record, fields, fields)) {
-      throw new IllegalArgumentException(
-          ("This %s would not read back as it is written. A record's constructor must accept the"
-                  + " values that its accessors give, and leave them as they are")
-              .formatted(record.name()));
+    try {
+      return writeChecked(record, value);
+    } catch (DeepStack.Needed e) {
+      return DeepStack.callDeep(() -> writeChecked(record, value));
     }
-    return new Document(record.name(), fields);
+  }
+
+  private Written writeChecked(RecordBinding record, Object value) {
+    Encoding out = write(record, value, ORIGINS);
+    Written written = new Written(record, out.toPortableArray(record.name()), out);
+    if (out.size() > usualBytes || out.size() < usualBytes / 2) {
+      usualBytes = out.size();
+    }
+    if (out.mayNotReadBack) {
+      checkReadsBack(written);
+    }
+    return written;
+  }
+
+  private Encoding write(RecordBinding record, Object value, Encoding.Tracer tracer) {
+    Encoding out = new Encoding(usualBytes, tracer);
+    out.put(record.documentHead());
+    out.descend();
+    record.write(out, value);
+    return out;
+  }
+
+  private void checkReadsBack(Written written) {
+    RecordBinding record = written.record();
+    byte[] bytes = written.bytes();
+    RuntimeException cause = null;
+    try {
+      Object read = readObject(new Decoding(bytes, 0, false));
+      if (write(record, read, Encoding.Tracer.NONE).equalsRange(bytes, 0, bytes.length)
+          || Views.readsAs(record, written.fields(), written.fields())) {
+        return;
+      }
+    } catch (WrongTypeException | CborInput.Irregular e) {
+      cause = e;
+    }
+    throw new IllegalArgumentException(
+        ("This %s would not read back as it is written. A record's constructor must accept the"
+                + " values that its accessors give, and leave them as they are. A sorted map or set"
+                + " reads back in its natural order")
+            .formatted(record.name()),
+        cause);
   }
 
   /** Encodes a new object. */
   byte[] encode(T value) {
-    Document written = write(value);
-    return new Document(written.type(), (ObjectNode) PassedOn.restore(written.fields()))
-        .encodePortably();
+    Written written = write(value);
+    return written.isWhole()
+        ? written.bytes()
+        : DeepStack.call(() -> finish(written, (ObjectNode) PassedOn.restore(written.fields()), 0));
   }
 
   /**
    * Encodes the next version of an object, keeping all that the program did not change.
    *
-   * @param written from {@link #write}
    * @param removed is told of each nested record that goes, and takes unknown fields with it
    * @throws WrongTypeException if the object is of another type, or the merge would be a guess
    */
-  byte[] encodeOver(Document written, byte[] stored, Consumer<PartlyKnown> removed) {
-    Document before = Document.decode(stored);
-    if (!before.type().equals(written.type())) {
-      throw new WrongTypeException(
-          "its type is " + before.type() + ", and cannot become " + written.type());
+  byte[] encodeOver(Written written, byte[] stored, Consumer<PartlyKnown> removed) {
+    if (written.isWhole() && isExact(written.record(), stored)) {
+      return written.bytes();
     }
-    RecordBinding record = family().named(written.type());
-    ObjectNode fields = Merge.object(record, before.fields(), written.fields(), removed);
-    return new Document(written.type(), fields).encodePortably();
+    List<PartlyKnown> gone = new ArrayList<>();
+    byte[] merged =
+        DeepStack.call(
+            () -> {
+              gone.clear();
+              return merge(written, stored, gone::add);
+            });
+    gone.forEach(removed);
+    return merged;
+  }
+
+  /** Whether this record holds all of a stored object, so that there is nothing to merge. */
+  private static boolean isExact(RecordBinding record, byte[] stored) {
+    Decoding in = new Decoding(stored, 0, false);
+    try {
+      return in.take(record.documentHead()) && record.skipIfExact(in);
+    } catch (WrongTypeException | CborInput.Irregular | DeepStack.Needed e) {
+      return false;
+    }
+  }
+
+  private byte[] merge(Written written, byte[] stored, Consumer<PartlyKnown> removed) {
+    RecordBinding record = written.record();
+    Document before = Document.decode(stored);
+    if (!before.type().equals(record.name())
+        && !(record.isFallback() && !family().has(before.type()))) {
+      throw new WrongTypeException(
+          "its type is " + before.type() + ", and cannot become " + record.name());
+    }
+    ObjectNode fields = Merge.object(record, record.fieldsOf(before), written.fields(), removed);
+    return finish(written, fields, written.encoding().hasFallbacks ? fallbacksIn(stored) : 0);
+  }
+
+  /** The bytes of an object with these fields, unless a {@link Fallback} has got into them. */
+  private byte[] finish(Written written, ObjectNode fields, int fallbacksBefore) {
+    String name = written.record().name();
+    if (written.record().isFallback()
+        && fields.remove(SealedBinding.TYPE_FIELD) instanceof JsonNode stored) {
+      name = stored.asText();
+    }
+    byte[] bytes = new Document(name, fields).encodePortably();
+    if (written.encoding().hasFallbacks && fallbacksIn(bytes) > fallbacksBefore) {
+      throw new WrongTypeException(
+          ("this %s has a @Fallback in a place where this program cannot tell what it stands for."
+                  + " Leave it where it was read, or pass on the record instance that holds it")
+              .formatted(name));
+    }
+    return bytes;
+  }
+
+  private int fallbacksIn(byte[] object) {
+    Decoding in = new Decoding(Document.decode(object).encode(), 0, false);
+    readObject(in);
+    return in.fallbacks;
   }
 
   /** The records in a stored object that have fields which this program lacks. */
   List<PartlyKnown> partlyKnownIn(byte[] stored) {
+    for (RecordBinding record : family().members()) {
+      if (isExact(record, stored)) {
+        return List.of();
+      }
+    }
     Document document = Document.decode(stored);
-    return Inventory.of(family().named(document.type()), document.fields(), "").partlyKnown();
+    RecordBinding record = family().named(document.type());
+    return Inventory.of(record, record.fieldsOf(document), "").partlyKnown();
   }
 
   private SealedBinding family() {

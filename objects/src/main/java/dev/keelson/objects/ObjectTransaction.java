@@ -86,7 +86,7 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
     store(ref, ref.codec().write(value));
   }
 
-  final void store(Ref<?> ref, Document written) {
+  final void store(Ref<?> ref, Written written) {
     try (var held = guard.lock()) {
       applyOverwrite(ref);
       byte[] stored = view().get(ref.id());
@@ -101,7 +101,7 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
   }
 
   static byte[] encodeOver(
-      Ref<?> ref, Document written, byte[] stored, Consumer<PartlyKnown> removed) {
+      Ref<?> ref, Written written, byte[] stored, Consumer<PartlyKnown> removed) {
     try {
       return ref.codec().encodeOver(written, stored, removed);
     } catch (WrongTypeException e) {

@@ -12,7 +12,7 @@ import java.util.Map;
 /** A transaction that its caller ends. It may stay open for hours, and is never run again. */
 public final class OpenObjectTransaction extends ObjectTransaction implements AutoCloseable {
   /** The version is the newest at the time of the call. */
-  private record Overwrite(Ref<?> ref, Document written, long version) {
+  private record Overwrite(Ref<?> ref, Written written, long version) {
     void applyIn(ObjectTransaction tx) {
       if (tx.view().get(ref.id()) == null) {
         throw new ConflictException(ref.id(), version, tx.version(ref));
@@ -49,7 +49,7 @@ public final class OpenObjectTransaction extends ObjectTransaction implements Au
   @Override
   public <T> void overwrite(Ref<T> ref, T value) {
     try (var held = guard.lock()) {
-      Document written = ref.codec().write(value);
+      Written written = ref.codec().write(value);
       open.prefetch(ref.id());
       long version =
           rawInUse || hasWritten(ref) ? 0 : database.read(now -> tryOut(now, ref, written));
@@ -65,7 +65,7 @@ public final class OpenObjectTransaction extends ObjectTransaction implements Au
   /**
    * Refuses now what the commit would refuse. Returns the object's version, or 0 if it is absent.
    */
-  private static long tryOut(View now, Ref<?> ref, Document written) {
+  private static long tryOut(View now, Ref<?> ref, Written written) {
     byte[] stored = now.get(ref.id());
     if (stored == null) {
       return 0;

@@ -8,19 +8,23 @@ import org.jspecify.annotations.Nullable;
 /** Binds an {@link Optional} to its content or null, so that a field can become optional. */
 record OptionalBinding(Binding content) implements Binding {
   @Override
-  public Object read(JsonNode node, Listener listener) {
-    return Optional.of(content.read(node, listener));
+  public Object read(Decoding in) {
+    return Optional.of(content.read(in));
   }
 
   @Override
-  public JsonNode write(Object value, int depth, Tracer tracer) {
-    Optional<?> optional = (Optional<?>) value;
-    JsonNode node = content.writeNullable(optional.orElse(null), depth, tracer);
-    if (optional.isPresent() && node.isNull()) {
+  public void write(Encoding out, Object value) {
+    Object held = ((Optional<?>) value).orElse(null);
+    if (held instanceof Optional<?> inner && inner.isEmpty()) {
       throw new IllegalArgumentException(
           "An Optional that holds an empty Optional cannot be stored: it would read as empty");
     }
-    return node;
+    content.writeNullable(out, held);
+  }
+
+  @Override
+  public boolean skipIfExact(Decoding in) {
+    return content.skipIfExact(in);
   }
 
   @Override
@@ -46,5 +50,15 @@ record OptionalBinding(Binding content) implements Binding {
   @Override
   public boolean holdsRecords() {
     return content.holdsRecords();
+  }
+
+  @Override
+  public boolean holdsFallbackEnum() {
+    return content.holdsFallbackEnum();
+  }
+
+  @Override
+  public boolean hasUnknownConstant(JsonNode node) {
+    return content.hasUnknownConstant(node);
   }
 }

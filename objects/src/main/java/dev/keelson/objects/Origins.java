@@ -1,135 +1,236 @@
 package dev.keelson.objects;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.lang.ref.Reference;
-import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers which stored node each record instance was read from, for as long as the instance
- * lives. A record has no room for fields that it does not declare, so this is how they follow it.
+ * Remembers where record instances were read from, for as long as each lives. A record has no room
+ * for fields that it does not declare, so this is how they follow it.
  *
- * <p>Only objects with unknown fields are remembered, so a current program leaves the table empty.
- * An entry holds the object's bytes and a position, since a tree of nodes is many times larger.
+ * <p>Only objects with unknown fields are remembered, so a current program leaves this empty. Most
+ * of what an older one reads it never writes. So a read only appends to a log, and the entries that
+ * are still alive go into a hash table when a write asks for one. Each read also sweeps a little of
+ * the log, which costs the collector far less than a reference queue and a table of them all.
  */
 final class Origins {
-  private static final Map<Instance, Origin> TABLE = new ConcurrentHashMap<>();
-  private static final ReferenceQueue<Object> COLLECTED = new ReferenceQueue<>();
-
-  /** A key, a value and their place in the table. */
+  /** An entry with its places in the log and the table, and a dead one that is yet to be swept. */
   private static final int ENTRY_BYTES = 128;
 
-  /** A weak key that compares by identity. */
-  private static final class Instance extends WeakReference<Object> {
-    private final int hash;
+  private static final int CHUNK_ENTRIES = 64;
 
-    Instance(Object record, @Nullable ReferenceQueue<Object> queue) {
-      super(record, queue);
-      hash = System.identityHashCode(record);
-    }
+  /** A chunk is swept for this many bytes that are remembered, so dead ones stay a small share. */
+  private static final int SWEEP_BYTES = CHUNK_ENTRIES * ENTRY_BYTES / 2;
 
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return this == other
-          || (other instanceof Instance that && get() instanceof Object it && that.refersTo(it));
-    }
+  private static final ClassValue<AtomicBoolean> IS_REMEMBERED =
+      new ClassValue<>() {
+        @Override
+        protected AtomicBoolean computeValue(Class<?> type) {
+          return new AtomicBoolean();
+        }
+      };
 
-    @Override
-    public int hashCode() {
-      return hash;
-    }
-  }
+  private static final Origins ALL = new Origins();
 
-  /** The record at this position in the order of reading. */
-  private record Origin(Source source, int position) {}
+  private static final class Entry extends WeakReference<Object> {
+    final byte[] bytes;
+    final int offset;
 
-  /** A stored object. */
-  private static final class Source {
-    private final RecordBinding type;
-    private final byte[] bytes;
-    private final int entries;
-    private volatile WeakReference<List<JsonNode>> parsed = new WeakReference<>(null);
+    // Once it is in the table.
+    int hash;
+    @Nullable Entry next;
 
-    Source(RecordBinding type, byte[] bytes, int entries) {
-      this.entries = entries;
-      this.type = type;
+    Entry(Object record, byte[] bytes, int offset) {
+      super(record);
       this.bytes = bytes;
-    }
-
-    List<JsonNode> records() {
-      if (parsed.get() instanceof List<JsonNode> records) {
-        return records;
-      }
-      List<JsonNode> records = new ArrayList<>();
-      type.read(Document.decode(bytes).fields(), (record, node, partly) -> records.add(node));
-      parsed = new WeakReference<>(records);
-      return records;
+      this.offset = offset;
     }
   }
 
-  /** The records of one object. Its own is the last. */
-  private static final class Reading implements Binding.Listener {
-    private final List<Object> records = new ArrayList<>();
-    private int firstPartlyKnown = -1;
+  private final ReentrantLock lock = new ReentrantLock();
 
-    @Override
-    public void onRecord(Object record, JsonNode node, boolean hasUnknownFields) {
-      if (hasUnknownFields && firstPartlyKnown < 0) {
-        firstPartlyKnown = records.size();
-      }
-      records.add(record);
-    }
-  }
+  // Each entry is in one chunk. Those that have a hash, as all live ones in `indexed` do, are
+  // in the table too.
+  private final ArrayDeque<@Nullable Entry[]> fresh = new ArrayDeque<>();
+  private final ArrayDeque<@Nullable Entry[]> indexed = new ArrayDeque<>();
+  private @Nullable Entry[] filling = new Entry[CHUNK_ENTRIES];
+  private int filled;
+  private long unsweptBytes;
+
+  private @Nullable Entry[] table = new Entry[CHUNK_ENTRIES];
+  private int tableSize;
 
   private Origins() {}
 
-  /** Reads an object's value from its fields, and remembers its records if it needs to. */
-  static Object read(RecordBinding type, JsonNode fields, byte[] bytes) {
-    Reading reading = new Reading();
-    Object value = type.read(fields, reading);
-    if (reading.firstPartlyKnown >= 0) {
-      forgetCollected();
-      // Once a nested record has unknown fields, the others must be told from it too.
-      int last = reading.records.size() - 1;
-      int first = reading.firstPartlyKnown == last ? last : 0;
-      Source source = new Source(type, bytes, last - first + 1);
-      for (int i = first; i <= last; i++) {
-        TABLE.put(new Instance(reading.records.get(i), COLLECTED), new Origin(source, i));
+  /** Whether any instance of a class has ever been remembered. */
+  static AtomicBoolean isRemembered(Class<?> type) {
+    return IS_REMEMBERED.get(type);
+  }
+
+  /**
+   * Remembers an object's records that hold something unknown, and the others of their types, which
+   * must be told from them. Returns the heap that this takes.
+   *
+   * @param traces the object's own record comes last
+   */
+  static long remember(byte[] bytes, List<Decoding.Trace> traces) {
+    List<RecordBinding> types = new ArrayList<>();
+    for (int i = 0; i < traces.size(); i++) {
+      Decoding.Trace trace = traces.get(i);
+      if ((trace.holdsUnknown() || i + 1 == traces.size()) && !types.contains(trace.binding())) {
+        types.add(trace.binding());
+        trace.binding().noteRemembered();
       }
     }
-    return value;
+    long heap = bytes.length;
+    ALL.lock.lock();
+    try {
+      for (int i = 0; i < traces.size(); i++) {
+        Decoding.Trace trace = traces.get(i);
+        if (types.contains(trace.binding())) {
+          ALL.append(new Entry(trace.record(), bytes, i + 1 < traces.size() ? trace.offset() : 0));
+          heap += ENTRY_BYTES;
+        }
+      }
+      ALL.sweep(heap);
+    } finally {
+      ALL.lock.unlock();
+    }
+    return heap;
   }
 
-  /** The node that this very instance was read from, if it is remembered. */
-  static @Nullable JsonNode of(Object record) {
-    Origin origin = find(record);
-    return origin == null ? null : origin.source.records().get(origin.position);
-  }
-
-  /** The heap that is spent here on an object's value. */
-  static long bytesFor(Object value) {
-    Origin origin = find(value);
-    return origin == null
-        ? 0
-        : origin.source.bytes.length + (long) ENTRY_BYTES * origin.source.entries;
-  }
-
-  private static @Nullable Origin find(Object record) {
-    if (TABLE.isEmpty()) {
+  /** Where this very instance was read from, if it is remembered. */
+  static @Nullable Origin of(RecordBinding binding, Object record) {
+    if (!binding.isRemembered()) {
       return null;
     }
-    forgetCollected();
-    return TABLE.get(new Instance(record, null));
+    ALL.lock.lock();
+    try {
+      return ALL.find(record);
+    } finally {
+      ALL.lock.unlock();
+    }
   }
 
-  private static void forgetCollected() {
-    for (Reference<?> gone = COLLECTED.poll(); gone != null; gone = COLLECTED.poll()) {
-      TABLE.remove((Instance) gone);
+  private void append(Entry entry) {
+    filling[filled++] = entry;
+    if (filled == CHUNK_ENTRIES) {
+      fresh.add(filling);
+      filling = new Entry[CHUNK_ENTRIES];
+      filled = 0;
+    }
+  }
+
+  private void sweep(long addedBytes) {
+    unsweptBytes += addedBytes;
+    long chunks = unsweptBytes / SWEEP_BYTES;
+    unsweptBytes %= SWEEP_BYTES;
+    sweep(fresh, chunks);
+    sweep(indexed, chunks);
+    if (chunks > 1) {
+      sweep(filling);
+    }
+  }
+
+  private void sweep(ArrayDeque<@Nullable Entry[]> chunks, long count) {
+    for (long left = Math.min(count, chunks.size()); left > 0; left--) {
+      @Nullable Entry[] chunk = chunks.remove();
+      if (sweep(chunk)) {
+        chunks.add(chunk);
+      }
+    }
+  }
+
+  /** Drops the entries whose records have gone, and says whether any are left. */
+  private boolean sweep(@Nullable Entry[] chunk) {
+    boolean anyLeft = false;
+    for (int i = 0; i < chunk.length; i++) {
+      Entry entry = chunk[i];
+      if (entry != null && entry.refersTo(null)) {
+        chunk[i] = null;
+        if (entry.hash != 0) {
+          unlink(entry);
+        }
+      } else {
+        anyLeft |= entry != null;
+      }
+    }
+    return anyLeft;
+  }
+
+  private @Nullable Origin find(Object record) {
+    while (fresh.poll() instanceof Entry[] chunk) {
+      index(chunk);
+      indexed.add(chunk);
+    }
+    index(filling);
+    int hash = hashOf(record);
+    for (Entry entry = table[cellOf(hash)]; entry != null; entry = entry.next) {
+      if (entry.hash == hash && entry.refersTo(record)) {
+        return new Origin(entry.bytes, entry.offset);
+      }
+    }
+    return null;
+  }
+
+  /** Those of a chunk that are in the table already come first. */
+  @SuppressWarnings("ReferenceEquality")
+  private void index(@Nullable Entry[] chunk) {
+    for (int i = (chunk == filling ? filled : chunk.length) - 1; i >= 0; i--) {
+      Entry entry = chunk[i];
+      if (entry != null && entry.hash != 0) {
+        return;
+      } else if (entry != null && entry.get() instanceof Object record) {
+        entry.hash = hashOf(record);
+        link(entry);
+        if (++tableSize > table.length) {
+          resize(2 * table.length);
+        }
+      }
+    }
+  }
+
+  /** It is never 0. */
+  private static int hashOf(Object record) {
+    return System.identityHashCode(record) | Integer.MIN_VALUE;
+  }
+
+  private int cellOf(int hash) {
+    return hash & (table.length - 1);
+  }
+
+  private void link(Entry entry) {
+    entry.next = table[cellOf(entry.hash)];
+    table[cellOf(entry.hash)] = entry;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void unlink(Entry gone) {
+    int cell = cellOf(gone.hash);
+    if (table[cell] == gone) {
+      table[cell] = gone.next;
+    }
+    for (Entry entry = table[cell]; entry != null; entry = entry.next) {
+      if (entry.next == gone) {
+        entry.next = gone.next;
+      }
+    }
+    tableSize--;
+  }
+
+  private void resize(int cells) {
+    @Nullable Entry[] old = table;
+    table = new Entry[cells];
+    for (Entry entry : old) {
+      while (entry != null) {
+        Entry next = entry.next;
+        link(entry);
+        entry = next;
+      }
     }
   }
 }

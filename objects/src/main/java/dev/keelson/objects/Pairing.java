@@ -2,11 +2,14 @@ package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -28,6 +31,9 @@ final class Pairing {
   /** The positions on each side that share a fingerprint. */
   private record Group(List<Integer> from, List<Integer> to) {}
 
+  /** How many of the stored elements that share a number with a written one are compared to it. */
+  private static final int CANDIDATES = 16;
+
   private final CollectionBinding collection;
   private final Binding element;
   private final JsonNode stored;
@@ -37,6 +43,11 @@ final class Pairing {
   private final boolean[] taken;
   private final Map<Integer, Partners> partners = new HashMap<>();
 
+  /** By written position, the stored one. The places just outside both lists are partners too. */
+  private final Map<Integer, Integer> positions = new HashMap<>();
+
+  private final Map<Integer, Inventory> inventories = new HashMap<>();
+
   Pairing(CollectionBinding collection, JsonNode stored, JsonNode written, String path) {
     this.collection = collection;
     this.element = collection.element();
@@ -45,11 +56,14 @@ final class Pairing {
     this.path = path;
     stored.forEach(item -> views.add(element.view(item)));
     taken = new boolean[stored.size()];
+    positions.put(-1, -1);
+    positions.put(written.size(), stored.size());
 
     pairInstances();
     pairKeys();
     pairEqualValues();
     pairContainers();
+    pairByShortenedNumbers();
     pairTheRestInOrder();
   }
 
@@ -93,6 +107,7 @@ final class Pairing {
         collection.isSet()
             && Views.content(collection, collection.view(stored))
                 .equals(Views.content(collection, written));
+    List<Group> lookalikes = new ArrayList<>();
     IntPredicate isKeyedInSet = from -> collection.isSet() && isKeyed(views.get(from));
     for (Group group :
         groups(
@@ -102,11 +117,14 @@ final class Pairing {
             to -> Views.content(element, written.get(to)))) {
       if (collection.isSet()) {
         pair(group.from, group.to.getFirst(), !isKeyedInSet.test(group.from.getFirst()));
+      } else if (!group.from.equals(group.to)
+          && group.from.stream().map(i -> Views.exactly(stored.get(i))).distinct().count() > 1) {
+        lookalikes.add(group);
       } else {
-        refuseIfRoundedAlike(group);
         pairInOrder(group, true);
       }
     }
+    lookalikes.forEach(this::pairLookalikes);
   }
 
   /**
@@ -136,14 +154,56 @@ final class Pairing {
     }
   }
 
-  /** Refuses to choose among stored values that differ only in digits which the program lacks. */
-  private void refuseIfRoundedAlike(Group group) {
-    if (!group.from.equals(group.to)
-        && group.from.stream().map(i -> Views.exactly(stored.get(i))).distinct().count() > 1) {
-      for (int from : group.from) {
-        for (Inventory.Value value : inventory(from).rounded()) {
-          throw Inventory.uncertainValue(value);
-        }
+  /** Pairs stored values that differ only in what the program cannot see of them. */
+  private void pairLookalikes(Group group) {
+    for (int from : group.from) {
+      for (Inventory.Value value : inventory(from).rounded()) {
+        throw Inventory.uncertainValue(value);
+      }
+    }
+    Set<Integer> free = new LinkedHashSet<>(group.from);
+    List<Integer> rest = new ArrayList<>();
+    for (int to : group.to) {
+      int after = positions.getOrDefault(to - 1, Integer.MIN_VALUE) + 1;
+      int before = positions.getOrDefault(to + 1, Integer.MAX_VALUE) - 1;
+      int from = free.contains(after) ? after : before;
+      if (free.remove(from)) {
+        pair(List.of(from), to, true);
+      } else {
+        rest.add(to);
+      }
+    }
+    pairInOrder(new Group(List.copyOf(free), rest), true);
+  }
+
+  /**
+   * Pairs an edited element with the stored one that has most of its numbers, among those that the
+   * program reads with fewer digits. So a point that is moved along one axis keeps the other two.
+   */
+  private void pairByShortenedNumbers() {
+    List<Integer> edited = freeWritten(to -> true);
+    Map<Inventory.Value, Set<Integer>> holders = new HashMap<>();
+    for (int from : freeStored(i -> !edited.isEmpty() && !holdsUnknown(i))) {
+      for (Inventory.Value number : inventory(from).shortened()) {
+        holders.computeIfAbsent(number, key -> new LinkedHashSet<>()).add(from);
+      }
+    }
+    for (int to : holders.isEmpty() ? List.<Integer>of() : edited) {
+      Map<Integer, Integer> shared = new TreeMap<>();
+      for (Inventory.Value number : Inventory.of(element, written.get(to), path).exact()) {
+        holders.getOrDefault(number, Set.of()).stream()
+            .limit(CANDIDATES)
+            .forEach(from -> shared.merge(from, 1, Integer::sum));
+      }
+      if (!shared.isEmpty()) {
+        int from = Collections.max(shared.entrySet(), Map.Entry.comparingByValue()).getKey();
+        inventory(from)
+            .shortened()
+            .forEach(
+                number ->
+                    holders.computeIfPresent(
+                        number, (key, all) -> all.remove(from) && all.isEmpty() ? null : all));
+        pair(List.of(from), to, true);
       }
     }
   }
@@ -177,6 +237,7 @@ final class Pairing {
 
   private void pair(List<Integer> from, int to, boolean guessed) {
     from.forEach(i -> taken[i] = true);
+    positions.put(to, from.getFirst());
     partners.put(to, new Partners(from.stream().map(stored::get).toList(), guessed));
   }
 
@@ -209,6 +270,6 @@ final class Pairing {
   }
 
   private Inventory inventory(int from) {
-    return Inventory.of(element, stored.get(from), path);
+    return inventories.computeIfAbsent(from, i -> Inventory.of(element, stored.get(i), path));
   }
 }

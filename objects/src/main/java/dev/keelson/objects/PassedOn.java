@@ -5,17 +5,19 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The node of a record that the program read and now writes: the very instance, not an equal. */
 @SuppressWarnings({"unchecked", "serial"}) // Both come with ObjectNode.
 final class PassedOn extends ObjectNode {
   private final RecordBinding binding;
-  private final JsonNode origin;
+  private final Origin place;
+  private @Nullable JsonNode origin;
 
-  PassedOn(RecordBinding binding, JsonNode origin) {
+  PassedOn(RecordBinding binding, Origin place) {
     super(JsonNodeFactory.instance);
     this.binding = binding;
-    this.origin = origin;
+    this.place = place;
   }
 
   RecordBinding binding() {
@@ -24,6 +26,9 @@ final class PassedOn extends ObjectNode {
 
   /** The stored node that the record was read from. */
   JsonNode origin() {
+    if (origin == null) {
+      origin = place.parse(binding);
+    }
     return origin;
   }
 
@@ -34,6 +39,9 @@ final class PassedOn extends ObjectNode {
     }
     // Not simply the origin: a constructor may have handed out a collection that can be changed.
     ObjectNode whole = Merge.record(record.binding(), record.origin(), record, removed -> {});
+    if (record.binding.isFallback()) {
+      return whole;
+    }
     JsonNode type = record.path(SealedBinding.TYPE_FIELD);
     return type.isMissingNode()
         ? whole.without(SealedBinding.TYPE_FIELD)
@@ -42,7 +50,7 @@ final class PassedOn extends ObjectNode {
 
   /** The same for what is inside a node, but not for the node itself. */
   static JsonNode restoreParts(JsonNode written) {
-    if (!(written instanceof PassedOn) && !passesAnyOn(written)) {
+    if (!isOrHoldsOne(written)) {
       return written;
     }
     if (written.isArray()) {
@@ -59,9 +67,12 @@ final class PassedOn extends ObjectNode {
     return object;
   }
 
-  private static boolean passesAnyOn(JsonNode written) {
+  static boolean isOrHoldsOne(JsonNode written) {
+    if (written instanceof PassedOn) {
+      return true;
+    }
     for (JsonNode part : written) {
-      if (part instanceof PassedOn || passesAnyOn(part)) {
+      if (isOrHoldsOne(part)) {
         return true;
       }
     }

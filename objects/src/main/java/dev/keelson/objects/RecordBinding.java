@@ -4,70 +4,58 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.JsonNodeType;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a record to a map from field names to values. */
 final class RecordBinding implements Binding {
-  /**
-   * @param lookalike the kind of stored value that, under an unknown name, may be this field's own
-   */
-  record Field(
-      String name,
-      Method accessor,
-      java.lang.reflect.Field member,
-      Binding binding,
-      boolean isKey,
-      @Nullable JsonNodeType lookalike) {
-    /** What a record holds here, which its accessor may hide. */
-    @Nullable Object heldBy(Object record) {
-      try {
-        return member.get(record);
-      } catch (IllegalAccessException e) {
-        throw new LinkageError("Cannot get " + member, e);
-      }
-    }
-  }
-
   private final Class<?> type;
   private final String name;
-  private final Constructor<?> constructor;
-  private final List<Field> fields = new ArrayList<>();
+  private final boolean isFallback;
+  private final List<RecordField> fields = new ArrayList<>();
+  private final Map<String, RecordField> byName = new HashMap<>();
+  private final RecordAccess access;
+  private final AtomicBoolean isRemembered;
+
+  /** What comes before the fields when the record is an object of its own. */
+  private final Literal documentHead;
+
+  /** The entry that names the record among others of a sealed interface. */
+  private final Literal typeEntry;
+
+  // These are set once all the fields have been added.
+  private StoredFields stored;
+  private List<RecordField> changeable = List.of();
 
   RecordBinding(Class<?> type) {
     this.type = type;
-    StoredAs stored = type.getAnnotation(StoredAs.class);
-    this.name = stored == null ? type.getSimpleName() : stored.value();
-    try {
-      constructor =
-          type.getDeclaredConstructor(
-              Stream.of(type.getRecordComponents())
-                  .map(RecordComponent::getType)
-                  .toArray(Class<?>[]::new));
-    } catch (NoSuchMethodException e) {
-      throw new LinkageError("A record without its canonical constructor", e);
-    }
-    constructor.setAccessible(true);
+    StoredAs storedAs = type.getAnnotation(StoredAs.class);
+    name = storedAs == null ? type.getSimpleName() : storedAs.value();
+    isFallback = type.isAnnotationPresent(Fallback.class);
+    access = new RecordAccess(type, fields);
+    isRemembered = Origins.isRemembered(type);
+    documentHead = Document.head(name);
+    typeEntry = Literal.of(SealedBinding.TYPE_FIELD, name);
+    stored = new StoredFields(this);
   }
 
   /** Adds the next field. They come after construction because a record may contain itself. */
   void addField(RecordComponent component, Binding binding) {
-    StoredAs stored = component.getAnnotation(StoredAs.class);
-    String field = stored == null ? component.getName() : stored.value();
-    if (field.equals(SealedBinding.TYPE_FIELD)
-        || fields.stream().anyMatch(other -> other.name.equals(field))) {
-      throw new IllegalArgumentException("the stored name \"" + field + "\" is taken");
+    StoredAs storedAs = component.getAnnotation(StoredAs.class);
+    String key = storedAs == null ? component.getName() : storedAs.value();
+    if (key.equals(SealedBinding.TYPE_FIELD) || byName.containsKey(key)) {
+      throw new IllegalArgumentException("the stored name \"" + key + "\" is taken");
     }
     Method accessor = component.getAccessor();
     accessor.setAccessible(true);
-    java.lang.reflect.Field member;
+    Field member;
     try {
       member = type.getDeclaredField(component.getName());
     } catch (NoSuchFieldException e) {
@@ -77,7 +65,17 @@ final class RecordBinding implements Binding {
     boolean isKey = component.isAnnotationPresent(Key.class);
     JsonNodeType lookalike =
         component.isAnnotationPresent(MayBeAbsent.class) ? null : binding.quantityKind();
-    fields.add(new Field(field, accessor, member, binding, isKey, lookalike));
+    var field =
+        new RecordField(
+            this, fields.size(), key, Literal.of(key), accessor, member, binding, isKey, lookalike);
+    fields.add(field);
+    byName.put(key, field);
+  }
+
+  /** Is called when this record, and all that it can contain, have their fields. */
+  void complete() {
+    stored = new StoredFields(this);
+    changeable = fields.stream().filter(field -> Sharing.mayChange(field.binding())).toList();
   }
 
   Class<?> type() {
@@ -88,21 +86,62 @@ final class RecordBinding implements Binding {
     return name;
   }
 
-  List<Field> fields() {
+  boolean isFallback() {
+    return isFallback;
+  }
+
+  List<RecordField> fields() {
     return fields;
   }
 
-  boolean hasKey() {
-    return fields.stream().anyMatch(Field::isKey);
+  /** The fields that can lead to a collection or an array. */
+  List<RecordField> changeableFields() {
+    return changeable;
   }
 
-  /** The names of the stored fields that this record lacks. */
+  StoredFields stored() {
+    return stored;
+  }
+
+  Literal documentHead() {
+    return documentHead;
+  }
+
+  boolean hasKey() {
+    return fields.stream().anyMatch(RecordField::isKey);
+  }
+
+  /** Whether {@link Origins} may know an instance. */
+  boolean isRemembered() {
+    return isRemembered.get();
+  }
+
+  void noteRemembered() {
+    if (!isRemembered.get()) {
+      isRemembered.set(true);
+    }
+  }
+
+  /** An object's fields. For a fallback they include its type, as those of a nested one do. */
+  ObjectNode fieldsOf(Document object) {
+    return isFallback
+        ? object.fields().put(SealedBinding.TYPE_FIELD, object.type())
+        : object.fields();
+  }
+
+  /** The names of the stored fields that this record lacks, or reads as a {@link Fallback}. */
   List<String> unknownFields(JsonNode node) {
-    return node.propertyStream()
-        .map(Map.Entry::getKey)
-        .filter(stored -> !stored.equals(SealedBinding.TYPE_FIELD))
-        .filter(stored -> fields.stream().noneMatch(field -> field.name.equals(stored)))
-        .toList();
+    List<String> unknown = new ArrayList<>();
+    node.forEachEntry(
+        (key, value) -> {
+          if (byName.get(key) instanceof RecordField field
+              ? field.binding().hasUnknownConstant(value)
+              : !key.equals(SealedBinding.TYPE_FIELD)
+                  || (isFallback && !name.equals(value.asText()))) {
+            unknown.add(key);
+          }
+        });
+    return unknown;
   }
 
   /** A stored node's unknown fields, with their values. */
@@ -117,10 +156,13 @@ final class RecordBinding implements Binding {
     if (!node.isObject()) {
       throw WrongTypeException.expected(name, node);
     }
+    if (isFallback) {
+      return;
+    }
     if (!node.path(SealedBinding.TYPE_FIELD).asText(name).equals(name)) {
       throw WrongTypeException.expected(name, node.path(SealedBinding.TYPE_FIELD));
     }
-    List<Field> missing = fields.stream().filter(field -> !node.has(field.name)).toList();
+    List<RecordField> missing = fields.stream().filter(field -> !node.has(field.name())).toList();
     if (missing.isEmpty()) {
       return;
     }
@@ -130,62 +172,114 @@ final class RecordBinding implements Binding {
           "it has the fields %.200s, and none in common with %s"
               .formatted(unknown, type.getName()));
     }
-    for (Field field : missing) {
+    for (RecordField field : missing) {
       List<String> alike =
-          unknown.stream().filter(u -> node.get(u).getNodeType() == field.lookalike).toList();
+          unknown.stream().filter(u -> node.get(u).getNodeType() == field.lookalike()).toList();
       if (!alike.isEmpty()) {
         throw new WrongTypeException(
             ("it has no field %1$s, but has %2$.200s, which %3$s lacks. If you renamed the field,"
                     + " mark %1$s with @StoredAs(\"%4$.80s\"). If it is another field, mark it"
                     + " with @MayBeAbsent. If this is another type, give yours a name of its own"
                     + " with @StoredAs")
-                .formatted(field.name, String.join(", ", alike), type.getName(), alike.getFirst()));
+                .formatted(
+                    field.name(), String.join(", ", alike), type.getName(), alike.getFirst()));
       }
     }
   }
 
   @Override
-  public Object read(JsonNode node, Listener listener) {
-    checkIsVersion(node);
-    @Nullable Object[] values = new Object[fields.size()];
-    int known = node.has(SealedBinding.TYPE_FIELD) ? 1 : 0;
-    for (int i = 0; i < values.length; i++) {
-      Field field = fields.get(i);
-      JsonNode stored = node.path(field.name);
-      known += stored.isMissingNode() ? 0 : 1;
-      try {
-        values[i] = field.binding.readNullable(stored, listener);
-      } catch (WrongTypeException e) {
-        throw e.at("field " + field.name);
-      }
+  public Object read(Decoding in) {
+    if (!in.is(Cbor.MAP)) {
+      throw WrongTypeException.expected(name, in.node());
     }
-    Object record = construct(values);
-    listener.onRecord(record, node, known < node.size());
+    int outerStart = in.recordStart;
+    int outerLeft = in.entriesLeft;
+    int[] outerPlaces = in.places;
+    int unknownsBefore = in.unknowns;
+    int start = in.at;
+    in.descend();
+    in.recordStart = start;
+    in.entriesLeft = in.length();
+    if (outerPlaces != null) {
+      in.places = null;
+    }
+    if (in.entriesLeft > fields.size() && in.take(typeEntry)) {
+      in.entriesLeft--;
+    }
+    Object record = construct(in);
+    if (in.entriesLeft > 0 || in.places != null || outerPlaces != null) {
+      stored.finish(in);
+      in.places = outerPlaces;
+    }
+    in.recordStart = outerStart;
+    in.entriesLeft = outerLeft;
+    in.ascend();
+    if (in.traces != null) {
+      in.traces.add(new Decoding.Trace(record, this, start, in.unknowns > unknownsBefore));
+    }
     return record;
   }
 
-  private Object construct(@Nullable Object[] values) {
+  private Object construct(Decoding in) {
     try {
-      return constructor.newInstance(values);
-    } catch (InvocationTargetException e) {
-      throw new WrongTypeException("the constructor of " + name + " threw " + e.getCause(), e);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("Cannot construct " + type, e);
+      return access.read(in);
+    } catch (WrongTypeException | CborInput.Irregular | DeepStack.Needed | VirtualMachineError e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new WrongTypeException("the constructor of " + name + " threw " + e, e);
     }
   }
 
   @Override
-  public ObjectNode write(Object value, int depth, Tracer tracer) {
-    if (depth > Document.MAX_DEPTH) {
-      throw Document.tooDeep(name);
+  public void write(Encoding out, Object value) {
+    write(out, value, false);
+  }
+
+  /** A record that is named has that first, so that a reader need not search for it. */
+  void write(Encoding out, Object value, boolean named) {
+    out.trace(this, value);
+    out.open(Cbor.MAP, fields.size() + (named ? 1 : 0));
+    if (named) {
+      out.put(typeEntry);
     }
-    JsonNode origin = tracer.originOf(value);
-    ObjectNode node =
-        origin == null ? JsonNodeFactory.instance.objectNode() : new PassedOn(this, origin);
-    for (Field field : fields) {
-      node.set(field.name, field.binding.writeNullable(get(field, value), depth + 1, tracer));
+    try {
+      access.write(out, value);
+    } catch (RuntimeException | Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new IllegalArgumentException("Cannot get the fields of " + name, e);
     }
-    return node;
+    out.ascend();
+    out.hasFallbacks |= isFallback;
+  }
+
+  @Override
+  public boolean skipIfExact(Decoding in) {
+    return skipIfExact(in, false);
+  }
+
+  /** The fields may be in any order. */
+  boolean skipIfExact(Decoding in, boolean named) {
+    if (isFallback || !in.is(Cbor.MAP) || in.length() != fields.size() + (named ? 1 : 0)) {
+      return false;
+    }
+    in.descend();
+    boolean nameIsDue = named && !in.take(typeEntry);
+    for (int i = 0; i < fields.size(); i++) {
+      RecordField field = fields.get(i);
+      if (!in.take(field.key())) {
+        nameIsDue = nameIsDue && !in.take(typeEntry);
+        field = stored.readKey(in);
+      }
+      if (field == null
+          || !(in.peek() == Cbor.NULL
+              ? field.binding().skipNullableIfExact(in)
+              : field.binding().skipIfExact(in))) {
+        return false;
+      }
+    }
+    in.ascend();
+    return !nameIsDue || in.take(typeEntry);
   }
 
   @Override
@@ -196,13 +290,5 @@ final class RecordBinding implements Binding {
   @Override
   public @Nullable RecordBinding recordIn(JsonNode node) {
     return node.isObject() ? this : null;
-  }
-
-  private @Nullable Object get(Field field, Object value) {
-    try {
-      return field.accessor.invoke(value);
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalArgumentException("Cannot get " + name + "." + field.name, e);
-    }
   }
 }

@@ -2,7 +2,8 @@ package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +13,12 @@ final class SealedBinding implements Binding {
   /** The field that names the record when it is nested in an object. */
   static final String TYPE_FIELD = "@type";
 
+  static final Literal TYPE_KEY = Literal.of(TYPE_FIELD);
+
   private final Map<String, RecordBinding> byName = new TreeMap<>();
-  private final Map<Class<?>, RecordBinding> byClass = new HashMap<>();
+  private final IdentityHashMap<Class<?>, RecordBinding> byClass = new IdentityHashMap<>();
+  private final Names<RecordBinding> names;
+  private final @Nullable RecordBinding fallback;
 
   SealedBinding(Collection<RecordBinding> records) {
     for (RecordBinding record : records) {
@@ -25,6 +30,18 @@ final class SealedBinding implements Binding {
       }
       byClass.put(record.type(), record);
     }
+    names = new Names<>(byName);
+    List<RecordBinding> marked = members().stream().filter(RecordBinding::isFallback).toList();
+    if (marked.size() > 1) {
+      throw new IllegalArgumentException(
+          "only one of %s can be the @Fallback"
+              .formatted(marked.stream().map(RecordBinding::name).toList()));
+    }
+    fallback = marked.isEmpty() ? null : marked.getFirst();
+  }
+
+  Collection<RecordBinding> members() {
+    return byName.values();
   }
 
   boolean has(String name) {
@@ -32,11 +49,24 @@ final class SealedBinding implements Binding {
   }
 
   RecordBinding named(String name) {
-    RecordBinding record = byName.get(name);
+    RecordBinding record = byName.getOrDefault(name, fallback);
     if (record == null) {
       throw new WrongTypeException(
           "its type is " + name + ", not " + String.join(" or ", byName.keySet()));
     }
+    return record;
+  }
+
+  /** Reads the name of a record. */
+  RecordBinding readName(Decoding in) {
+    int start = in.at;
+    RecordBinding record = names.read(in);
+    if (record == null) {
+      in.at = start;
+      in.unknowns++;
+      return named(in.text());
+    }
+    in.fallbacks += record.isFallback() ? 1 : 0;
     return record;
   }
 
@@ -58,15 +88,37 @@ final class SealedBinding implements Binding {
     return named(node.path(TYPE_FIELD).textValue());
   }
 
-  @Override
-  public Object read(JsonNode node, Listener listener) {
-    return namedIn(node).read(node, listener);
+  /** The record that the next item names, first as this library writes it, or anywhere. */
+  private RecordBinding namedIn(Decoding in) {
+    int start = in.at;
+    for (int left = in.is(Cbor.MAP) ? in.length() : 0; left > 0; left--) {
+      if (!in.take(TYPE_KEY)) {
+        in.skip();
+      } else if (in.is(Cbor.TEXT)) {
+        RecordBinding record = readName(in);
+        in.at = start;
+        return record;
+      }
+      in.skip();
+    }
+    in.at = start;
+    namedIn(in.node());
+    throw new CborInput.Irregular();
   }
 
   @Override
-  public JsonNode write(Object value, int depth, Tracer tracer) {
-    RecordBinding record = of(value);
-    return record.write(value, depth, tracer).put(TYPE_FIELD, record.name());
+  public Object read(Decoding in) {
+    return namedIn(in).read(in);
+  }
+
+  @Override
+  public void write(Encoding out, Object value) {
+    of(value).write(out, value, true);
+  }
+
+  @Override
+  public boolean skipIfExact(Decoding in) {
+    return namedIn(in).skipIfExact(in, true);
   }
 
   @Override

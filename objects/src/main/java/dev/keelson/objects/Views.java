@@ -3,9 +3,9 @@ package dev.keelson.objects;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -125,7 +125,8 @@ final class Views {
       case OptionalBinding optional -> fingerprint(optional.content(), view, identity);
       case SealedBinding family -> fingerprint(family.namedIn(view), view, identity);
       case CollectionBinding collection -> {
-        Collection<Object> items = collection.isSet() ? new HashSet<>() : new ArrayList<>();
+        Collection<Object> items =
+            collection.kind() == CollectionBinding.Kind.SET ? new HashSet<>() : new ArrayList<>();
         if (!identity || !collection.holdsRecords()) {
           for (JsonNode item : view) {
             items.add(content(collection.element(), item));
@@ -134,18 +135,18 @@ final class Views {
         yield items;
       }
       case MapBinding map -> {
-        Map<Object, Object> entries = new HashMap<>();
+        Map<Object, Object> entries = new LinkedHashMap<>();
         if (!identity || !map.holdsRecords()) {
           for (Map.Entry<Object, MapBinding.Entry> entry : map.entries(view).entrySet()) {
             entries.put(entry.getKey(), content(map.value(), entry.getValue().value()));
           }
         }
-        yield entries;
+        yield map.isSorted() ? List.copyOf(entries.entrySet()) : entries;
       }
       case RecordBinding record -> {
         boolean keyOnly = identity && record.hasKey();
         List<Object> parts = new ArrayList<>(List.of(record.name()));
-        for (RecordBinding.Field field : record.fields()) {
+        for (RecordField field : record.fields()) {
           if (field.isKey() || !keyOnly) {
             parts.add(fingerprint(field.binding(), view.path(field.name()), identity && !keyOnly));
           }

@@ -148,11 +148,11 @@ class ObjectCodecTest {
 
   @Test
   void mutableAndOpenTypesAreRefusedByField() {
-    record WithArray(int[] points) {}
+    record WithArray(Object[] points) {}
     record WithObject(List<Object> things) {}
     record WithArrayList(ArrayList<String> names) {}
-    assertThatThrownBy(() -> encode(new WithArray(new int[0])))
-        .hasMessageStartingWith("WithArray.points: int[] cannot be stored");
+    assertThatThrownBy(() -> encode(new WithArray(new Object[0])))
+        .hasMessageStartingWith("WithArray.points: java.lang.Object cannot be stored");
     assertThatThrownBy(() -> encode(new WithObject(List.of())))
         .hasMessageStartingWith("WithObject.things: java.lang.Object cannot be stored");
     assertThatThrownBy(() -> encode(new WithArrayList(new ArrayList<>())))

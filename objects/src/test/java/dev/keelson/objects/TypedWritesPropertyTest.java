@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 class TypedWritesPropertyTest {
   private static final int FAMILIES = 30;
   private static final int ROUNDS = 12;
+  private static final int OFTEN = RecordAccess.USES_BY_REFLECTION + 1;
 
   @AutoClose static final TestDatabase DATABASE = TestDatabase.start();
   private static final List<Family> families = new ArrayList<>();
@@ -40,6 +42,24 @@ class TypedWritesPropertyTest {
   @BeforeAll
   static void generate(@TempDir Path folder) throws IOException {
     loader = GeneratedRecords.compile(FAMILIES, folder, families);
+    try (Keelson db = Keelson.of(DATABASE.connect())) {
+      families.stream().filter(family -> family.seed() % 2 == 0).forEach(f -> useOften(db, f));
+    }
+  }
+
+  /** The library treats a record that is used often in another way, which must do the same. */
+  private static void useOften(Keelson db, Family family) {
+    Values values = new Values(new Random(family.seed()));
+    for (Version version : List.of(family.older(), family.newer())) {
+      for (Class<?> type : List.of(version.plain(), version.busy())) {
+        List<Object> some = Stream.generate(() -> values.of(type)).limit(10).toList();
+        try (var tx = db.begin()) {
+          for (int i = 0; i < OFTEN; i++) {
+            tx.get(tx.create(some.get(i % some.size())));
+          }
+        }
+      }
+    }
   }
 
   @AfterAll

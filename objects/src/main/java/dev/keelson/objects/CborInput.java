@@ -1,0 +1,239 @@
+package dev.keelson.objects;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.DoubleNode;
+import com.fasterxml.jackson.databind.node.LongNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * Reads CBOR in place, in the forms that {@link CborOutput} writes. Any other form, and any damage,
+ * gives {@link Irregular}: {@link Document#decode} can then rewrite the bytes, or say what is
+ * wrong.
+ */
+class CborInput {
+  /** The bytes are not as this library writes them. */
+  @SuppressWarnings("serial")
+  static final class Irregular extends RuntimeException {
+    Irregular() {
+      super(null, null, false, false);
+    }
+  }
+
+  final byte[] bytes;
+
+  /** The position of the next item. */
+  int at;
+
+  /** How many more elements the bytes can hold. It bounds what false counts can allocate. */
+  private int room;
+
+  CborInput(byte[] bytes, int at) {
+    this.bytes = bytes;
+    this.at = at;
+    room = bytes.length;
+  }
+
+  final boolean is(int major) {
+    return (peek() & Cbor.MAJOR) == major;
+  }
+
+  /** Steps over the next byte if it is this one. */
+  final boolean take(int first) {
+    if (peek() != first) {
+      return false;
+    }
+    at++;
+    return true;
+  }
+
+  /** Steps over these bytes if they come next. */
+  final boolean take(Literal literal) {
+    int end = at + literal.length();
+    boolean matches;
+    if (literal.length() <= Literal.INLINE && at <= bytes.length - Literal.INLINE) {
+      matches = literal.matches(Cbor.word(bytes, at), Cbor.word(bytes, at + Long.BYTES));
+    } else {
+      matches =
+          end <= bytes.length
+              && Arrays.equals(bytes, at, end, literal.bytes(), 0, literal.length());
+    }
+    if (matches) {
+      at = end;
+    }
+    return matches;
+  }
+
+  final boolean isDouble() {
+    return peek() == Cbor.DOUBLE;
+  }
+
+  final double float64() {
+    return Double.longBitsToDouble((long) Cbor.LONG.get(bytes, advance(1 + Long.BYTES) + 1));
+  }
+
+  /** Whether a whole number comes next that fits a long. */
+  final boolean isLong() {
+    int first = peek();
+    return first < Cbor.BYTES
+        && ((first & Cbor.INFO) != Cbor.EIGHT_BYTES
+            || (at + 1 < bytes.length && bytes[at + 1] >= 0));
+  }
+
+  final long integer() {
+    return is(Cbor.NEGATIVE) ? ~argument() : argument();
+  }
+
+  /** Steps over the tag of a reference if one comes next, which leaves its id. */
+  final boolean takeReferenceTag() {
+    if (peek() == (Cbor.TAG | Cbor.ONE_BYTE)
+        && at + 1 < bytes.length
+        && bytes[at + 1] == Cbor.REFERENCE_TAG) {
+      at += 2;
+      if (isLong()) {
+        return true;
+      }
+      throw new Irregular();
+    }
+    return false;
+  }
+
+  /** Whether the next item is text that has its length in its first byte. */
+  final boolean isShortText() {
+    return peek() >= Cbor.TEXT && peek() < (Cbor.TEXT | Cbor.ONE_BYTE);
+  }
+
+  final String text() {
+    if (take(Cbor.TEXT | Cbor.INDEFINITE)) {
+      return chunks();
+    }
+    int start = at;
+    int length = length();
+    String text = new String(bytes, advance(length), length, StandardCharsets.UTF_8);
+    // That character may stand for bytes that are not UTF-8.
+    return text.indexOf('\uFFFD') < 0 ? text : Document.parse(bytes, start, at).textValue();
+  }
+
+  private String chunks() {
+    StringBuilder text = new StringBuilder();
+    while (!take(Cbor.BREAK)) {
+      if (!is(Cbor.TEXT) || peek() == (Cbor.TEXT | Cbor.INDEFINITE)) {
+        throw new Irregular();
+      }
+      text.append(text());
+    }
+    return text.toString();
+  }
+
+  final byte[] byteString() {
+    int length = length();
+    int start = advance(length);
+    return Arrays.copyOfRange(bytes, start, start + length);
+  }
+
+  /** The argument of a head, where it counts things that take at least a byte each. */
+  final int length() {
+    long length = argument();
+    if (length < 0 || length > bytes.length - at) {
+      throw new Irregular();
+    }
+    return (int) length;
+  }
+
+  /** The same, for a collection that is about to be allocated. */
+  final int size() {
+    int size = length();
+    room -= size;
+    if (room < 0) {
+      throw new Irregular();
+    }
+    return size;
+  }
+
+  /** The next item as a tree. */
+  final JsonNode node() {
+    if (isLong()) {
+      return LongNode.valueOf(integer());
+    } else if (isDouble()) {
+      return DoubleNode.valueOf(float64());
+    } else if (is(Cbor.TEXT)) {
+      return TextNode.valueOf(text());
+    }
+    int start = at;
+    if (take(Cbor.TAG | Cbor.DECIMAL_TAG) && take(Cbor.ARRAY | 2) && isLong()) {
+      long scale = -integer();
+      if (isLong() && scale == (int) scale) {
+        return DecimalNode.valueOf(BigDecimal.valueOf(integer(), (int) scale));
+      }
+    }
+    at = start;
+    skip();
+    return Document.parse(bytes, start, at);
+  }
+
+  /** Steps over the next item, however deep it is. */
+  final void skip() {
+    for (long due = 1; due > 0; due--) {
+      int first = peek();
+      switch (first & Cbor.MAJOR) {
+        case Cbor.BYTES, Cbor.TEXT -> {
+          if (first == (Cbor.TEXT | Cbor.INDEFINITE)) {
+            text();
+          } else {
+            advance(length());
+          }
+        }
+        case Cbor.ARRAY -> due += length();
+        case Cbor.MAP -> due += 2L * length();
+        case Cbor.TAG -> {
+          if (!Cbor.isWritten(argument(), peek() & Cbor.MAJOR)) {
+            throw new Irregular();
+          }
+          due++;
+        }
+        default -> {
+          if (first >= Cbor.SIMPLE && first != Cbor.DOUBLE && !Cbor.isConstant(first)) {
+            throw new Irregular();
+          }
+          argument();
+        }
+      }
+    }
+  }
+
+  final int peek() {
+    if (at >= bytes.length) {
+      throw new Irregular();
+    }
+    return bytes[at] & 0xFF;
+  }
+
+  /** Reads a head, and returns the number in it. */
+  private long argument() {
+    int info = bytes[advance(1)] & Cbor.INFO;
+    return info < Cbor.ONE_BYTE ? info : longArgument(info);
+  }
+
+  private long longArgument(int info) {
+    return switch (info) {
+      case Cbor.ONE_BYTE -> bytes[advance(1)] & 0xFFL;
+      case Cbor.TWO_BYTES -> (short) Cbor.SHORT.get(bytes, advance(2)) & 0xFFFFL;
+      case Cbor.FOUR_BYTES -> (int) Cbor.INT.get(bytes, advance(4)) & 0xFFFFFFFFL;
+      case Cbor.EIGHT_BYTES -> (long) Cbor.LONG.get(bytes, advance(8));
+      default -> throw new Irregular();
+    };
+  }
+
+  /** Steps over some bytes, and returns where they start. */
+  private int advance(int length) {
+    int start = at;
+    if (length > bytes.length - start) {
+      throw new Irregular();
+    }
+    at = start + length;
+    return start;
+  }
+}

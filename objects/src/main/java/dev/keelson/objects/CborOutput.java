@@ -1,0 +1,282 @@
+package dev.keelson.objects;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.client.LimitExceededException;
+import dev.keelson.protocol.Limits;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Writes CBOR. Each value has one form, which every release has written: an export tells a typed
+ * object from plain bytes by writing it again.
+ */
+class CborOutput {
+  /** Longer text is written in pieces of this many characters. */
+  private static final int CHUNK_CHARS = 3996;
+
+  private static final int LONGEST_HEAD = 1 + Long.BYTES;
+
+  private byte[] bytes;
+  private int size;
+
+  /** How many arrays and maps are open. */
+  private int depth;
+
+  /** What the references would grow by if each had the longest id. */
+  private int referenceGrowth;
+
+  CborOutput(int capacity) {
+    bytes = new byte[capacity + Literal.INLINE];
+  }
+
+  final int size() {
+    return size;
+  }
+
+  final byte[] toArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  final boolean equalsRange(byte[] other, int from, int to) {
+    return Arrays.equals(bytes, 0, size, other, from, to);
+  }
+
+  /** An object's bytes, if they would also fit with any other ids, such as an import gives. */
+  final byte[] toPortableArray(String type) {
+    int widest = size + referenceGrowth;
+    if (size <= Limits.OBJECT_BYTES && widest > Limits.OBJECT_BYTES) {
+      throw new LimitExceededException(
+          "This %s has %d bytes, counting 11 for each reference, and the limit is %d"
+              .formatted(type, widest, Limits.OBJECT_BYTES));
+    }
+    return toArray();
+  }
+
+  /** Goes into an array or a map, and returns how many are open. */
+  final int descend() {
+    if (++depth > Document.MAX_DEPTH) {
+      throw new LimitExceededException(
+          "This object nests records and collections more than %d deep"
+              .formatted(Document.MAX_DEPTH - 1));
+    }
+    return depth;
+  }
+
+  final void ascend() {
+    depth--;
+  }
+
+  final void put(int first) {
+    reserve(1)[size++] = (byte) first;
+  }
+
+  final void put(Literal literal) {
+    if (literal.length() > Literal.INLINE) {
+      put(literal.bytes(), 0, literal.length());
+      return;
+    }
+    byte[] into = reserve(Literal.INLINE);
+    Cbor.WORD.set(into, size, literal.low());
+    Cbor.WORD.set(into, size + Long.BYTES, literal.high());
+    size += literal.length();
+  }
+
+  final void put(byte[] source, int from, int to) {
+    System.arraycopy(source, from, reserve(to - from), size, to - from);
+    size += to - from;
+  }
+
+  /** Writes a head with a number that is not negative. */
+  final void head(int major, long number) {
+    byte[] into = reserve(LONGEST_HEAD);
+    int at = size;
+    if (number < Cbor.ONE_BYTE) {
+      into[at] = (byte) (major | (int) number);
+      size = at + 1;
+      return;
+    }
+    int info =
+        number < 1 << 16
+            ? (number < 1 << 8 ? Cbor.ONE_BYTE : Cbor.TWO_BYTES)
+            : (number < 1L << 32 ? Cbor.FOUR_BYTES : Cbor.EIGHT_BYTES);
+    int width = 1 << (info - Cbor.ONE_BYTE);
+    into[at] = (byte) (major | info);
+    Cbor.LONG.set(into, at + 1, number << (Long.SIZE - width * Byte.SIZE));
+    size = at + 1 + width;
+  }
+
+  final void bool(boolean value) {
+    put(value ? Cbor.TRUE : Cbor.FALSE);
+  }
+
+  final void integer(long value) {
+    head(value < 0 ? Cbor.NEGATIVE : Cbor.UNSIGNED, value < 0 ? ~value : value);
+  }
+
+  final void float64(double value) {
+    byte[] into = reserve(LONGEST_HEAD);
+    into[size] = (byte) Cbor.DOUBLE;
+    Cbor.LONG.set(into, size + 1, Double.doubleToRawLongBits(value));
+    size += LONGEST_HEAD;
+  }
+
+  final void reference(long id) {
+    head(Cbor.TAG, Cbor.REFERENCE_TAG);
+    int start = size;
+    integer(id);
+    referenceGrowth += LONGEST_HEAD - (size - start);
+  }
+
+  final void byteString(byte[] value) {
+    head(Cbor.BYTES, value.length);
+    put(value, 0, value.length);
+  }
+
+  final void text(String text) {
+    if (text.length() > CHUNK_CHARS) {
+      chunks(text);
+    } else if (text.length() >= Cbor.ONE_BYTE || !shortAscii(text)) {
+      byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
+      checkSurrogates(text);
+      head(Cbor.TEXT, utf8.length);
+      put(utf8, 0, utf8.length);
+    }
+  }
+
+  private boolean shortAscii(String text) {
+    int length = text.length();
+    byte[] into = reserve(1 + length);
+    int start = size + 1;
+    int bits = 0;
+    for (int i = 0; i < length; i++) {
+      char c = text.charAt(i);
+      bits |= c;
+      into[start + i] = (byte) c;
+    }
+    if (bits >= 0x80) {
+      return false;
+    }
+    into[size] = (byte) (Cbor.TEXT | length);
+    size = start + length;
+    return true;
+  }
+
+  private void chunks(String text) {
+    put(Cbor.TEXT | Cbor.INDEFINITE);
+    for (int from = 0; from < text.length(); ) {
+      int to = Math.min(text.length(), from + CHUNK_CHARS);
+      if (to < text.length() && Character.isHighSurrogate(text.charAt(to - 1))) {
+        to--;
+      }
+      text(text.substring(from, to));
+      from = to;
+    }
+    put(Cbor.BREAK);
+  }
+
+  /** The JDK's encoder would put a question mark for a surrogate that has no partner. */
+  private static void checkSurrogates(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))
+          && !Character.isSupplementaryCodePoint(text.codePointAt(i++))) {
+        throw new IllegalArgumentException(
+            "Cannot store text with half of a surrogate pair: %.80s".formatted(text));
+      }
+    }
+  }
+
+  final void node(JsonNode node) {
+    node(node, LongUnaryOperator.identity());
+  }
+
+  /** Writes a tree, with the id in each reference replaced. */
+  final void node(JsonNode node, LongUnaryOperator ids) {
+    switch (node.getNodeType()) {
+      case OBJECT -> {
+        descend();
+        head(Cbor.MAP, node.size());
+        for (Map.Entry<String, JsonNode> field : node.properties()) {
+          text(field.getKey());
+          node(field.getValue(), ids);
+        }
+        ascend();
+      }
+      case ARRAY -> {
+        descend();
+        head(Cbor.ARRAY, node.size());
+        for (int i = 0; i < node.size(); i++) {
+          node(node.get(i), ids);
+        }
+        ascend();
+      }
+      case POJO -> reference(ids.applyAsLong(Document.target(node)));
+      case NUMBER -> number(node);
+      case STRING -> text(node.textValue());
+      case BINARY -> byteString(Document.bytesOf(node));
+      case BOOLEAN -> bool(node.booleanValue());
+      case NULL, MISSING -> put(Cbor.NULL);
+    }
+  }
+
+  private void number(JsonNode node) {
+    if (node.isBigDecimal()) {
+      BigDecimal decimal = node.decimalValue();
+      head(Cbor.TAG, Cbor.DECIMAL_TAG);
+      head(Cbor.ARRAY, 2);
+      integer(-(long) decimal.scale());
+      BigInteger digits = decimal.unscaledValue();
+      if (digits.bitLength() < Long.SIZE) {
+        decimalDigits(digits.longValue());
+      } else {
+        integer(digits);
+      }
+    } else if (node.isFloatingPointNumber()) {
+      float64(node.doubleValue());
+    } else if (node.canConvertToLong()) {
+      integer(node.longValue());
+    } else {
+      integer(node.bigIntegerValue());
+    }
+  }
+
+  /** They take eight bytes as soon as they do not fit an int. */
+  private void decimalDigits(long value) {
+    if (value == (int) value) {
+      integer(value);
+    } else {
+      put((value < 0 ? Cbor.NEGATIVE : Cbor.UNSIGNED) | Cbor.EIGHT_BYTES);
+      Cbor.LONG.set(reserve(Long.BYTES), size, value < 0 ? ~value : value);
+      size += Long.BYTES;
+    }
+  }
+
+  private void integer(BigInteger value) {
+    if (value.bitLength() < Long.SIZE) {
+      integer(value.longValue());
+    } else {
+      head(Cbor.TAG, value.signum() < 0 ? Cbor.NEGATIVE_BIG_TAG : Cbor.POSITIVE_BIG_TAG);
+      byteString((value.signum() < 0 ? value.not() : value).toByteArray());
+    }
+  }
+
+  private byte[] reserve(int more) {
+    if (more > bytes.length - size) {
+      grow(more);
+    }
+    return bytes;
+  }
+
+  private void grow(int more) {
+    // A value may repeat its parts without end, so this must stop before the heap does.
+    if ((long) size + more > Limits.TRANSACTION_BYTES) {
+      throw new LimitExceededException(
+          "An object holds at most %d bytes, and this one has over %d. Split it into several."
+              .formatted(Limits.OBJECT_BYTES, Limits.TRANSACTION_BYTES));
+    }
+    bytes = Arrays.copyOf(bytes, Math.max(2 * size, size + more + Literal.INLINE));
+  }
+}

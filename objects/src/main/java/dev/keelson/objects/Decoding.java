@@ -1,0 +1,48 @@
+package dev.keelson.objects;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One reading of stored bytes as a value. */
+final class Decoding extends CborInput {
+  /**
+   * A record that was read.
+   *
+   * @param holdsUnknown whether it, or anything inside it, has something that this program lacks
+   */
+  record Trace(Object record, RecordBinding binding, int offset, boolean holdsUnknown) {}
+
+  /** The records so far, those inside each first, or null if they are not wanted. */
+  final @Nullable List<Trace> traces;
+
+  /** How many unknown fields, constants and kinds it has met. */
+  int unknowns;
+
+  /** How often a {@link Fallback} was stored under its own name. */
+  int fallbacks;
+
+  // Of the innermost record. See StoredFields.
+  int recordStart;
+  int entriesLeft;
+  int @Nullable [] places;
+
+  private int depth;
+
+  Decoding(byte[] bytes, int at, boolean traced) {
+    super(bytes, at);
+    traces = traced ? new ArrayList<>() : null;
+  }
+
+  /** Goes into an array or a map. */
+  void descend() {
+    if (++depth > Document.MAX_DEPTH) {
+      throw new Irregular();
+    }
+    DeepStack.check(depth);
+  }
+
+  void ascend() {
+    depth--;
+  }
+}

@@ -1,0 +1,17 @@
+package dev.keelson.objects;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/**
+ * Marks the enum constant, or the record of a sealed interface, that a stored one which this
+ * program lacks reads as. Such a record gets those of the stored fields that it declares.
+ *
+ * <p>It only stands in: a write keeps what was stored, as it keeps unknown fields. A write that
+ * would store the fallback itself is refused, so declare one that has no other meaning.
+ */
+@Retention(RetentionPolicy.RUNTIME)
+@Target({ElementType.FIELD, ElementType.TYPE})
+public @interface Fallback {}

@@ -1,0 +1,13 @@
+package dev.keelson.objects;
+
+import com.fasterxml.jackson.databind.JsonNode;
+
+/** Where in some stored bytes a record was read from. */
+record Origin(byte[] bytes, int offset) {
+  /** The stored record. */
+  JsonNode parse(RecordBinding binding) {
+    return offset == 0 && Document.isDocument(bytes)
+        ? binding.fieldsOf(Document.decode(bytes))
+        : Document.parse(bytes, offset, bytes.length);
+  }
+}

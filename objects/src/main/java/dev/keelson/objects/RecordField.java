@@ -1,0 +1,154 @@
+package dev.keelson.objects;
+
+import com.fasterxml.jackson.databind.node.JsonNodeType;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A field of a record. {@link RecordAccess} calls the methods that read and write it by their
+ * names. Bound into a method handle, all that a Java record holds is a constant to the compiler.
+ *
+ * @param lookalike the kind of stored value that, under an unknown name, may be this field's own
+ */
+record RecordField(
+    RecordBinding owner,
+    int index,
+    String name,
+    Literal key,
+    Method accessor,
+    Field member,
+    Binding binding,
+    boolean isKey,
+    @Nullable JsonNodeType lookalike) {
+  /** What a record holds here, which its accessor may hide. */
+  @Nullable Object heldBy(Object record) {
+    try {
+      return member.get(record);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("Cannot get " + member, e);
+    }
+  }
+
+  /** Goes to this field's value in the record that is being read, and says whether it has one. */
+  private boolean seek(Decoding in) {
+    if (in.entriesLeft > 0 && in.take(key)) {
+      in.entriesLeft--;
+      return true;
+    }
+    return owner.stored().search(this, in);
+  }
+
+  private WrongTypeException here(WrongTypeException e) {
+    return e.at("field " + name);
+  }
+
+  @Nullable Object readObject(Decoding in) {
+    if (!seek(in)) {
+      return binding.whenMissing();
+    }
+    try {
+      return in.take(Cbor.NULL) ? binding.whenNull() : binding.read(in);
+    } catch (WrongTypeException e) {
+      throw here(e);
+    }
+  }
+
+  double readDouble(Decoding in) {
+    if (!seek(in)) {
+      return 0;
+    }
+    try {
+      return ((Scalar) binding).readDouble(in);
+    } catch (WrongTypeException e) {
+      throw here(e);
+    }
+  }
+
+  float readFloat(Decoding in) {
+    if (!seek(in)) {
+      return 0;
+    }
+    try {
+      return ((Scalar) binding).readFloat(in);
+    } catch (WrongTypeException e) {
+      throw here(e);
+    }
+  }
+
+  long readLong(Decoding in) {
+    if (!seek(in)) {
+      return 0;
+    }
+    try {
+      return ((Scalar) binding).readLong(in);
+    } catch (WrongTypeException e) {
+      throw here(e);
+    }
+  }
+
+  int readInt(Decoding in) {
+    if (!seek(in)) {
+      return 0;
+    }
+    try {
+      return ((Scalar) binding).readInt(in);
+    } catch (WrongTypeException e) {
+      throw here(e);
+    }
+  }
+
+  // Each of these is given the field's value, and what it is in a record constructed from those.
+
+  void writeObject(Encoding out, @Nullable Object value, @Nullable Object again) {
+    out.put(key);
+    if (value == null) {
+      out.put(Cbor.NULL);
+    } else {
+      binding.write(out, value);
+    }
+    if (!isSame(value, again)) {
+      out.mayNotReadBack = true;
+    }
+  }
+
+  void writeDouble(Encoding out, double value, double again) {
+    out.put(key);
+    out.float64(value);
+    if (Double.doubleToRawLongBits(value) != Double.doubleToRawLongBits(again)) {
+      out.mayNotReadBack = true;
+    }
+  }
+
+  void writeFloat(Encoding out, float value, float again) {
+    writeDouble(out, value, again);
+  }
+
+  void writeLong(Encoding out, long value, long again) {
+    out.put(key);
+    out.integer(value);
+    if (value != again) {
+      out.mayNotReadBack = true;
+    }
+  }
+
+  void writeInt(Encoding out, int value, int again) {
+    writeLong(out, value, again);
+  }
+
+  /** A record's {@code equals} may leave fields out, so records must be the same instances. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isSame(@Nullable Object a, @Nullable Object b) {
+    if (a == b) {
+      return true;
+    } else if (!binding.holdsRecords()) {
+      return Objects.deepEquals(a, b);
+    } else if (a instanceof List<?> first && b instanceof List<?> second) {
+      var others = second.iterator();
+      return first.size() == second.size() && first.stream().allMatch(x -> x == others.next());
+    }
+    return false;
+  }
+}

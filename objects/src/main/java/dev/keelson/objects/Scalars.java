@@ -1,0 +1,329 @@
+package dev.keelson.objects;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BigIntegerNode;
+import com.fasterxml.jackson.databind.node.BinaryNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.DoubleNode;
+import com.fasterxml.jackson.databind.node.LongNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The built-in types without parts. A number is read into any type that holds its value, so a field
+ * can be widened; nothing is truncated, and text never becomes a number.
+ */
+final class Scalars {
+  private static final Map<Class<?>, Scalar> BUILT_IN =
+      Stream.of(
+              both(boolean.class, Boolean.class, Flag::new),
+              both(int.class, Integer.class, Int::new),
+              both(long.class, Long.class, Whole::new),
+              both(float.class, Float.class, Single::new),
+              both(double.class, Double.class, Real::new),
+              both(byte.class, Byte.class, type -> small(type, BigDecimal::byteValueExact)),
+              both(short.class, Short.class, type -> small(type, BigDecimal::shortValueExact)),
+              both(
+                  char.class,
+                  Character.class,
+                  type -> parsed(type, text -> text.length() == 1 ? text.charAt(0) : null)),
+              List.of(
+                  new Text(),
+                  new Bytes(Blob.class, Blob::wrap, blob -> ((Blob) blob).array()),
+                  new Bytes(byte[].class, bytes -> bytes, bytes -> (byte[]) bytes),
+                  new Scalar(
+                      BigDecimal.class,
+                      number(JsonNode::decimalValue),
+                      value -> DecimalNode.valueOf((BigDecimal) value)),
+                  new Scalar(
+                      BigInteger.class,
+                      node -> node.isIntegralNumber() ? node.bigIntegerValue() : null,
+                      value -> nodeOf((BigInteger) value)),
+                  new Scalar(
+                      Instant.class,
+                      text(IsoTimes::instant),
+                      value -> TextNode.valueOf(IsoTimes.format((Instant) value))),
+                  parsed(UUID.class, UUID::fromString),
+                  parsed(Duration.class, Duration::parse),
+                  parsed(LocalDate.class, IsoTimes::date),
+                  parsed(LocalTime.class, LocalTime::parse),
+                  parsed(LocalDateTime.class, IsoTimes::dateTime),
+                  parsed(OffsetDateTime.class, OffsetDateTime::parse)))
+          .flatMap(List::stream)
+          .collect(Collectors.toUnmodifiableMap(Scalar::type, scalar -> scalar));
+
+  private Scalars() {}
+
+  static Optional<Scalar> builtIn(Class<?> type) {
+    return Optional.ofNullable(BUILT_IN.get(type));
+  }
+
+  static Scalar ofHandle(LongFunction<Handle> handles) {
+    return new Reference(handles);
+  }
+
+  private static List<Scalar> both(
+      Class<?> primitive, Class<?> box, Function<Class<?>, Scalar> scalar) {
+    return List.of(scalar.apply(primitive), scalar.apply(box));
+  }
+
+  private static Scalar small(Class<?> type, Function<BigDecimal, Object> narrow) {
+    return new Scalar(type, number(node -> narrow.apply(node.decimalValue())), Scalars::wholeNode);
+  }
+
+  private static Scalar parsed(Class<?> type, Function<String, @Nullable Object> parser) {
+    return new Scalar(type, text(parser), value -> TextNode.valueOf(value.toString()));
+  }
+
+  private static Function<JsonNode, @Nullable Object> number(Function<JsonNode, Object> reader) {
+    return node -> node.isNumber() ? reader.apply(node) : null;
+  }
+
+  private static Function<JsonNode, @Nullable Object> text(
+      Function<String, @Nullable Object> parser) {
+    return node -> node.isTextual() ? parser.apply(node.textValue()) : null;
+  }
+
+  private static JsonNode wholeNode(Object value) {
+    return new LongNode(((Number) value).longValue());
+  }
+
+  private static JsonNode realNode(Object value) {
+    return new DoubleNode(((Number) value).doubleValue());
+  }
+
+  private static JsonNode nodeOf(BigInteger value) {
+    return value.bitLength() < Long.SIZE ? wholeNode(value) : new BigIntegerNode(value);
+  }
+
+  private static long exactLong(JsonNode number) {
+    return number.isLong() ? number.longValue() : number.decimalValue().longValueExact();
+  }
+
+  private static Number inRange(JsonNode stored, Number rounded) {
+    boolean storedInfinite = stored.isDouble() && Double.isInfinite(stored.doubleValue());
+    if (Double.isInfinite(rounded.doubleValue()) && !storedInfinite) {
+      throw new ArithmeticException("overflow");
+    }
+    return rounded;
+  }
+
+  private static boolean skipIf(boolean exact, Decoding in) {
+    if (exact) {
+      in.skip();
+    }
+    return exact;
+  }
+
+  private static final class Flag extends Scalar {
+    Flag(Class<?> type) {
+      super(
+          type,
+          node -> node.isBoolean() ? node.booleanValue() : null,
+          value -> BooleanNode.valueOf((Boolean) value));
+    }
+
+    @Override
+    public Object read(Decoding in) {
+      return in.take(Cbor.TRUE) ? true : in.take(Cbor.FALSE) ? false : super.read(in);
+    }
+
+    @Override
+    public boolean skipIfExact(Decoding in) {
+      return in.take(Cbor.TRUE) || in.take(Cbor.FALSE);
+    }
+  }
+
+  private static final class Int extends Scalar {
+    Int(Class<?> type) {
+      super(type, number(node -> Math.toIntExact(exactLong(node))), Scalars::wholeNode);
+    }
+
+    @Override
+    public Object read(Decoding in) {
+      return readInt(in);
+    }
+
+    @Override
+    public void write(Encoding out, Object value) {
+      out.integer((Integer) value);
+    }
+
+    @Override
+    public boolean skipIfExact(Decoding in) {
+      if (!in.isLong()) {
+        return false;
+      }
+      long value = in.integer();
+      return value == (int) value;
+    }
+  }
+
+  private static final class Whole extends Scalar {
+    Whole(Class<?> type) {
+      super(type, number(Scalars::exactLong), Scalars::wholeNode);
+    }
+
+    @Override
+    public Object read(Decoding in) {
+      return readLong(in);
+    }
+
+    @Override
+    public void write(Encoding out, Object value) {
+      out.integer((Long) value);
+    }
+
+    @Override
+    public boolean skipIfExact(Decoding in) {
+      return skipIf(in.isLong(), in);
+    }
+  }
+
+  private static final class Single extends Scalar {
+    Single(Class<?> type) {
+      super(type, number(node -> inRange(node, node.floatValue())), Scalars::realNode);
+    }
+
+    @Override
+    public Object read(Decoding in) {
+      return readFloat(in);
+    }
+
+    @Override
+    public void write(Encoding out, Object value) {
+      out.float64((Float) value);
+    }
+
+    @Override
+    public boolean skipIfExact(Decoding in) {
+      if (!in.isDouble()) {
+        return false;
+      }
+      double value = in.float64();
+      return Double.compare((float) value, value) == 0;
+    }
+  }
+
+  private static final class Real extends Scalar {
+    Real(Class<?> type) {
+      super(type, number(node -> inRange(node, node.doubleValue())), Scalars::realNode);
+    }
+
+    @Override
+    public Object read(Decoding in) {
+      return readDouble(in);
+    }
+
+    @Override
+    public void write(Encoding out, Object value) {
+      out.float64((Double) value);
+    }
+
+    @Override
+    public boolean skipIfExact(Decoding in) {
+      if (!in.isDouble()) {
+        return false;
+      }
+      in.float64();
+      return true;
+    }
+  }
+
+  private static final class Text extends Scalar {
+    Text() {
+      super(String.class, JsonNode::textValue, value -> TextNode.valueOf((String) value));
+    }
+
+    @Override
+    public Object read(Decoding in) {
+      return in.is(Cbor.TEXT) ? in.text() : super.read(in);
+    }
+
+    @Override
+    public void write(Encoding out, Object value) {
+      out.text((String) value);
+    }
+
+    @Override
+    public boolean skipIfExact(Decoding in) {
+      return skipIf(in.is(Cbor.TEXT), in);
+    }
+  }
+
+  /** Neither function copies. */
+  private static final class Bytes extends Scalar {
+    private final Function<byte[], Object> wrap;
+
+    Bytes(Class<?> type, Function<byte[], Object> wrap, Function<Object, byte[]> unwrap) {
+      super(
+          type,
+          node -> node.isBinary() ? wrap.apply(Document.bytesOf(node)) : null,
+          value -> new BinaryNode(unwrap.apply(value)));
+      this.wrap = wrap;
+    }
+
+    @Override
+    public Object read(Decoding in) {
+      return in.is(Cbor.BYTES) ? wrap.apply(in.byteString()) : super.read(in);
+    }
+
+    @Override
+    public boolean skipIfExact(Decoding in) {
+      return skipIf(in.is(Cbor.BYTES), in);
+    }
+  }
+
+  private static final class Reference extends Scalar {
+    private final LongFunction<Handle> handles;
+
+    Reference(LongFunction<Handle> handles) {
+      super(
+          Handle.class,
+          node -> Document.isReference(node) ? handles.apply(Document.target(node)) : null,
+          value -> Document.reference(((Handle) value).id()));
+      this.handles = handles;
+    }
+
+    @Override
+    String description() {
+      return "a reference";
+    }
+
+    @Override
+    public Object read(Decoding in) {
+      return in.takeReferenceTag() ? handles.apply(in.integer()) : super.read(in);
+    }
+
+    @Override
+    public void write(Encoding out, Object value) {
+      out.reference(((Handle) value).id());
+    }
+
+    @Override
+    public boolean skipIfExact(Decoding in) {
+      if (!in.takeReferenceTag()) {
+        return false;
+      }
+      in.integer();
+      return true;
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package dev.keelson.objects;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+
+/**
+ * What a program gives of an object's value. Later changes to the value do not reach it.
+ *
+ * @param bytes a whole object, which lacks what the program cannot see
+ */
+record Written(RecordBinding record, byte[] bytes, Encoding encoding) {
+  /** Whether the bytes are all that there is to store, over an object that holds nothing more. */
+  boolean isWhole() {
+    return !encoding.passesAnyOn() && !encoding.hasFallbacks;
+  }
+
+  /** The fields as a tree, with a {@link PassedOn} for each instance that was read. */
+  ObjectNode fields() {
+    return (ObjectNode)
+        Document.parse(bytes, record.documentHead().length(), bytes.length, encoding.nodes());
+  }
+}
