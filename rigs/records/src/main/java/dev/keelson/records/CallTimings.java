@@ -12,7 +12,7 @@ import java.util.function.ToDoubleFunction;
 
 /**
  * The calls that decode or encode, beside two floors: the hand-written codec alone, and that codec
- * on the byte layer. Only the calls are timed, and no commit.
+ * on the byte layer. A put replaces every field, and a modify one. No commit is timed.
  */
 final class CallTimings<T> {
   private static final int ROUNDS = 200;
@@ -44,10 +44,10 @@ final class CallTimings<T> {
       plain.add(
           db.raw().update(tx -> List.of(positional).stream().mapToLong(tx::create).toArray()));
     }
-    IntToDoubleFunction encode = round -> Race.nanosEach(count, i -> floor.encode(values.get(i)));
+    IntToDoubleFunction encode = round -> Race.warm(count, i -> floor.encode(values.get(i)));
     report(
         "first decode",
-        round -> Race.nanosEach(count, i -> floor.decode(positional[i])),
+        round -> Race.warm(count, i -> floor.decode(positional[i])),
         round -> aborted(round, tx -> Race.nanosEach(count, i -> readPlain(tx.raw(), round, i))),
         round -> aborted(round, tx -> Race.nanosEach(count, i -> tx.get(typed.get(round).get(i)))));
     report(
@@ -58,15 +58,15 @@ final class CallTimings<T> {
                 0, tx -> Race.nanosEach(count, i -> tx.raw().create(floor.encode(values.get(i))))),
         round -> aborted(0, tx -> Race.nanosEach(count, i -> tx.create(values.get(i)))));
     List<Ref<T>> refs = typed.getFirst();
-    List<T> edited = values.stream().map(specimen.edit()).toList();
+    List<T> others = List.copyOf(values.reversed());
     report(
         "put",
         encode,
-        round -> aborted(0, tx -> Race.nanosEach(count, i -> putPlain(tx, i, edited.get(i)))),
-        round -> aborted(0, tx -> Race.nanosEach(count, i -> put(tx, refs.get(i), edited.get(i)))));
+        round -> aborted(0, tx -> Race.nanosEach(count, i -> putPlain(tx, i, others.get(i)))),
+        round -> aborted(0, tx -> Race.nanosEach(count, i -> put(tx, refs.get(i), others.get(i)))));
     report(
         "modify",
-        round -> Race.nanosEach(count, i -> floor.encode(specimen.edit().apply(values.get(i)))),
+        round -> Race.warm(count, i -> floor.encode(specimen.edit().apply(values.get(i)))),
         round ->
             aborted(
                 0,

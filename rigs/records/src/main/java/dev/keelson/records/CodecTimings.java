@@ -9,7 +9,7 @@ import java.util.function.IntToDoubleFunction;
 /** Encoding and decoding alone, with no database. */
 final class CodecTimings {
   private static final int ROUNDS = 400;
-  private static final int ROUND_BYTES = 400_000;
+  private static final int ROUND_BYTES = 40_000;
 
   private CodecTimings() {}
 
@@ -30,8 +30,8 @@ final class CodecTimings {
         throw new IllegalStateException(codec + " does not give back what it was given");
       }
       sizes.add(List.of(stored).stream().mapToInt(bytes -> bytes.length).average().orElseThrow());
-      contestants.add(round -> Race.nanosEach(stored.length, i -> codec.encode(values.get(i))));
-      contestants.add(round -> Race.nanosEach(stored.length, i -> codec.decode(stored[i])));
+      contestants.add(round -> Race.warm(stored.length, i -> codec.encode(values.get(i))));
+      contestants.add(round -> Race.warm(stored.length, i -> codec.decode(stored[i])));
     }
     double[] nanos = Race.medians(ROUNDS, contestants.toArray(IntToDoubleFunction[]::new));
     int i = 0;

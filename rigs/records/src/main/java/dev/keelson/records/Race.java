@@ -28,6 +28,12 @@ final class Race {
         .toArray();
   }
 
+  /** The same as {@link #nanosEach}, once the processor's caches hold what the steps use. */
+  static double warm(int steps, IntFunction<@Nullable Object> step) {
+    nanosEach(steps, step);
+    return nanosEach(steps, step);
+  }
+
   /** The mean nanoseconds of a step. */
   static double nanosEach(int steps, IntFunction<@Nullable Object> step) {
     @Nullable Object[] results = SINK.clone();
