@@ -20,6 +20,18 @@ class CborOutput {
 
   private static final int LONGEST_HEAD = 1 + Long.BYTES;
 
+  /** A reference takes 3 to 11 bytes, so an object of this size fits with any ids. */
+  static final int ALWAYS_PORTABLE_BYTES = Limits.OBJECT_BYTES / 4;
+
+  private static final byte[] NONE = {};
+  private static final int LARGEST_SPARE_BYTES = 16 << 10;
+
+  /**
+   * A buffer that this thread has finished with. Fresh memory is slower than the rest of a write.
+   */
+  private static final ThreadLocal<byte[][]> SPARE =
+      ThreadLocal.withInitial(() -> new byte[][] {NONE});
+
   private byte[] bytes;
   private int size;
 
@@ -30,15 +42,28 @@ class CborOutput {
   private int referenceGrowth;
 
   CborOutput(int capacity) {
-    bytes = new byte[capacity + Literal.INLINE];
+    byte[][] spare = SPARE.get();
+    byte[] used = spare[0];
+    spare[0] = NONE;
+    bytes = used.length > capacity ? used : new byte[capacity + Literal.INLINE];
+  }
+
+  final int depth() {
+    return depth;
   }
 
   final int size() {
     return size;
   }
 
+  /** Ends the writing. */
   final byte[] toArray() {
-    return Arrays.copyOf(bytes, size);
+    byte[] written = Arrays.copyOf(bytes, size);
+    if (bytes.length <= LARGEST_SPARE_BYTES) {
+      SPARE.get()[0] = bytes;
+    }
+    bytes = written;
+    return written;
   }
 
   final boolean equalsRange(byte[] other, int from, int to) {
@@ -125,7 +150,9 @@ class CborOutput {
   }
 
   final void reference(long id) {
-    head(Cbor.TAG, Cbor.REFERENCE_TAG);
+    Cbor.SHORT.set(
+        reserve(2), size, (short) (((Cbor.TAG | Cbor.ONE_BYTE) << 8) | Cbor.REFERENCE_TAG));
+    size += 2;
     int start = size;
     integer(id);
     referenceGrowth += LONGEST_HEAD - (size - start);
@@ -141,7 +168,9 @@ class CborOutput {
       chunks(text);
     } else if (text.length() >= Cbor.ONE_BYTE || !shortAscii(text)) {
       byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
-      checkSurrogates(text);
+      if (hasQuestionMark(utf8)) {
+        checkSurrogates(text);
+      }
       head(Cbor.TEXT, utf8.length);
       put(utf8, 0, utf8.length);
     }
@@ -178,7 +207,22 @@ class CborOutput {
     put(Cbor.BREAK);
   }
 
-  /** The JDK's encoder would put a question mark for a surrogate that has no partner. */
+  /** Looks at eight bytes at a time. */
+  private static boolean hasQuestionMark(byte[] utf8) {
+    long ones = 0x0101010101010101L;
+    long found = 0;
+    int at = 0;
+    for (; at + Long.BYTES <= utf8.length; at += Long.BYTES) {
+      long word = Cbor.word(utf8, at) ^ ('?' * ones);
+      found |= (word - ones) & ~word & (ones << 7);
+    }
+    for (; at < utf8.length; at++) {
+      found |= utf8[at] == '?' ? 1 : 0;
+    }
+    return found != 0;
+  }
+
+  /** The JDK's encoder puts a question mark for a surrogate that has no partner. */
   private static void checkSurrogates(String text) {
     for (int i = 0; i < text.length(); i++) {
       if (Character.isSurrogate(text.charAt(i))

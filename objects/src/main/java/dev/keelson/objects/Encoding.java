@@ -18,12 +18,20 @@ final class Encoding extends CborOutput {
 
   private record Passed(RecordBinding binding, Origin origin) {}
 
+  private static final int[] NO_FIELDS = {};
+
+  /** An object's array, and the map of its fields. */
+  private static final int OBJECT_DEPTH = 2;
+
   private final Tracer tracer;
 
   /** The records that were traced, by how many maps come before each. */
   private @Nullable Map<Integer, Passed> passed;
 
   private int maps;
+
+  /** Where each of an object's own fields begins. It is empty unless this is a whole object. */
+  private int[] fieldStarts = NO_FIELDS;
 
   /** Whether only reading the bytes can show that they give back the value. */
   boolean mayNotReadBack;
@@ -33,6 +41,25 @@ final class Encoding extends CborOutput {
   Encoding(int capacity, Tracer tracer) {
     super(capacity);
     this.tracer = tracer;
+  }
+
+  /** Writes a whole object. */
+  void object(RecordBinding record, Object value) {
+    fieldStarts = new int[record.fields().size()];
+    put(record.documentHead());
+    descend();
+    record.write(this, value);
+  }
+
+  void key(RecordField field) {
+    if (depth() == OBJECT_DEPTH && fieldStarts.length > 0) {
+      fieldStarts[field.index()] = size();
+    }
+    put(field.key());
+  }
+
+  int fieldStart(int index) {
+    return fieldStarts[index];
   }
 
   /** Opens an array or a map, which {@link #ascend} closes. */

@@ -182,9 +182,7 @@ final class ObjectCodec<T> implements Decoder<T> {
 
   private Encoding write(RecordBinding record, Object value, Encoding.Tracer tracer) {
     Encoding out = new Encoding(usualBytes, tracer);
-    out.put(record.documentHead());
-    out.descend();
-    record.write(out, value);
+    out.object(record, value);
     return out;
   }
 
@@ -224,8 +222,8 @@ final class ObjectCodec<T> implements Decoder<T> {
    * @throws WrongTypeException if the object is of another type, or the merge would be a guess
    */
   byte[] encodeOver(Written written, byte[] stored, Consumer<PartlyKnown> removed) {
-    if (written.isWhole() && isExact(written.record(), stored)) {
-      return written.bytes();
+    if (FieldMerge.of(written, stored) instanceof byte[] settled) {
+      return settled;
     }
     List<PartlyKnown> gone = new ArrayList<>();
     byte[] merged =
@@ -238,7 +236,7 @@ final class ObjectCodec<T> implements Decoder<T> {
     return merged;
   }
 
-  /** Whether this record holds all of a stored object, so that there is nothing to merge. */
+  /** Whether this record holds all of a stored object. */
   private static boolean isExact(RecordBinding record, byte[] stored) {
     Decoding in = new Decoding(stored, 0, false);
     try {

@@ -103,7 +103,7 @@ record RecordField(
   // Each of these is given the field's value, and what it is in a record constructed from those.
 
   void writeObject(Encoding out, @Nullable Object value, @Nullable Object again) {
-    out.put(key);
+    out.key(this);
     if (value == null) {
       out.put(Cbor.NULL);
     } else {
@@ -115,7 +115,7 @@ record RecordField(
   }
 
   void writeDouble(Encoding out, double value, double again) {
-    out.put(key);
+    out.key(this);
     out.float64(value);
     if (Double.doubleToRawLongBits(value) != Double.doubleToRawLongBits(again)) {
       out.mayNotReadBack = true;
@@ -127,7 +127,7 @@ record RecordField(
   }
 
   void writeLong(Encoding out, long value, long again) {
-    out.put(key);
+    out.key(this);
     out.integer(value);
     if (value != again) {
       out.mayNotReadBack = true;

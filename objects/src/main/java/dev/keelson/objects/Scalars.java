@@ -16,12 +16,14 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,19 +50,18 @@ final class Scalars {
                   new Text(),
                   new Bytes(Blob.class, Blob::wrap, blob -> ((Blob) blob).array()),
                   new Bytes(byte[].class, bytes -> bytes, bytes -> (byte[]) bytes),
-                  new Scalar(
-                      BigDecimal.class,
-                      number(JsonNode::decimalValue),
-                      value -> DecimalNode.valueOf((BigDecimal) value)),
+                  new Decimal(),
                   new Scalar(
                       BigInteger.class,
                       node -> node.isIntegralNumber() ? node.bigIntegerValue() : null,
                       value -> nodeOf((BigInteger) value)),
-                  new Scalar(
+                  new Spelled(
                       Instant.class,
-                      text(IsoTimes::instant),
-                      value -> TextNode.valueOf(IsoTimes.format((Instant) value))),
-                  parsed(UUID.class, UUID::fromString),
+                      IsoTimes::instant,
+                      value -> IsoTimes.format((Instant) value),
+                      IsoTimes::isFormatted),
+                  new Spelled(
+                      UUID.class, UUID::fromString, Object::toString, Scalars::isFormattedUuid),
                   parsed(Duration.class, Duration::parse),
                   parsed(LocalDate.class, IsoTimes::date),
                   parsed(LocalTime.class, LocalTime::parse),
@@ -89,16 +90,21 @@ final class Scalars {
   }
 
   private static Scalar parsed(Class<?> type, Function<String, @Nullable Object> parser) {
-    return new Scalar(type, text(parser), value -> TextNode.valueOf(value.toString()));
+    return new Spelled(type, parser, Object::toString, text -> false);
   }
 
   private static Function<JsonNode, @Nullable Object> number(Function<JsonNode, Object> reader) {
     return node -> node.isNumber() ? reader.apply(node) : null;
   }
 
-  private static Function<JsonNode, @Nullable Object> text(
-      Function<String, @Nullable Object> parser) {
-    return node -> node.isTextual() ? parser.apply(node.textValue()) : null;
+  private static boolean isFormattedUuid(String text) {
+    String form = "00000000-0000-0000-0000-000000000000";
+    boolean fits = text.length() == form.length();
+    for (int i = 0; fits && i < form.length(); i++) {
+      char c = text.charAt(i);
+      fits = form.charAt(i) == '-' ? c == '-' : HexFormat.isHexDigit(c) && (c & 0x20) != 0;
+    }
+    return fits;
   }
 
   private static JsonNode wholeNode(Object value) {
@@ -268,6 +274,56 @@ final class Scalars {
     }
   }
 
+  private static final class Decimal extends Scalar {
+    Decimal() {
+      super(
+          BigDecimal.class,
+          number(JsonNode::decimalValue),
+          value -> DecimalNode.valueOf((BigDecimal) value));
+    }
+
+    @Override
+    public boolean skipIfExact(Decoding in) {
+      return skipIf(in.peek() == (Cbor.TAG | Cbor.DECIMAL_TAG), in);
+    }
+  }
+
+  /** A value that is stored as text. */
+  private static final class Spelled extends Scalar {
+    private final Function<Object, String> format;
+
+    /** True only of text that the format gives. It saves parsing and formatting it to see. */
+    private final Predicate<String> isFormatted;
+
+    Spelled(
+        Class<?> type,
+        Function<String, @Nullable Object> parser,
+        Function<Object, String> format,
+        Predicate<String> isFormatted) {
+      super(
+          type,
+          node -> node.isTextual() ? parser.apply(node.textValue()) : null,
+          value -> TextNode.valueOf(format.apply(value)));
+      this.format = format;
+      this.isFormatted = isFormatted;
+    }
+
+    @Override
+    public void write(Encoding out, Object value) {
+      out.text(format.apply(value));
+    }
+
+    @Override
+    public boolean skipIfExact(Decoding in) {
+      int start = in.at;
+      if (in.is(Cbor.TEXT) && isFormatted.test(in.text())) {
+        return true;
+      }
+      in.at = start;
+      return super.skipIfExact(in);
+    }
+  }
+
   /** Neither function copies. */
   private static final class Bytes extends Scalar {
     private final Function<byte[], Object> wrap;
@@ -314,7 +370,7 @@ final class Scalars {
 
     @Override
     public void write(Encoding out, Object value) {
-      out.reference(((Handle) value).id());
+      out.reference(value instanceof Ref<?> ref ? ref.id() : ((Index<?, ?>) value).id());
     }
 
     @Override

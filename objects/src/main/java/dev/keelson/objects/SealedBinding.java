@@ -17,6 +17,7 @@ final class SealedBinding implements Binding {
 
   private final Map<String, RecordBinding> byName = new TreeMap<>();
   private final IdentityHashMap<Class<?>, RecordBinding> byClass = new IdentityHashMap<>();
+  private final RecordBinding first;
   private final Names<RecordBinding> names;
   private final @Nullable RecordBinding fallback;
 
@@ -30,6 +31,7 @@ final class SealedBinding implements Binding {
       }
       byClass.put(record.type(), record);
     }
+    first = records.iterator().next();
     names = new Names<>(byName);
     List<RecordBinding> marked = members().stream().filter(RecordBinding::isFallback).toList();
     if (marked.size() > 1) {
@@ -71,6 +73,9 @@ final class SealedBinding implements Binding {
   }
 
   RecordBinding of(Object value) {
+    if (first.type() == value.getClass()) {
+      return first;
+    }
     RecordBinding record = byClass.get(value.getClass());
     if (record == null) {
       throw new IllegalArgumentException(

@@ -13,6 +13,15 @@ record Written(RecordBinding record, byte[] bytes, Encoding encoding) {
     return !encoding.passesAnyOn() && !encoding.hasFallbacks;
   }
 
+  int valueStart(RecordField field) {
+    return encoding.fieldStart(field.index()) + field.key().length();
+  }
+
+  int end(RecordField field) {
+    int next = field.index() + 1;
+    return next < record.fields().size() ? encoding.fieldStart(next) : bytes.length;
+  }
+
   /** The fields as a tree, with a {@link PassedOn} for each instance that was read. */
   ObjectNode fields() {
     return (ObjectNode)
