@@ -73,6 +73,11 @@ public final class Output {
   /** The length, then the bytes. */
   public void writeBytes(byte[] source, int offset, int length) {
     writeVarLong(length);
+    append(source, offset, length);
+  }
+
+  /** The bytes alone. */
+  public void append(byte[] source, int offset, int length) {
     ensure(length);
     System.arraycopy(source, offset, bytes, size, length);
     size += length;

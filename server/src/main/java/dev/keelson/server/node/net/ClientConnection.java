@@ -4,7 +4,6 @@ import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Input;
 import dev.keelson.protocol.MalformedException;
-import dev.keelson.protocol.Output;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TooLargeException;
@@ -93,8 +92,7 @@ final class ClientConnection extends Connection implements ClientLink {
     }
     intake.onAnswered(answer.id());
     clients.grantSoon();
-    Output frame = traffic.encode(Wire.ANSWER, answer);
-    send(frame.array(), frame.size());
+    send(Wire.ANSWER, answer);
     clients.boundBacklog(this);
   }
 

@@ -1,9 +1,12 @@
 package dev.keelson.server.node.net;
 
+import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.Output;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,17 +14,15 @@ import org.jspecify.annotations.Nullable;
  * in one system call.
  */
 abstract class Connection extends ChannelInboundHandlerAdapter implements Frames.Sink {
-  private static final int FIRST_CHUNK_BYTES = 1 << 10;
-  private static final int MAX_CHUNK_BYTES = 256 << 10;
-
   final Channel channel;
   final Traffic traffic;
   private final Frames frames;
 
-  /** The buffer being filled. Earlier ones of this step wait in the channel. */
-  private @Nullable ByteBuf chunk;
+  private final Outlet outlet;
 
-  private int unflushedBytes;
+  /** The frames of this step that the outlet has not been given yet. */
+  private @Nullable Output gathered;
+
   private long backlogBytes;
   private long writes;
   private long bytesWritten;
@@ -36,6 +37,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Frames
     this.channel = channel;
     this.traffic = traffic;
     frames = new Frames(traffic.scratch, this);
+    outlet = new Outlet(channel, traffic.buffers, this::onWritten);
   }
 
   /** Like the other callbacks, it may run inside the poll or a send, so it only posts events. */
@@ -77,30 +79,35 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Frames
     return ended;
   }
 
-  final void send(byte[] bytes, int length) {
-    if (ended) {
-      return;
-    } else if (unflushedBytes == 0) {
-      traffic.flushLater(this);
+  final <T> void send(Codec<T> codec, T message) {
+    if (!ended) {
+      Output out = gathered();
+      int before = out.size();
+      traffic.encode(codec, message, out);
+      onGathered(out, out.size() - before);
     }
-    for (int done = 0; done < length; ) {
-      ByteBuf target = chunkWithRoom(length - done);
-      int count = Math.min(length - done, target.writableBytes());
-      target.writeBytes(bytes, done, count);
-      done += count;
-      unflushedBytes += count;
+  }
+
+  /** Sends frames that are encoded already. */
+  final void send(Output frames) {
+    if (!ended && frames.size() > 0) {
+      Output out = gathered();
+      out.append(frames.array(), 0, frames.size());
+      onGathered(out, frames.size());
     }
-    changeBacklog(length);
   }
 
   final void flush() {
-    if (chunk == null) {
-      return;
+    if (gathered instanceof Output out) {
+      gathered = null;
+      writes++;
+      try {
+        outlet.writeAndFlush(out.array(), out.size());
+      } catch (IOException e) {
+        fail(e);
+      }
+      traffic.giveBack(out);
     }
-    unflushedBytes = 0;
-    writes++;
-    writeChunk(chunk);
-    channel.flush();
   }
 
   /** Closes the connection for the other side's fault. */
@@ -116,10 +123,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Frames
     }
     changeBacklog(-backlogBytes);
     ended = true;
-    if (chunk != null) {
-      chunk.release();
-      chunk = null;
-    }
+    gathered = null;
     Complaints.abort(channel);
     onEnd();
   }
@@ -167,23 +171,19 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Frames
     end();
   }
 
-  private ByteBuf chunkWithRoom(int wanted) {
-    if (chunk == null || !chunk.isWritable()) {
-      if (chunk != null) {
-        writeChunk(chunk);
-      }
-      int size = Math.clamp(wanted + 3L * unflushedBytes, FIRST_CHUNK_BYTES, MAX_CHUNK_BYTES);
-      chunk = channel.alloc().directBuffer(size, size);
-    }
-    return chunk;
+  private Output gathered() {
+    gathered = gathered == null ? traffic.borrowUntilFlush(this) : gathered;
+    return gathered;
   }
 
-  private void writeChunk(ByteBuf full) {
-    int bytes = full.readableBytes();
-    chunk = null;
+  private void onGathered(Output out, int bytes) {
     traffic.bytesSent += bytes;
     bytesWritten += bytes;
-    channel.write(full).addListener(_ -> onWritten(bytes));
+    changeBacklog(bytes);
+    if (out.size() > Outlet.DIRECT_BYTES) {
+      outlet.write(out.array(), out.size());
+      traffic.clear(out);
+    }
   }
 
   /** A write that waited for the socket may end on the thread that its agent has since left. */

@@ -5,8 +5,6 @@ import dev.keelson.protocol.Output;
 import dev.keelson.server.limits.NetworkLimits;
 import dev.keelson.server.wire.PeerMessage;
 import io.netty.channel.Channel;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +25,7 @@ final class PeerLane {
   private final Traffic traffic;
   private final Dialer dialer;
   private final Runnable onDown;
-  private final List<byte[]> waiting = new ArrayList<>();
-  private long waitingBytes;
+  private final Output waiting = new Output();
   private @Nullable Connection connection;
   private boolean dialing;
   private int failures;
@@ -43,7 +40,7 @@ final class PeerLane {
   }
 
   long backlogBytes() {
-    return connection == null ? waitingBytes : connection.backlogBytes();
+    return connection == null ? waiting.size() : connection.backlogBytes();
   }
 
   /** Returns false if the message was dropped because the other node is too far behind. */
@@ -52,12 +49,10 @@ final class PeerLane {
         >= (bulk ? NetworkLimits.PEER_BULK_BACKLOG_BYTES : NetworkLimits.PEER_BACKLOG_BYTES)) {
       return false;
     }
-    Output frame = traffic.encode(PeerMessage.CODEC, message);
     if (connection != null) {
-      connection.send(frame.array(), frame.size());
+      connection.send(PeerMessage.CODEC, message);
     } else {
-      waiting.add(frame.toArray());
-      waitingBytes += frame.size();
+      PeerMessage.CODEC.writeFrame(message, waiting);
       dialSoon();
     }
     return true;
@@ -65,7 +60,7 @@ final class PeerLane {
 
   Connection onConnected(Channel channel) {
     Connection opened = new Outbound(channel);
-    waiting.forEach(frame -> opened.send(frame, frame.length));
+    opened.send(waiting);
     endAttempt();
     connection = opened;
     return opened;
@@ -103,7 +98,6 @@ final class PeerLane {
   private void endAttempt() {
     dialing = false;
     waiting.clear();
-    waitingBytes = 0;
   }
 
   private final class Outbound extends Connection {

@@ -8,9 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What the connections of one agent share: buffers, totals, and the list to flush. */
 final class Traffic {
+  private static final int MAX_SPARE = 64;
+
   final AgentRunner runner;
   final Complaints complaints;
   final byte[] scratch = new byte[64 << 10];
+  final Outlet.Buffers buffers = new Outlet.Buffers();
 
   // Other threads may read these, for metrics.
   long bytesSent;
@@ -18,36 +21,56 @@ final class Traffic {
   long sends;
 
   private final ArrayDeque<Connection> unflushed = new ArrayDeque<>();
-  private final Output frame = new Output();
+  private final ArrayDeque<Output> spare = new ArrayDeque<>();
+
+  // The last message that was encoded, and where its frame lies.
   private @Nullable Object encoded;
+  private @Nullable Output encodedIn;
+  private int encodedAt;
+  private int encodedBytes;
 
   Traffic(AgentRunner runner, Complaints complaints) {
     this.runner = runner;
     this.complaints = complaints;
   }
 
-  /** A message's frame, valid until the next call. One sent to several in a row is encoded once. */
+  /** Adds a message's frame. One that is sent to several in a row is encoded once. */
   @SuppressWarnings("ReferenceEquality")
-  <T> Output encode(Codec<T> codec, T message) {
-    if (message != encoded) {
-      frame.clear();
-      codec.writeFrame(message, frame);
+  <T> void encode(Codec<T> codec, T message, Output out) {
+    if (message == encoded && encodedIn != null) {
+      out.append(encodedIn.array(), encodedAt, encodedBytes);
+    } else {
+      encodedAt = out.size();
+      codec.writeFrame(message, out);
       encoded = message;
+      encodedIn = out;
+      encodedBytes = out.size() - encodedAt;
     }
-    return frame;
   }
 
-  void flushLater(Connection connection) {
+  /** An empty buffer for a connection, which will be flushed after this step. */
+  Output borrowUntilFlush(Connection connection) {
     unflushed.add(connection);
+    return spare.isEmpty() ? new Output() : spare.pop();
+  }
+
+  void clear(Output out) {
+    out.clear();
+    encoded = null;
+    encodedIn = null;
+  }
+
+  void giveBack(Output out) {
+    clear(out);
+    if (spare.size() < MAX_SPARE && out.array().length <= 2 * Outlet.DIRECT_BYTES) {
+      spare.push(out);
+    }
   }
 
   void flush() {
-    for (Connection connection : unflushed) {
+    sends += unflushed.size();
+    while (unflushed.poll() instanceof Connection connection) {
       connection.flush();
     }
-    sends += unflushed.size();
-    unflushed.clear();
-    frame.clear();
-    encoded = null;
   }
 }

@@ -1,0 +1,109 @@
+package dev.keelson.server.node.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sending side of a socket. While nothing is queued, a modest write goes straight to the kernel
+ * through buffers that all of an agent's sockets share. That touches no pool, promise or queue of
+ * the socket's own, each of which would miss the processor's cache. Netty takes everything else.
+ */
+final class Outlet {
+  /** The most that is written directly. */
+  static final int DIRECT_BYTES = 128 << 10;
+
+  private static final int CHUNK_BYTES = 256 << 10;
+
+  /** What one agent's sockets share. */
+  static final class Buffers {
+    private final ByteBuffer plain = ByteBuffer.allocateDirect(DIRECT_BYTES);
+
+    /** An engine wants room for a whole record, however little it is given. */
+    private final ByteBuffer sealed = ByteBuffer.allocateDirect(DIRECT_BYTES + (32 << 10));
+  }
+
+  private final Channel channel;
+  private final @Nullable Socket socket;
+  private final @Nullable ChannelHandlerContext tls;
+  private final @Nullable SSLEngine engine;
+  private final Buffers buffers;
+  private final IntConsumer onWritten;
+
+  /** The writes that Netty has, which may end on another thread. */
+  private final AtomicInteger queued = new AtomicInteger();
+
+  /** {@code onWritten} hears how many more bytes the kernel has taken, or will never take. */
+  Outlet(Channel channel, Buffers buffers, IntConsumer onWritten) {
+    this.channel = channel;
+    this.buffers = buffers;
+    this.onWritten = onWritten;
+    socket = channel instanceof UnixChannel unix && unix.fd() instanceof Socket own ? own : null;
+    tls = channel.pipeline().context(SslHandler.class);
+    engine = tls == null ? null : ((SslHandler) tls.handler()).engine();
+  }
+
+  /** Queues the bytes for the next flush. */
+  void write(byte[] bytes, int length) {
+    for (int done = 0; done < length; done += CHUNK_BYTES) {
+      int count = Math.min(CHUNK_BYTES, length - done);
+      ByteBuf chunk = channel.alloc().directBuffer(count, count).writeBytes(bytes, done, count);
+      queued.incrementAndGet();
+      channel.write(chunk).addListener(_ -> onDequeued(count));
+    }
+  }
+
+  void writeAndFlush(byte[] bytes, int length) throws IOException {
+    if (socket == null || length == 0 || length > DIRECT_BYTES || !isIdle()) {
+      write(bytes, length);
+      channel.flush();
+      return;
+    }
+    ByteBuffer out = buffers.plain.clear().put(bytes, 0, length).flip();
+    out = engine == null ? out : seal(engine, out);
+    out.position(socket.send(out, 0, out.limit()));
+    if (out.hasRemaining()) {
+      ByteBuf rest = channel.alloc().directBuffer(out.remaining()).writeBytes(out);
+      queued.incrementAndGet();
+      (tls == null ? channel : tls).writeAndFlush(rest).addListener(_ -> onDequeued(length));
+    } else {
+      onWritten.accept(length);
+    }
+  }
+
+  /** TLS may have queued records of its own, and a socket that is between threads must wait. */
+  private boolean isIdle() {
+    return queued.get() == 0
+        && channel.isRegistered()
+        && channel.unsafe().outboundBuffer() instanceof ChannelOutboundBuffer waiting
+        && waiting.totalPendingWriteBytes() == 0;
+  }
+
+  private ByteBuffer seal(SSLEngine sealer, ByteBuffer plain) throws SSLException {
+    ByteBuffer sealed = buffers.sealed.clear();
+    while (plain.hasRemaining()) {
+      SSLEngineResult result = sealer.wrap(plain, sealed);
+      if (result.getStatus() != SSLEngineResult.Status.OK || result.bytesProduced() == 0) {
+        throw new SSLException("its TLS session has ended");
+      }
+    }
+    return sealed.flip();
+  }
+
+  private void onDequeued(int bytes) {
+    queued.decrementAndGet();
+    onWritten.accept(bytes);
+  }
+}
