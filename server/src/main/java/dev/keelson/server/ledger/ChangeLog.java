@@ -24,13 +24,15 @@ public final class ChangeLog {
   /** Enough to find three changes of each object of a page that is rewritten whole. */
   private static final int MAX_COUNTED = 4 * Ids.SLOTS;
 
-  /** By position: the id, or its complement for a deletion. */
-  private final long[] ids;
+  // A change in the ring: the id, or its complement for a deletion; the commit number; and how far
+  // back the bucket's previous change is, or 0.
+  private static final int ID = 0;
+  private static final int NUMBER = 1;
+  private static final int STEP = 2;
+  private static final int CHANGE_LONGS = 3;
 
-  private final long[] numbers;
-
-  /** By position: how far back the bucket's previous change is, or 0. */
-  private final int[] steps;
+  private final int capacity;
+  private final long[] ring;
 
   /** Two values a bucket: the commit number and the position of its newest change. */
   private final long[] buckets;
@@ -38,11 +40,13 @@ public final class ChangeLog {
   private long nextPosition = 1;
   private long floor;
 
+  @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from dropping the loads.
+  private long loaded;
+
   /** A log of this many changes, a power of two, that knows all changes after the floor. */
   public ChangeLog(int capacity, long floor) {
-    this.ids = new long[capacity];
-    this.numbers = new long[capacity];
-    this.steps = new int[capacity];
+    this.capacity = capacity;
+    this.ring = new long[CHANGE_LONGS * capacity];
     this.buckets = new long[2 * Math.clamp(capacity / 4, 1, MAX_BUCKETS)];
     this.floor = floor;
   }
@@ -55,6 +59,15 @@ public final class ChangeLog {
   /** Notes that changes up to this number have been missed. */
   public void skipTo(long number) {
     floor = Math.max(floor, number);
+  }
+
+  /** Makes it quicker to add these ids next, with loads that do not wait for one another. */
+  public void expect(long[] ids) {
+    long sum = 0;
+    for (long id : ids) {
+      sum += buckets[bucketOf(Ids.page(id))];
+    }
+    loaded = sum;
   }
 
   public void add(Command.Commit commit, long number) {
@@ -83,38 +96,44 @@ public final class ChangeLog {
     }
     long found = 0;
     for (long position = buckets[bucket + 1];
-        found != mask && nextPosition - position <= ids.length; ) {
-      int at = (int) position & (ids.length - 1);
-      if (numbers[at] <= oldest) {
+        found != mask && nextPosition - position <= capacity; ) {
+      int at = placeOf(position);
+      if (ring[at + NUMBER] <= oldest) {
         break;
       }
-      long id = ids[at] < 0 ? ~ids[at] : ids[at];
-      if (Ids.page(id) == page && numbers[at] <= through && (mask & ~found & Ids.bit(id)) != 0) {
+      long id = ring[at + ID] < 0 ? ~ring[at + ID] : ring[at + ID];
+      if (Ids.page(id) == page
+          && ring[at + NUMBER] <= through
+          && (mask & ~found & Ids.bit(id)) != 0) {
         found |= Ids.bit(id);
-        out.add(Version.mark(id, numbers[at], ids[at] < 0));
+        out.add(Version.mark(id, ring[at + NUMBER], ring[at + ID] < 0));
       }
-      if (steps[at] == 0) {
+      if (ring[at + STEP] == 0) {
         break;
       }
-      position -= steps[at];
+      position -= ring[at + STEP];
     }
     return found;
   }
 
   /** How often the object has changed after this number, among its bucket's last few changes. */
   public int count(long id, long after) {
+    int bucket = bucketOf(Ids.page(id));
+    if (buckets[bucket] <= after) {
+      return 0;
+    }
     int count = 0;
-    long position = buckets[bucketOf(Ids.page(id)) + 1];
-    for (int looked = 0; looked < MAX_COUNTED && nextPosition - position <= ids.length; looked++) {
-      int at = (int) position & (ids.length - 1);
-      if (numbers[at] <= after) {
+    long position = buckets[bucket + 1];
+    for (int looked = 0; looked < MAX_COUNTED && nextPosition - position <= capacity; looked++) {
+      int at = placeOf(position);
+      if (ring[at + NUMBER] <= after) {
         break;
       }
-      count += ids[at] == id ? 1 : 0;
-      if (steps[at] == 0) {
+      count += ring[at + ID] == id ? 1 : 0;
+      if (ring[at + STEP] == 0) {
         break;
       }
-      position -= steps[at];
+      position -= ring[at + STEP];
     }
     return count;
   }
@@ -129,8 +148,13 @@ public final class ChangeLog {
           .subList(start, conflicts.size())
           .removeIf(version -> version.kind() != Version.Kind.DELETED);
     }
-    for (int i = 0; i < reads.pageCount() && conflicts.size() < MAX_CONFLICTS; i++) {
-      newest(reads.page(i), reads.mask(i), after, Long.MAX_VALUE, conflicts);
+    for (int first = 0; first < reads.pageCount(); first += Long.SIZE) {
+      for (long rest = changedPages(reads, first, after);
+          rest != 0 && conflicts.size() < MAX_CONFLICTS;
+          rest &= rest - 1) {
+        int i = first + Long.numberOfTrailingZeros(rest);
+        newest(reads.page(i), reads.mask(i), after, Long.MAX_VALUE, conflicts);
+      }
     }
     return conflicts;
   }
@@ -149,15 +173,29 @@ public final class ChangeLog {
   }
 
   private void add(long markedId, long page, long number) {
-    int at = (int) nextPosition & (ids.length - 1);
+    int at = placeOf(nextPosition);
     int bucket = bucketOf(page);
     long step = nextPosition - buckets[bucket + 1];
-    floor = Math.max(floor, numbers[at]);
-    ids[at] = markedId;
-    numbers[at] = number;
-    steps[at] = buckets[bucket + 1] == 0 || step >= ids.length ? 0 : (int) step;
+    floor = Math.max(floor, ring[at + NUMBER]);
+    ring[at + ID] = markedId;
+    ring[at + NUMBER] = number;
+    ring[at + STEP] = buckets[bucket + 1] == 0 || step >= capacity ? 0 : step;
     buckets[bucket] = number;
     buckets[bucket + 1] = nextPosition++;
+  }
+
+  /** Which of 64 pages may have changed. It has no branches, so its cache misses overlap. */
+  private long changedPages(ObjectSet objects, int first, long after) {
+    long changed = 0;
+    int count = Math.min(Long.SIZE, objects.pageCount() - first);
+    for (int i = 0; i < count; i++) {
+      changed |= ((after - buckets[bucketOf(objects.page(first + i))]) >>> 63) << i;
+    }
+    return changed;
+  }
+
+  private int placeOf(long position) {
+    return CHANGE_LONGS * ((int) position & (capacity - 1));
   }
 
   private int bucketOf(long page) {

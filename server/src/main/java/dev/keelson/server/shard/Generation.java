@@ -52,6 +52,9 @@ final class Generation {
   private int used;
   private long bytes;
 
+  @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from dropping the loads.
+  private long loaded;
+
   Generation(int expectedPages, ChunkSupply supply) {
     this.supply = supply;
     heads = new PageHeads(expectedPages);
@@ -67,6 +70,15 @@ final class Generation {
 
   void add(long id, long number, boolean deleted, byte[] value) {
     add(id, number, deleted, value, value.length);
+  }
+
+  /** Makes it quicker to add versions of these objects next. */
+  void expect(long[] ids) {
+    long sum = 0;
+    for (long id : ids) {
+      sum += heads.touch(Ids.page(id));
+    }
+    loaded = sum;
   }
 
   /** Adds a version whose value is the start of an array. */

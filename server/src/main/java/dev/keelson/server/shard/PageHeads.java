@@ -42,6 +42,12 @@ final class PageHeads {
     return at < 0 ? 0 : (long) CELL.getAcquire(table, at + 2);
   }
 
+  /** Brings the page's cell into the processor's cache, without waiting to see what it holds. */
+  long touch(long page) {
+    long[] table = cells;
+    return table[CELL_LONGS * ((int) HashCommon.mix(page) & (table.length / CELL_LONGS - 1))];
+  }
+
   /** All that was written before this call is visible to whoever gets the place. */
   void put(long id, long place) {
     long page = Ids.page(id);

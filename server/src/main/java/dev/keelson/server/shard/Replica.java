@@ -224,6 +224,7 @@ final class Replica {
         staging.keep(part); // The log has it on disk, and a checkpoint logs it again if need be.
       }
     }
+    history.generation().expect(decision.commit().written());
     queue.add(new Pending(decision, context.now()));
     queuedIds += decision.size();
   }
