@@ -38,8 +38,12 @@ final class CommitRoute {
   }
 
   boolean changesHotObject(List<Write> writes) {
-    return writes.size() <= MAX_HOT_WRITES
-        && writes.stream().anyMatch(write -> hot.isHot(write.id()));
+    for (int i = 0; i < writes.size() && writes.size() <= MAX_HOT_WRITES; i++) {
+      if (hot.isHot(writes.get(i).id())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void onNoRoom() {

@@ -24,6 +24,8 @@ import dev.keelson.server.wire.Staged;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -52,6 +54,8 @@ final class Commits {
   private static final int MAX_LOOKED_AT = 64;
 
   private static final int MAX_REPORTED_CONFLICTS = 1 << 12;
+
+  private static final long[] NO_IDS = {};
 
   private enum Phase {
     QUEUED,
@@ -84,6 +88,9 @@ final class Commits {
   private final Long2ObjectOpenHashMap<Session> decided = new Long2ObjectOpenHashMap<>();
 
   private final LongArrayList conflicts = new LongArrayList();
+  private boolean lostLink;
+  private long tickedTerm;
+  private int tickedLeader;
 
   Commits(
       AgentContext context,
@@ -163,6 +170,7 @@ final class Commits {
   }
 
   void onLinkDown(int node) {
+    lostLink = true;
     stager.onLinkDown(node);
     bulkStager.onLinkDown(node);
     inFlight.values().forEach(commit -> commit.onLinkDown(node));
@@ -173,7 +181,19 @@ final class Commits {
     stager.tick();
     bulkStager.tick();
 
-    List.copyOf(inFlight.values()).forEach(commit -> commit.tick(now));
+    // Only an upset can give a young commit anything to do.
+    boolean upset = lostLink || core.term() != tickedTerm || core.leader() != tickedLeader;
+    lostLink = false;
+    tickedTerm = core.term();
+    tickedLeader = core.leader();
+    List<Commit> due = new ArrayList<>();
+    for (Commit commit : inFlight.values()) {
+      if (!upset && now < commit.arrivedMicros + RESEND_MICROS) {
+        break;
+      }
+      due.add(commit);
+    }
+    due.forEach(commit -> commit.tick(now));
   }
 
   private @Nullable Reply checkAgainstFeed(Request.Commit request, ObjectSet blind) {
@@ -205,13 +225,15 @@ final class Commits {
   }
 
   private static long[] ids(Request.Commit request, Write.Kind kind, Write.Kind otherKind) {
-    LongArrayList ids = new LongArrayList();
+    long[] ids = NO_IDS;
+    int count = 0;
     for (Write write : request.writes()) {
       if (write.kind() == kind || write.kind() == otherKind) {
-        ids.add(write.id());
+        ids = count == 0 ? new long[request.writes().size()] : ids;
+        ids[count++] = write.id();
       }
     }
-    return ids.toLongArray();
+    return count == ids.length ? ids : Arrays.copyOf(ids, count);
   }
 
   private final class Commit {
@@ -220,6 +242,10 @@ final class Commits {
     private final Request.Commit request;
     private final ObjectSet blind;
     private final long bytes;
+
+    /** Whether it reserved a hot object to change it. */
+    private final boolean queuedAsHot;
+
     private final long key = context.openCall((_, result) -> onResult(result));
     private final long arrivedMicros = context.now();
 
@@ -240,6 +266,7 @@ final class Commits {
       this.call = call;
       this.request = request;
       this.bytes = bytes;
+      this.queuedAsHot = request.reservation() != 0 && route.changesHotObject(request.writes());
       long[] blindIds = ids(request, Write.Kind.BLIND, Write.Kind.BLIND);
       this.blind = blindIds.length == 0 ? ObjectSet.EMPTY : ObjectSet.of(blindIds);
     }
@@ -247,12 +274,7 @@ final class Commits {
     void begin() {
       admission.onCommit(session);
       inFlight.put(key, this);
-      if (admission.isBusy()) {
-        session.updateKind =
-            route.changesHotObject(request.writes())
-                ? Admission.Kind.HOT_UPDATE
-                : Admission.Kind.UPDATE;
-      }
+      session.updateKind = queuedAsHot ? Admission.Kind.HOT_UPDATE : Admission.Kind.UPDATE;
       proceed();
     }
 
@@ -373,7 +395,16 @@ final class Commits {
       }
       if (durable) {
         phase = Phase.STAGED;
-        ask();
+        // The sequencer then has only the last few commits to check, and sees fewer that lose.
+        if (checkAgainstFeed(request, blind) instanceof Reply.Conflict conflict) {
+          giveUp(conflict);
+        } else {
+          checkedThrough =
+              request.snapshot() < feed.changes().floor()
+                  ? checkedThrough
+                  : feed.ledger().commitNumber();
+          ask();
+        }
       }
     }
 
@@ -394,10 +425,7 @@ final class Commits {
     private void onCommitResult(CommitResult commitResult) {
       end();
       context.time(
-          request.reservation() != 0 && route.changesHotObject(request.writes())
-              ? Latency.HOT_DECISION
-              : Latency.DECISION,
-          context.now() - askedMicros);
+          queuedAsHot ? Latency.HOT_DECISION : Latency.DECISION, context.now() - askedMicros);
       decided.put(key, session);
       core.whenApplied(
           commitResult.index(),
@@ -412,7 +440,7 @@ final class Commits {
         return;
       }
       check(phase == Phase.STAGED, "a decision is asked for once (I7)");
-      check(parts.stream().allMatch(Part::isDurable), "staged writes are durable first (I1)");
+
       phase = Phase.ASKED;
       askedMicros = context.now();
       if (!parts.isEmpty()) {
@@ -424,6 +452,7 @@ final class Commits {
           context.now() + GatewayLimits.COMMIT_RESULT_MICROS + request.reads().pageCount();
       long placements = 0;
       for (Part part : parts) {
+        check(part.isDurable(), "staged writes are durable first (I1)");
         placements += part.placementVersion();
       }
       Command.Commit commit =
@@ -492,7 +521,7 @@ final class Commits {
         affinity.onCommitted(
             session,
             parts.isEmpty() ? stager.logged(request.writes(), feed.ledger()) : parts,
-            request.reservation() != 0 && route.changesHotObject(request.writes()));
+            queuedAsHot);
         context.count(Counter.COMMITS);
         context.count(Counter.COMMITS_UNSTAGED, parts.isEmpty() ? 1 : 0);
         long micros = context.now() - arrivedMicros;

@@ -1,8 +1,7 @@
 package dev.keelson.server.gateway;
 
 import dev.keelson.server.wire.Staged;
-import java.util.HashMap;
-import java.util.Map;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
 /**
  * The staged bytes that one node has been sent on one lane and has not answered. A majority can
@@ -14,9 +13,7 @@ final class StageWindow {
   private static final long SILENT_MICROS = 300_000;
   private static final long LOST_MICROS = 3_000_000;
 
-  private record Key(long stage, int shard) {}
-
-  private final Map<Key, Long> unanswered = new HashMap<>();
+  private final Long2LongOpenHashMap unanswered = new Long2LongOpenHashMap();
   private long bytes;
   private long progressMicros;
 
@@ -33,11 +30,12 @@ final class StageWindow {
     if (bytes == 0) {
       progressMicros = now;
     }
-    bytes += unanswered.putIfAbsent(new Key(stage, shard), weight) == null ? weight : 0;
+    bytes += weight - unanswered.put(keyOf(stage, shard), weight);
   }
 
   void onAnswered(long stage, int shard, long now) {
-    if (bytes > 0 && unanswered.remove(new Key(stage, shard)) instanceof Long weight) {
+    long weight = unanswered.remove(keyOf(stage, shard));
+    if (weight > 0) {
       bytes -= weight;
       progressMicros = now;
     }
@@ -53,5 +51,10 @@ final class StageWindow {
   void clear() {
     unanswered.clear();
     bytes = 0;
+  }
+
+  /** A gateway's stage keys are consecutive, so those in flight never differ by this much. */
+  private static long keyOf(long stage, int shard) {
+    return stage + ((long) shard << 40);
   }
 }

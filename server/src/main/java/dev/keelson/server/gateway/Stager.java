@@ -31,17 +31,18 @@ final class Stager {
     private final PeerMessage.Stage message;
     private final Topology.Placement placement;
     private final long weight;
+    private final int[] replicas;
     private final boolean[] sent;
-
     private final @Nullable Status[] statuses;
 
     private Part(PeerMessage.Stage message, Topology.Placement placement) {
       this.message = message;
       this.placement = placement;
       this.weight = message.staged().weight();
-      this.sent = new boolean[placement.replicas().size()];
-
-      this.statuses = new Status[sent.length];
+      this.replicas = new int[placement.replicas().size()];
+      Arrays.setAll(replicas, placement.replicas()::get);
+      this.sent = new boolean[replicas.length];
+      this.statuses = new Status[replicas.length];
     }
 
     int shard() {
@@ -101,12 +102,10 @@ final class Stager {
     boolean mustWait() {
       int withRoom = 0;
       int busy = 0;
-      for (int node : placement.replicas()) {
-        withRoom += window(node).hasRoom() ? 1 : 0;
-        busy +=
-            window(node).hasRoom() || window(node).isSilent(context.now()) || context.avoids(node)
-                ? 0
-                : 1;
+      for (int node : replicas) {
+        StageWindow window = window(node);
+        withRoom += window.hasRoom() ? 1 : 0;
+        busy += window.hasRoom() || window.isSilent(context.now()) || context.avoids(node) ? 0 : 1;
       }
       return busy > 0 && withRoom < placement.majority();
     }
@@ -128,7 +127,7 @@ final class Stager {
     }
 
     void onResult(int from, Status status) {
-      int place = placement.replicas().indexOf(from);
+      int place = placeOf(from);
       if (place >= 0 && statuses[place] != Status.OK) {
         statuses[place] = status;
         sent[place] = status == Status.OK;
@@ -137,7 +136,7 @@ final class Stager {
 
     /** Forgets the node's acknowledgement, since it may come back without its disk. */
     void onLinkDown(int node) {
-      int place = placement.replicas().indexOf(node);
+      int place = placeOf(node);
       if (place >= 0) {
         statuses[place] = null;
         sent[place] = false;
@@ -152,8 +151,16 @@ final class Stager {
       }
     }
 
+    private int placeOf(int node) {
+      int place = replicas.length - 1;
+      while (place >= 0 && replicas[place] != node) {
+        place--;
+      }
+      return place;
+    }
+
     private void offer(int place) {
-      sent[place] = send(placement.replicas().get(place));
+      sent[place] = send(replicas[place]);
 
       if (sent[place]) {
         statuses[place] = null;
