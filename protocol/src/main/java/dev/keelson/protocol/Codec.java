@@ -12,7 +12,7 @@ public final class Codec<T> {
 
   private Codec(Class<T> type) {
     this.type = type;
-    this.form = Codecs.of(type);
+    this.form = Codecs.of(type).as(Object.class);
   }
 
   /** The codec of a public record, or of a sealed interface of tagged records. Keep it. */
@@ -21,7 +21,7 @@ public final class Codec<T> {
   }
 
   public void write(T value, Output out) {
-    form.writer().write(value, out);
+    form.write(value, out);
   }
 
   /** Writes a frame: four bytes of length, big-endian, then the value. */
@@ -58,7 +58,7 @@ public final class Codec<T> {
 
   /** Decodes the next value of the input, which may hold more. */
   public T read(Input in) {
-    return type.cast(Objects.requireNonNull(form.reader().read(in)));
+    return type.cast(Objects.requireNonNull(form.read(in)));
   }
 
   /** Decodes all that is left of the input. */

@@ -1,18 +1,18 @@
 package dev.keelson.protocol;
 
+import static java.lang.invoke.MethodType.methodType;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,63 +27,68 @@ import org.jspecify.annotations.Nullable;
  * nullable value starts with a presence byte.
  */
 final class Codecs {
-  interface Writer {
-    void write(Object value, Output out);
+  /**
+   * How one type is encoded. A record's handles are composed of its components', so the compiler
+   * makes straight-line code of it, with nothing boxed.
+   *
+   * @param writer takes a value and an {@link Output}
+   * @param reader takes an {@link Input}
+   */
+  record Form(String layout, MethodHandle writer, MethodHandle reader) {
+    Form as(Class<?> type) {
+      return new Form(
+          layout,
+          writer.asType(methodType(void.class, type, Output.class)),
+          reader.asType(methodType(type, Input.class)));
+    }
+
+    /** Needs a form {@link #as} {@code Object}, as {@link #read} does. */
+    void write(@Nullable Object value, Output out) {
+      try {
+        writer.invokeExact(value, out);
+      } catch (Throwable e) {
+        throw unchecked(e);
+      }
+    }
+
+    @Nullable Object read(Input in) {
+      try {
+        return (Object) reader.invokeExact(in);
+      } catch (Throwable e) {
+        throw unchecked(e);
+      }
+    }
   }
 
-  interface Reader {
-    @Nullable Object read(Input in);
-  }
-
-  record Form(String layout, Writer writer, Reader reader) {}
+  /** The cases of a sealed type. */
+  private record Cases(String name, Map<Class<?>, Integer> tags, @Nullable Form[] byTag) {}
 
   /** A small record, the header of an array in it, and its place in a list. */
   private static final int ELEMENT_HEAP_BYTES = 64;
 
-  private static final Form LONG =
-      new Form("long", (v, out) -> out.writeVarLong((Long) v), Input::readVarLong);
-  private static final Form INT =
-      new Form(
-          "int",
-          (v, out) -> out.writeVarLong(Integer.toUnsignedLong((Integer) v)),
-          in -> in.readBelow(1L << Integer.SIZE));
-
+  private static final Form LONG = of("long", "Long", long.class);
+  private static final Form INT = of("int", "Int", int.class);
   private static final Map<Class<?>, Form> BASIC =
       Map.of(
           long.class, LONG,
           Long.class, LONG,
           int.class, INT,
           Integer.class, INT,
-          boolean.class,
-              new Form(
-                  "boolean",
-                  (v, out) -> out.writeByte((Boolean) v ? 1 : 0),
-                  in -> in.readBelow(2) == 1),
-          byte[].class,
-              new Form("bytes", (v, out) -> writeBytes((byte[]) v, out), Input::readBytes),
-          String.class,
-              new Form(
-                  "string",
-                  (v, out) -> writeBytes(((String) v).getBytes(UTF_8), out),
-                  in -> new String(in.readBytes(), UTF_8)),
-          long[].class,
-              new Form("longs", (v, out) -> writeLongs((long[]) v, out), Codecs::readLongs),
-          ObjectSet.class,
-              new Form("objects", (v, out) -> ((ObjectSet) v).write(out), ObjectSet::read));
+          boolean.class, of("boolean", "Boolean", boolean.class),
+          byte[].class, of("bytes", "Bytes", byte[].class),
+          String.class, of("string", "String", String.class),
+          long[].class, of("longs", "Longs", long[].class),
+          ObjectSet.class, of("objects", "Objects", ObjectSet.class));
 
   private Codecs() {}
 
-  @SuppressWarnings("EnumOrdinal") // The order of constants is part of the pinned layout.
   static Form of(Class<?> type) {
     Form basic = BASIC.get(type);
     if (basic != null) {
       return basic;
     } else if (type.isEnum()) {
       Object[] constants = requireNonNull(type.getEnumConstants());
-      return new Form(
-          Arrays.toString(constants),
-          (v, out) -> out.writeVarLong(((Enum<?>) v).ordinal()),
-          in -> constants[in.readBelow(constants.length)]);
+      return of(Arrays.toString(constants), "Enum", Object.class, Object[].class, constants);
     } else if (type.isRecord()) {
       return ofRecord(type);
     } else if (type.isSealed()) {
@@ -95,71 +100,53 @@ final class Codecs {
   private static Form of(AnnotatedType type) {
     if (type instanceof AnnotatedParameterizedType list
         && ((ParameterizedType) list.getType()).getRawType() == List.class) {
-      return ofList(of(list.getAnnotatedActualTypeArguments()[0]));
+      Form element = of(list.getAnnotatedActualTypeArguments()[0]).as(Object.class);
+      return of(element.layout + "*", "List", List.class, Form.class, element);
     }
     Form form = of((Class<?>) type.getType());
-    return type.isAnnotationPresent(Nullable.class) ? ofNullable(form) : form;
+    return type.isAnnotationPresent(Nullable.class)
+        ? of(form.layout + "?", "Nullable", Object.class, Form.class, form.as(Object.class))
+        : form;
   }
 
-  private static Form ofNullable(Form form) {
-    return new Form(
-        form.layout + "?",
-        (v, out) -> {
-          out.writeByte(v == null ? 0 : 1);
-          if (v != null) {
-            form.writer.write(v, out);
-          }
-        },
-        in -> in.readBelow(2) == 0 ? null : form.reader.read(in));
+  /** The form of this class's methods {@code writeName} and {@code readName}. */
+  private static Form of(String layout, String name, Class<?> type, Class<?>... leading) {
+    try {
+      MethodHandles.Lookup lookup = MethodHandles.lookup();
+      return new Form(
+          layout,
+          lookup.findStatic(
+              Codecs.class,
+              "write" + name,
+              methodType(void.class, type, Output.class).insertParameterTypes(0, leading)),
+          lookup.findStatic(
+              Codecs.class,
+              "read" + name,
+              methodType(type, Input.class).insertParameterTypes(0, leading)));
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
-  private static Form ofList(Form element) {
-    return new Form(
-        element.layout + "*",
-        (v, out) -> {
-          List<?> list = (List<?>) v;
-          out.writeVarLong(list.size());
-          for (int i = 0; i < list.size(); i++) {
-            element.writer.write(list.get(i), out);
-          }
-        },
-        in -> {
-          int count = in.readCount(ELEMENT_HEAP_BYTES);
-          List<@Nullable Object> list = new ArrayList<>(count);
-          for (int i = 0; i < count; i++) {
-            list.add(element.reader.read(in));
-          }
-          return list;
-        });
+  /** The same for methods that are first given a part. */
+  private static <P> Form of(String layout, String name, Class<?> type, Class<P> partType, P part) {
+    Form open = of(layout, name, type, partType);
+    return new Form(layout, open.writer.bindTo(part), open.reader.bindTo(part));
   }
 
   private static Form ofSealed(Class<?> type) {
     TreeMap<Integer, String> layouts = new TreeMap<>();
-    @Nullable Form[] byTag = new Form[256];
-    Map<Class<?>, Integer> tags = new HashMap<>();
+    Cases cases = new Cases(type.getSimpleName(), new IdentityHashMap<>(), new Form[256]);
     for (Class<?> leaf : leaves(type).distinct().toList()) {
       int tag = requireNonNull(leaf.getAnnotation(Tag.class), leaf + " has no tag").value();
       Form form = of(leaf);
       if (layouts.put(tag, form.layout) != null) {
         throw new IllegalArgumentException("Tag " + tag + " is used twice in " + type);
       }
-      byTag[tag] = form;
-      tags.put(leaf, tag);
+      cases.byTag[tag] = form.as(Object.class);
+      cases.tags.put(leaf, tag);
     }
-    return new Form(
-        layouts.toString(),
-        (v, out) -> {
-          int tag = requireNonNull(tags.get(v.getClass()));
-          out.writeByte(tag);
-          requireNonNull(byTag[tag]).writer.write(v, out);
-        },
-        in -> {
-          Form form = byTag[in.readByte()];
-          if (form == null) {
-            throw new MalformedException("unknown kind of " + type.getSimpleName());
-          }
-          return form.reader.read(in);
-        });
+    return of(layouts.toString(), "Case", Object.class, Cases.class, cases);
   }
 
   private static Stream<Class<?>> leaves(Class<?> type) {
@@ -171,81 +158,40 @@ final class Codecs {
   private static Form ofRecord(Class<?> type) {
     RecordComponent[] components = type.getRecordComponents();
     Form[] forms =
-        Arrays.stream(components).map(c -> of(c.getAnnotatedType())).toArray(Form[]::new);
+        Arrays.stream(components)
+            .map(c -> of(c.getAnnotatedType()).as(c.getType()))
+            .toArray(Form[]::new);
     String layout =
         Arrays.stream(forms).map(Form::layout).collect(Collectors.joining(" ", "(", ")"));
     // The record's module may export it to this one alone.
     Codecs.class.getModule().addReads(type.getModule());
     MethodHandles.Lookup lookup = MethodHandles.lookup();
     try {
-      // One method handle for each direction, which the JIT compiles into straight-line code.
-      MethodHandle write =
-          MethodHandles.empty(MethodType.methodType(void.class, type, Output.class));
-      MethodHandle read =
+      MethodHandle write = MethodHandles.empty(methodType(void.class, type, Output.class));
+      for (int i = forms.length - 1; i >= 0; i--) {
+        MethodHandle getter = lookup.unreflect(components[i].getAccessor());
+        write =
+            MethodHandles.foldArguments(
+                write, MethodHandles.filterArguments(forms[i].writer, 0, getter));
+      }
+      MethodHandle make =
           lookup.findConstructor(
               type,
-              MethodType.methodType(
+              methodType(
                   void.class,
                   Arrays.stream(components)
                       .map(RecordComponent::getType)
                       .toArray(Class<?>[]::new)));
-      MethodHandle[] readers = new MethodHandle[forms.length];
-      for (int i = forms.length - 1; i >= 0; i--) {
-        Class<?> field = components[i].getType();
-        MethodHandle getter = lookup.unreflect(components[i].getAccessor());
-        write =
-            MethodHandles.foldArguments(
-                write, MethodHandles.filterArguments(writerOf(forms[i], field), 0, getter));
-        readers[i] = readerOf(forms[i], field);
-      }
-      read =
+      MethodHandle read =
           MethodHandles.permuteArguments(
-              MethodHandles.filterArguments(read, 0, readers),
-              MethodType.methodType(type, Input.class),
+              MethodHandles.filterArguments(
+                  make, 0, Arrays.stream(forms).map(Form::reader).toArray(MethodHandle[]::new)),
+              methodType(type, Input.class),
               new int[forms.length]);
-      return ofHandles(
-          layout,
-          write.asType(MethodType.methodType(void.class, Object.class, Output.class)),
-          read.asType(MethodType.methodType(Object.class, Input.class)));
+      return new Form(layout, write, read);
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException(type + " must be public", e);
     }
-  }
-
-  private static MethodHandle writerOf(Form form, Class<?> field)
-      throws ReflectiveOperationException {
-    return MethodHandles.lookup()
-        .findVirtual(
-            Writer.class, "write", MethodType.methodType(void.class, Object.class, Output.class))
-        .bindTo(form.writer)
-        .asType(MethodType.methodType(void.class, field, Output.class));
-  }
-
-  private static MethodHandle readerOf(Form form, Class<?> field)
-      throws ReflectiveOperationException {
-    return MethodHandles.lookup()
-        .findVirtual(Reader.class, "read", MethodType.methodType(Object.class, Input.class))
-        .bindTo(form.reader)
-        .asType(MethodType.methodType(field, Input.class));
-  }
-
-  private static Form ofHandles(String layout, MethodHandle write, MethodHandle read) {
-    return new Form(
-        layout,
-        (v, out) -> {
-          try {
-            write.invokeExact(v, out);
-          } catch (Throwable e) {
-            throw unchecked(e);
-          }
-        },
-        in -> {
-          try {
-            return (Object) read.invokeExact(in);
-          } catch (Throwable e) {
-            throw unchecked(e);
-          }
-        });
   }
 
   private static RuntimeException unchecked(Throwable thrown) {
@@ -255,11 +201,109 @@ final class Codecs {
     return thrown instanceof RuntimeException runtime ? runtime : new IllegalStateException(thrown);
   }
 
-  private static void writeBytes(byte[] bytes, Output out) {
+  // The forms find the rest by name.
+
+  static void writeLong(long value, Output out) {
+    out.writeVarLong(value);
+  }
+
+  static long readLong(Input in) {
+    return in.readVarLong();
+  }
+
+  static void writeInt(int value, Output out) {
+    out.writeVarLong(Integer.toUnsignedLong(value));
+  }
+
+  static int readInt(Input in) {
+    return in.readBelow(1L << Integer.SIZE);
+  }
+
+  static void writeBoolean(boolean value, Output out) {
+    out.writeByte(value ? 1 : 0);
+  }
+
+  static boolean readBoolean(Input in) {
+    return in.readBelow(2) == 1;
+  }
+
+  static void writeBytes(byte[] bytes, Output out) {
     out.writeBytes(bytes, 0, bytes.length);
   }
 
-  private static void writeLongs(long[] values, Output out) {
+  static byte[] readBytes(Input in) {
+    return in.readBytes();
+  }
+
+  static void writeString(String text, Output out) {
+    writeBytes(text.getBytes(UTF_8), out);
+  }
+
+  static String readString(Input in) {
+    byte[] bytes = in.readBytes();
+    return bytes.length == 0 ? "" : new String(bytes, UTF_8);
+  }
+
+  static void writeObjects(ObjectSet objects, Output out) {
+    objects.write(out);
+  }
+
+  static ObjectSet readObjects(Input in) {
+    return ObjectSet.read(in);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The order of constants is part of the pinned layout.
+  static void writeEnum(Object[] constants, Object value, Output out) {
+    out.writeVarLong(((Enum<?>) value).ordinal());
+  }
+
+  static Object readEnum(Object[] constants, Input in) {
+    return constants[in.readBelow(constants.length)];
+  }
+
+  static void writeNullable(Form form, @Nullable Object value, Output out) {
+    writeBoolean(value != null, out);
+    if (value != null) {
+      form.write(value, out);
+    }
+  }
+
+  static @Nullable Object readNullable(Form form, Input in) {
+    return readBoolean(in) ? form.read(in) : null;
+  }
+
+  static void writeList(Form element, List<?> list, Output out) {
+    int size = list.size();
+    out.writeVarLong(size);
+    for (int i = 0; i < size; i++) {
+      element.write(list.get(i), out);
+    }
+  }
+
+  static List<?> readList(Form element, Input in) {
+    int count = in.readCount(ELEMENT_HEAP_BYTES);
+    List<@Nullable Object> list = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      list.add(element.read(in));
+    }
+    return list;
+  }
+
+  static void writeCase(Cases cases, Object value, Output out) {
+    int tag = requireNonNull(cases.tags.get(value.getClass()));
+    out.writeByte(tag);
+    requireNonNull(cases.byTag[tag]).write(value, out);
+  }
+
+  static @Nullable Object readCase(Cases cases, Input in) {
+    Form form = cases.byTag[in.readByte()];
+    if (form == null) {
+      throw new MalformedException("unknown kind of " + cases.name);
+    }
+    return form.read(in);
+  }
+
+  static void writeLongs(long[] values, Output out) {
     out.writeVarLong(values.length);
     long previous = 0;
     for (long value : values) {
@@ -269,7 +313,7 @@ final class Codecs {
     }
   }
 
-  private static long[] readLongs(Input in) {
+  static long[] readLongs(Input in) {
     long[] values = new long[in.readCount(Long.BYTES)];
     long previous = 0;
     for (int i = 0; i < values.length; i++) {

@@ -44,10 +44,14 @@ public final class Input {
 
   public long readVarLong() {
     long value = 0;
-    for (int shift = 0; shift < Long.SIZE; shift += 7) {
-      int next = readByte();
+    for (int at = position, shift = 0; shift < Long.SIZE; shift += 7) {
+      if (at == end) {
+        throw new MalformedException("the message ends early");
+      }
+      int next = bytes[at++];
       value |= (next & 0x7FL) << shift;
-      if (next < 0x80) {
+      if (next >= 0) {
+        position = at;
         return value;
       }
     }

@@ -46,11 +46,13 @@ public final class Output {
   /** Seven bits a byte, lowest first. */
   public void writeVarLong(long value) {
     ensure(10);
-    while ((value & ~0x7FL) != 0) {
-      bytes[size++] = (byte) (value | 0x80);
-      value >>>= 7;
+    byte[] out = bytes;
+    int at = size;
+    for (; (value & ~0x7FL) != 0; value >>>= 7) {
+      out[at++] = (byte) (value | 0x80);
     }
-    bytes[size++] = (byte) value;
+    out[at] = (byte) value;
+    size = at + 1;
   }
 
   public void writeFixedLong(long value) {
@@ -85,9 +87,13 @@ public final class Output {
 
   private void ensure(int more) {
     if (more > bytes.length - size) {
-      // With room for the few fields that follow a large value, or they would double it again.
-      int least = Math.addExact(size, more) + FIRST_BYTES;
-      bytes = Arrays.copyOf(bytes, Math.max(least, bytes.length * 2));
+      grow(more);
     }
+  }
+
+  /** With room for the few fields that follow a large value, or they would double it again. */
+  private void grow(int more) {
+    int least = Math.addExact(size, more) + FIRST_BYTES;
+    bytes = Arrays.copyOf(bytes, Math.max(least, bytes.length * 2));
   }
 }
