@@ -103,7 +103,7 @@ final class Gateways implements LedgerView.Listener {
 
   @Override
   public void onGap(long lastNumber) {
-    publish(new ToGateway.Restored(feed.ledger().image()));
+    links.forEach(link -> link.mailbox.send(new ToGateway.Restored(feed.ledger().outline())));
   }
 
   /**
@@ -193,7 +193,7 @@ final class Gateways implements LedgerView.Listener {
               context.randomId(),
               host::nowMicros,
               host.mailbox(Agent.CORE, this::onMessage));
-      gateway = new Gateway(own, feed.ledger().image());
+      gateway = new Gateway(own, feed.ledger().outline());
       mailbox = host.mailbox(agent, gateway::onMessage);
       report = gateway.takeReport();
     }

@@ -8,7 +8,6 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.Clients;
 import dev.keelson.server.ledger.Ledger;
-import dev.keelson.server.sequencer.Validator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +25,7 @@ final class CommitChecks {
   }
 
   /** What is wrong with the commit, or null. */
-  static @Nullable Refused check(Request.Commit commit, String name, Ledger ledger) {
+  static @Nullable Refused check(Request.Commit commit, Ledger ledger) {
     if (commit.writes().size() > Limits.TRANSACTION_WRITES
         || bytesOf(commit) > Limits.TRANSACTION_BYTES) {
       return new Refused(
@@ -70,6 +69,6 @@ final class CommitChecks {
       }
       previous = write.id();
     }
-    return Validator.checkOwner(ledger, commit.id().client(), name);
+    return null;
   }
 }

@@ -149,7 +149,7 @@ final class Commits {
 
   void commit(Session session, long call, Request.Commit request) {
     long bytes = CommitChecks.bytesOf(request);
-    Reply objection = CommitChecks.check(request, session.name, feed.ledger());
+    Reply objection = CommitChecks.check(request, feed.ledger());
     if (objection == null) {
       new Commit(session, call, request, bytes).begin();
     } else {

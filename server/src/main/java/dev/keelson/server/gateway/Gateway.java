@@ -67,11 +67,11 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
   /** The writes of the decisions that are left in the batch that is being applied. */
   private Iterator<List<Write>> batchWrites = Collections.emptyIterator();
 
-  public Gateway(GatewayContext context, Ledger.Image ledger) {
+  public Gateway(GatewayContext context, Ledger outline) {
     this.context = context;
     this.core = new CoreLink(context, context.core);
     this.feed = new LedgerView(context.tuning().rememberedChanges());
-    feed.skipTo(new Ledger(ledger));
+    feed.skipTo(outline);
     this.reader = new ShardReader(context, feed);
     this.hot = new HotObjects(feed);
     this.values = new Values(context, feed, hot, reader);
@@ -112,7 +112,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
         feed.apply(batch);
         AgentContext.check(!batchWrites.hasNext(), "each decision comes with its writes");
       }
-      case ToGateway.Restored(Ledger.Image ledger) -> feed.skipTo(new Ledger(ledger));
+      case ToGateway.Restored(Ledger outline) -> feed.skipTo(outline);
       case ToGateway.Lent lent -> fetches.onLent(lent.replicas());
       case ToGateway.LogState state -> core.onLogState(state);
       case ToGateway.Present(long ticket, long lagMicros) -> {

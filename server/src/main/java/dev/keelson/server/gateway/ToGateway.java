@@ -18,8 +18,8 @@ public sealed interface ToGateway {
    */
   record Applied(Batch batch, List<List<Write>> writes) implements ToGateway {}
 
-  /** A snapshot has replaced the ledger. */
-  record Restored(Ledger.Image ledger) implements ToGateway {}
+  /** A snapshot has replaced the ledger. This outline is the gateway's own. */
+  record Restored(Ledger outline) implements ToGateway {}
 
   /**
    * How the log stands. Every batch up to the index has been sent.

@@ -26,13 +26,26 @@ public final class Clients {
 
   private static final class Client {
     final String name;
-    long[] sequences = {};
-    long[] numbers = {};
+
+    /** For each lane, its last sequence number and that one's commit number. */
+    long[] outcomes = {};
+
     long endedLock;
     boolean holdsLocks;
 
     Client(String name) {
       this.name = name;
+    }
+
+    int lanes() {
+      return outcomes.length / 2;
+    }
+
+    /** Each lane's sequence number, or with 1 its commit number. */
+    long[] column(int column) {
+      long[] values = new long[lanes()];
+      Arrays.setAll(values, lane -> outcomes[2 * lane + column]);
+      return values;
     }
   }
 
@@ -43,11 +56,14 @@ public final class Clients {
   private int counted;
   private int lanes;
 
+  @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from dropping the loads.
+  private long loaded;
+
   Clients(List<Image> images) {
     for (Image image : images) {
       Client client = new Client(image.name);
-      client.sequences = image.sequences.clone();
-      client.numbers = image.numbers.clone();
+      client.outcomes = new long[2 * image.sequences.length];
+      Arrays.setAll(client.outcomes, i -> (i % 2 == 0 ? image.sequences : image.numbers)[i / 2]);
       client.endedLock = image.endedLock;
       count(client, 1);
       byRecentUse.put(image.client, client);
@@ -65,11 +81,11 @@ public final class Clients {
     if (client == null) {
       return new Reply.Unknown();
     }
-    long last = id.lane() < client.sequences.length ? client.sequences[id.lane()] : 0;
+    long last = id.lane() < client.lanes() ? client.outcomes[2 * id.lane()] : 0;
     if (id.sequence() != last) {
       return id.sequence() > last ? null : new Reply.Unknown();
     }
-    long number = client.numbers[id.lane()];
+    long number = client.outcomes[2 * id.lane() + 1];
     return number == 0 ? new Reply.Fenced() : new Reply.Committed(number);
   }
 
@@ -105,16 +121,23 @@ public final class Clients {
   /** Records a transaction's outcome: its commit number, or 0 if it was fenced. */
   void settle(TxId id, long number) {
     Client client = Objects.requireNonNull(byRecentUse.getAndMoveToLast(id.client()));
-    if (id.lane() >= client.sequences.length) {
+    if (id.lane() >= client.lanes()) {
       count(client, -1);
-      client.sequences = Arrays.copyOf(client.sequences, id.lane() + 1);
-      client.numbers = Arrays.copyOf(client.numbers, id.lane() + 1);
+      client.outcomes = Arrays.copyOf(client.outcomes, 2 * (id.lane() + 1));
       count(client, 1);
       forgetOldest();
     }
-    CoreContext.check(id.sequence() > client.sequences[id.lane()], "a transaction is decided once");
-    client.sequences[id.lane()] = id.sequence();
-    client.numbers[id.lane()] = number;
+    CoreContext.check(
+        id.sequence() > client.outcomes[2 * id.lane()], "a transaction is decided once");
+    client.outcomes[2 * id.lane()] = id.sequence();
+    client.outcomes[2 * id.lane() + 1] = number;
+  }
+
+  /** Makes it quicker to look at this client next. */
+  void expect(long client) {
+    if (byRecentUse.get(client) instanceof Client known) {
+      loaded += known.outcomes.length;
+    }
   }
 
   List<Image> image() {
@@ -122,12 +145,7 @@ public final class Clients {
     byRecentUse.forEach(
         (id, client) ->
             images.add(
-                new Image(
-                    id,
-                    client.name,
-                    client.sequences.clone(),
-                    client.numbers.clone(),
-                    client.endedLock)));
+                new Image(id, client.name, client.column(0), client.column(1), client.endedLock)));
     return images;
   }
 
@@ -145,7 +163,7 @@ public final class Clients {
   private void count(Client client, int sign) {
     if (!client.holdsLocks) {
       counted += sign;
-      lanes += sign * client.sequences.length;
+      lanes += sign * client.lanes();
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.keelson.server.ledger;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.server.limits.SequencerLimits;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Topology;
 import java.util.ArrayList;
@@ -16,7 +17,8 @@ import java.util.TreeSet;
 
 /**
  * What the sequencer has decided so far. Each node has one as of the entry that it last applied,
- * and the leader has a second that also holds what it has proposed.
+ * and the leader has a second that also holds what it has proposed. A gateway has only an
+ * {@linkplain #outline outline}.
  */
 public final class Ledger {
 
@@ -96,6 +98,7 @@ public final class Ledger {
   private Topology topology;
   private long timeMillis;
   private long commitNumber;
+  private boolean isOutline;
 
   public Ledger(Image image) {
     identity = image.identity;
@@ -120,7 +123,22 @@ public final class Ledger {
     image.deferred.forEach(defer -> deferred.put(defer.commit().stageKey(), defer));
   }
 
+  /** A copy that knows nothing of clients, locks, claims or deferred commits, now or later. */
+  public Ledger outline() {
+    Ledger outline = new Ledger(image(List.of(), List.of(), Claims.Image.NONE, List.of()));
+    outline.isOutline = true;
+    return outline;
+  }
+
   public Image image() {
+    return image(clients().image(), locks.image(), claims.image(), deferred());
+  }
+
+  private Image image(
+      List<Clients.Image> ofClients,
+      List<Locks.Image> ofLocks,
+      Claims.Image ofClaims,
+      List<Command.Defer> waiting) {
     return new Image(
         identity,
         timeMillis,
@@ -128,12 +146,12 @@ public final class Ledger {
         List.copyOf(epochs),
         topology,
         List.copyOf(shards),
-        clients.image(),
-        locks.image(),
+        ofClients,
+        ofLocks,
         revokedAndMarks(),
-        claims.image(),
+        ofClaims,
         restoredAt,
-        deferred());
+        waiting);
   }
 
   private List<String> revokedAndMarks() {
@@ -193,14 +211,17 @@ public final class Ledger {
   }
 
   public Clients clients() {
+    checkIsWhole();
     return clients;
   }
 
   public Locks locks() {
+    checkIsWhole();
     return locks;
   }
 
   public Claims claims() {
+    checkIsWhole();
     return claims;
   }
 
@@ -258,8 +279,26 @@ public final class Ledger {
     timeMillis = millis;
   }
 
+  /** Makes it quicker to apply this commit next. */
+  void expect(Command.Commit commit) {
+    if (!isOutline) {
+      clients.expect(commit.id().client());
+    }
+  }
+
   public void apply(Command command) {
     switch (command) {
+      case Command.Commit _ when isOutline -> commitNumber++;
+      case Command.Defer _,
+          Command.Fence _,
+          Command.Register _,
+          Command.Lock _,
+          Command.Unlock _,
+          Command.Renew _,
+          Command.TakeClaim _,
+          Command.ReleaseClaim _,
+          Command.BreakClaim _
+          when isOutline -> {}
       case Command.Commit commit -> {
         commitNumber++;
         // A deferred commit stands even if its client has been forgotten meanwhile.
@@ -322,6 +361,10 @@ public final class Ledger {
       case Command.ReleaseClaim release -> claims.remove(release.claim());
       case Command.BreakClaim(long claim, String admin) -> claims.breakOne(claim, admin);
     }
+  }
+
+  private void checkIsWhole() {
+    CoreContext.check(!isOutline, "an outline is not asked about clients");
   }
 
   /** A commit that is still on its way then comes from an unknown client, and is refused. */

@@ -60,6 +60,12 @@ public class LedgerView {
   }
 
   public final void apply(Batch batch) {
+    for (Command command : batch.commands()) {
+      if (command instanceof Command.Commit commit) {
+        changes.expect(commit.written());
+        ledger.expect(commit);
+      }
+    }
     ledger.advanceTo(batch.timeMillis());
     boolean rearranged = false;
     for (int place = 0; place < batch.commands().size(); place++) {

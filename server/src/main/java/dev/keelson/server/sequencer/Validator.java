@@ -15,11 +15,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Says whether a transaction may take the next place in the order. */
-public final class Validator {
+final class Validator {
   private Validator() {}
 
   /** Why this name may not act for that incarnation, or null if it may. */
-  public static @Nullable Refused checkOwner(Ledger ledger, long client, String name) {
+  static @Nullable Refused checkOwner(Ledger ledger, long client, String name) {
     String owner = ledger.clients().nameOf(client);
     if (owner == null) {
       return new Refused(Reason.UNKNOWN_CLIENT, "The cluster has forgotten this client");
@@ -85,7 +85,10 @@ public final class Validator {
 
   private static @Nullable Refused checkOwnLocks(Decide request, Ledger ledger) {
     // A forgotten incarnation holds no locks, so naming one gains nothing.
-    Refused refusal = checkOwner(ledger, request.lockingClient(), request.name());
+    Refused refusal =
+        request.lockingClient() == request.commit().id().client()
+            ? null
+            : checkOwner(ledger, request.lockingClient(), request.name());
     if (refusal != null && refusal.reason() == Reason.DENIED) {
       return refusal;
     }

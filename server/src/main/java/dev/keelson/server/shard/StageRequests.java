@@ -109,8 +109,11 @@ final class StageRequests {
 
   /** Such writes pass on a full disk, whatever the rest of their commit does. */
   private static boolean onlyDeletes(Staged staged) {
-    return staged.writes().stream()
-        .allMatch(
-            write -> write.kind() == Write.Kind.DELETE || Ids.page(write.id()) == Ids.ROOT_PAGE);
+    for (Write write : staged.writes()) {
+      if (write.kind() != Write.Kind.DELETE && Ids.page(write.id()) != Ids.ROOT_PAGE) {
+        return false;
+      }
+    }
+    return true;
   }
 }
