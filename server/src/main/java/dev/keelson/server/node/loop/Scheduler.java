@@ -26,12 +26,12 @@ public final class Scheduler {
   private static final long SAMPLE_MICROS = 100_000;
 
   /** The share of its time that a full thread spends in its iterations. */
-  private static final double FULL_ABOVE = 0.95;
+  private static final double FULL_ABOVE = 0.85;
 
   // Shares of a core. Threads that are put together need a quarter less than they did apart, which
   // keeps a gateway from going back and forth.
-  private static final double STARVED_BELOW = 0.7;
-  private static final double GATHER_BELOW = 1.1;
+  private static final double STARVED_BELOW = 0.6;
+  private static final double GATHER_BELOW = 0.9;
 
   private static final int SAMPLES_TO_SPREAD = 3;
   private static final int SAMPLES_TO_GATHER = 10;

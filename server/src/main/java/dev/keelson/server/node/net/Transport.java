@@ -1,5 +1,8 @@
 package dev.keelson.server.node.net;
 
+import java.nio.charset.StandardCharsets;
+import java.nio.ByteBuffer;
+import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelOption;
@@ -20,7 +23,11 @@ import jdk.net.ExtendedSocketOptions;
 public final class Transport {
   private static final boolean EPOLL = Epoll.isAvailable();
 
-  private Transport() {}
+  private static final int IPPROTO_TCP = 6;
+private static final int TCP_CONGESTION = 13;
+private static final String BURSTING = System.getProperty("cc", "reno");
+
+private Transport() {}
 
   public static IoHandlerFactory handlers() {
     return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
@@ -35,11 +42,23 @@ public final class Transport {
   }
 
   /**
-   * Breaks the connection once the other machine has acknowledged nothing for about this long.
+ * Has TCP send each burst at once, where the system would pace it. BBR spreads a step's messages
+ * over the time until the next step, and shrinks its window to four packets every ten seconds.
+ */
+static void sendInBursts(Channel channel) {
+if (EPOLL && !BURSTING.equals("no")) {
+byte[] name = BURSTING.getBytes(StandardCharsets.US_ASCII);
+channel.setOption(new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, name.length), ByteBuffer.allocateDirect(name.length).put(name).flip());
+}
+}
+
+/**
+ * Breaks the connection once the other machine has acknowledged nothing for about this long.
    * Otherwise TCP backs off for minutes, and a link stays dead long after a partition has healed.
    */
   static void breakAfterSilence(Channel channel, int seconds) {
-    int probeSeconds = seconds / 3 + 1;
+    sendInBursts(channel);
+int probeSeconds = seconds / 3 + 1;
     channel.setOption(ChannelOption.SO_KEEPALIVE, true);
     if (EPOLL) {
       channel.setOption(EpollChannelOption.TCP_USER_TIMEOUT, seconds * 1000);
