@@ -2,7 +2,9 @@ package dev.keelson.bench;
 
 import dev.keelson.bench.keelson.KeelsonStore;
 import dev.keelson.bench.keelson.Meeting;
+import dev.keelson.bench.load.Step;
 import dev.keelson.bench.run.Json;
+import dev.keelson.bench.run.Load;
 import dev.keelson.bench.run.Slice;
 import dev.keelson.bench.run.SliceResult;
 import dev.keelson.bench.ship.Ship;
@@ -35,10 +37,12 @@ final class JoinCommand implements Callable<Integer> {
   String name = "";
 
   @Option(
-      names = "--runs",
+      names = "--rates",
+      split = ",",
       paramLabel = "N",
-      description = "Measure so many times, each with its own warm-up and audit. Default: 1.")
-  int runs = 1;
+      description =
+          "Measure at each of these rates in turn, each with its own warm-up. Default: once, at --rate.")
+  List<Double> rates = new ArrayList<>();
 
   @Mixin SliceRun part = new SliceRun();
   @Mixin ShipOptions shipOptions = new ShipOptions();
@@ -46,8 +50,8 @@ final class JoinCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Require.within("--runs", runs, 1, 1000);
-    var _ = part.stepAt(0);
+    rates.forEach(rate -> Require.within("--rates", rate, 1, 100_000_000));
+    Step usual = part.stepAt(0);
     Ship ship = shipOptions.ship(part.size);
     Slice slice = part.machine.slice;
     Endpoint endpoint = part.endpoint();
@@ -62,19 +66,22 @@ final class JoinCommand implements Callable<Integer> {
         awaitAll(meeting);
       }
       SliceRun.Ready ready = part.start(mark, cleanup, console);
-      int status = 0;
-      for (int run = 0; run < runs; run++) {
-        long startMillis = awaitAll(meeting) + NOTICE_MILLIS;
+      List<List<SliceResult>> runs = new ArrayList<>();
+      for (double rate : rates.isEmpty() ? List.of(usual.rate()) : rates) {
+        Step step =
+            new Load(usual.working(), rate, rate == 0 ? usual.concurrency() : 0)
+                .at(
+                    awaitAll(meeting) + NOTICE_MILLIS + usual.leadInMillis(),
+                    usual.leadInMillis(),
+                    usual.seconds(),
+                    false);
         console.progress("Warming up, then measuring");
-        List<SliceResult> results = new ArrayList<>();
-        for (String note : meeting.exchange(Json.write(ready.run(part.stepAt(startMillis))))) {
-          results.add(Json.read(note, SliceResult.class));
-        }
-        if (slice.index() == 0) {
-          status = Math.max(status, console.show(MergeCommand.audit(endpoint, results, console)));
+        runs.add(new ArrayList<>());
+        for (String note : meeting.exchange(Json.write(ready.run(step)))) {
+          runs.getLast().add(Json.read(note, SliceResult.class));
         }
       }
-      return status;
+      return slice.index() == 0 ? MergeCommand.auditAndShow(endpoint, runs, console) : 0;
     }
   }
 

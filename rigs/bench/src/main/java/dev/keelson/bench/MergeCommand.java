@@ -38,21 +38,32 @@ final class MergeCommand implements Callable<Integer> {
     for (Path file : files) {
       slices.add(SliceResult.read(file));
     }
-    return console.show(audit(endpoint, slices, console));
+    return auditAndShow(endpoint, List.of(slices), console);
   }
 
-  /** Audits the ship against one result of each slice, and reports on them. */
-  static Report audit(Endpoint endpoint, List<SliceResult> slices, Console console) {
-    Measurement whole = SliceResult.merge(slices, endpoint.isDistant());
-    Roster roster = slices.getFirst().roster();
-    int processes = slices.stream().mapToInt(SliceResult::processes).sum();
+  /** Audits the ship after runs of one fleet, each a result of every slice, and reports on each. */
+  static int auditAndShow(Endpoint endpoint, List<List<SliceResult>> runs, Console console) {
+    List<Measurement> wholes =
+        runs.stream().map(slices -> SliceResult.merge(slices, endpoint.isDistant())).toList();
+    SliceResult first = runs.getFirst().getFirst();
+    Roster roster = first.roster();
+    int processes = runs.getFirst().stream().mapToInt(SliceResult::processes).sum();
     console.progress("Auditing the ship");
     try (Driver driver = new KeelsonStore().open(endpoint, roster.ship())) {
       Evidence evidence =
           Audit.check(
-              driver, roster.ship(), roster.traffic(), roster.run(), whole.result().evidence());
-      return new Report(
-          KeelsonStore.NAME, roster, slices.getFirst().caches(), processes, whole, evidence);
+              driver,
+              roster.ship(),
+              roster.traffic(),
+              roster.run(),
+              wholes.getLast().result().evidence());
+      int status = 0;
+      for (Measurement whole : wholes) {
+        status =
+            console.show(
+                new Report(KeelsonStore.NAME, roster, first.caches(), processes, whole, evidence));
+      }
+      return status;
     }
   }
 }

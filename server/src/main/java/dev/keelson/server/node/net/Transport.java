@@ -1,8 +1,5 @@
 package dev.keelson.server.node.net;
 
-import java.nio.charset.StandardCharsets;
-import java.nio.ByteBuffer;
-import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelOption;
@@ -17,6 +14,9 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import jdk.net.ExtendedSocketOptions;
 
 /** Sockets on epoll where there is epoll, and on NIO elsewhere. */
@@ -24,10 +24,10 @@ public final class Transport {
   private static final boolean EPOLL = Epoll.isAvailable();
 
   private static final int IPPROTO_TCP = 6;
-private static final int TCP_CONGESTION = 13;
-private static final String BURSTING = System.getProperty("cc", "reno");
+  private static final int TCP_CONGESTION = 13;
+  private static final String BURSTING = System.getProperty("cc", "reno");
 
-private Transport() {}
+  private Transport() {}
 
   public static IoHandlerFactory handlers() {
     return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
@@ -42,23 +42,25 @@ private Transport() {}
   }
 
   /**
- * Has TCP send each burst at once, where the system would pace it. BBR spreads a step's messages
- * over the time until the next step, and shrinks its window to four packets every ten seconds.
- */
-static void sendInBursts(Channel channel) {
-if (EPOLL && !BURSTING.equals("no")) {
-byte[] name = BURSTING.getBytes(StandardCharsets.US_ASCII);
-channel.setOption(new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, name.length), ByteBuffer.allocateDirect(name.length).put(name).flip());
-}
-}
+   * Has TCP send each burst at once, where the system would pace it. BBR spreads a step's messages
+   * over the time until the next step, and shrinks its window to four packets every ten seconds.
+   */
+  static void sendInBursts(Channel channel) {
+    if (EPOLL && !BURSTING.equals("no")) {
+      byte[] name = BURSTING.getBytes(StandardCharsets.US_ASCII);
+      channel.setOption(
+          new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, name.length),
+          ByteBuffer.allocateDirect(name.length).put(name).flip());
+    }
+  }
 
-/**
- * Breaks the connection once the other machine has acknowledged nothing for about this long.
+  /**
+   * Breaks the connection once the other machine has acknowledged nothing for about this long.
    * Otherwise TCP backs off for minutes, and a link stays dead long after a partition has healed.
    */
   static void breakAfterSilence(Channel channel, int seconds) {
     sendInBursts(channel);
-int probeSeconds = seconds / 3 + 1;
+    int probeSeconds = seconds / 3 + 1;
     channel.setOption(ChannelOption.SO_KEEPALIVE, true);
     if (EPOLL) {
       channel.setOption(EpollChannelOption.TCP_USER_TIMEOUT, seconds * 1000);
