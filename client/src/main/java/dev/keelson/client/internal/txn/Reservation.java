@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.txn;
 
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.ObjectSet;
@@ -74,6 +75,10 @@ final class Reservation {
 
   boolean covers(long object) {
     return terms.covers(object);
+  }
+
+  boolean coversAnyOf(PageMasks objects) {
+    return objects.intersects(terms.shared) || objects.intersects(terms.exclusive);
   }
 
   boolean defers() {

@@ -46,6 +46,7 @@ public final class Runner {
   private final StartPolicy updates = new StartPolicy();
 
   private final OwnCommits ownCommits = new OwnCommits();
+  private final CommitsUnderWay underWay;
   private final Crowding crowding;
 
   // Apart, so that reads do not wait behind updates of a busy object.
@@ -57,6 +58,7 @@ public final class Runner {
     this.session = shared.session;
     readLimiter = new ConcurrencyLimiter(session);
     updateLimiter = new ConcurrencyLimiter(session);
+    underWay = new CommitsUnderWay(session.platform, shared.hotUsage);
     crowding = new Crowding(session.platform);
     session.addTenant(crowding);
     session.addTenant(readLimiter);
@@ -137,7 +139,7 @@ public final class Runner {
           Returned<T> returned = run(tx, body, deadline);
           if (returned != null) {
             boolean stale = !tx.wasRefreshed();
-            OptionalLong number = tx.tryCommit(reserver.prepareCommit(tx, deadline));
+            OptionalLong number = underWay.tryCommit(tx, reserver.prepareCommit(tx, deadline));
             if (attempts == 1) {
               updates.record(tx.computeNanos(), askedFirst, stale && number.isEmpty());
             }

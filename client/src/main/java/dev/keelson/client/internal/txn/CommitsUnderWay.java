@@ -1,0 +1,79 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.platform.Platform;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commits that this client's updates have sent. An update that has read what one of them writes
+ * will almost surely lose, but only after its writes have been staged on every replica. It waits
+ * for that commit's answer instead, and so loses here.
+ */
+final class CommitsUnderWay {
+  /** In usual commits. One that takes longer is stuck, and may well be overtaken. */
+  private static final int PATIENCE = 4;
+
+  private static final class Flight {
+    final PageMasks written;
+    final Queue<Platform.Signal> waiters = new ConcurrentLinkedQueue<>();
+    volatile boolean ended;
+
+    Flight(PageMasks written) {
+      this.written = written;
+    }
+  }
+
+  private final Platform platform;
+  private final HotObjectUsage usage;
+  private final Queue<Flight> flights = new ConcurrentLinkedQueue<>();
+
+  CommitsUnderWay(Platform platform, HotObjectUsage usage) {
+    this.platform = platform;
+    this.usage = usage;
+  }
+
+  /** Commits as {@link Tx#tryCommit} does. Those that queue at the sequencer take no part. */
+  OptionalLong tryCommit(Tx tx, @Nullable Reservation reservation) {
+    if (tx.writes.isEmpty() || tx.ranReserved() || tx.writesHotObject()) {
+      return tx.tryCommit(reservation);
+    }
+    for (Flight earlier : flights) {
+      if (!tx.isKnownStale() && dooms(earlier.written, tx, reservation)) {
+        await(earlier, reservation);
+        break;
+      }
+    }
+    Flight own = new Flight(tx.writes.ids());
+    flights.add(own);
+    try {
+      return tx.tryCommit(reservation);
+    } finally {
+      flights.remove(own);
+      own.ended = true;
+      own.waiters.forEach(Platform.Signal::raise);
+    }
+  }
+
+  /** A commit of something that the update has reserved waits for the update. */
+  private static boolean dooms(PageMasks written, Tx tx, @Nullable Reservation reservation) {
+    boolean overlaps = false;
+    for (int i = 0; i < written.pageCount(); i++) {
+      overlaps |= (tx.reads.maskOf(written.page(i)) & written.mask(i)) != 0;
+    }
+    return overlaps && (reservation == null || !reservation.coversAnyOf(written));
+  }
+
+  private void await(Flight earlier, @Nullable Reservation reservation) {
+    if (reservation != null) {
+      reservation.release();
+    }
+    Platform.Signal signal = platform.newSignal();
+    earlier.waiters.add(signal);
+    if (!earlier.ended) {
+      signal.await(platform.nanoTime() + PATIENCE * usage.commitNanos(false));
+    }
+  }
+}
