@@ -28,7 +28,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConcurrencyLimiter implements Session.Tenant {
   static final int PLACES = 64;
-  static final long EXPIRY_NANOS = 1_000_000_000;
+  
+/** With fewer, one update that waits for a hot object would hold up the whole workstation. */
+static final int LEAST_PLACES = 4;
+
+static final long EXPIRY_NANOS = 1_000_000_000;
 
   /** Once no call has got in for this long, conflicts are not what holds this client up. */
   static final long STUCK_NANOS = 500_000_000;
@@ -101,7 +105,7 @@ final class ConcurrencyLimiter implements Session.Tenant {
   /** Learns from a commit whether its update had lost an attempt to another of this client's. */
   void onCommitted(boolean lostToOwn) {
     double next = lostToOwn ? Math.min(places, inside.size()) * SHRINK : places * GROW;
-    places = Math.clamp(next, 1, PLACES);
+    places = Math.clamp(next, LEAST_PLACES, PLACES);
   }
 
   @Override

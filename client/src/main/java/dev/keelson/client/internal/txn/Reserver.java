@@ -159,7 +159,8 @@ final class Reserver {
     }
     learnFrom(tx);
     losses++;
-    races += tx.wasRefreshed() || staleNanos < now() - tx.beganNanos ? 1 : 0;
+    boolean raced = tx.wasRefreshed() || staleNanos < now() - tx.beganNanos;
+ races += raced && !(tx.gaveWay && losses < ConcurrencyLimiter.LEAST_PLACES) ? 1 : 0;
     if (tx.ranReserved() && millis(tx.computeNanos()) > limitMillis) {
       overruns++;
     } else if (tx.ranReserved() && isLong() && reservation instanceof Reservation held) {
