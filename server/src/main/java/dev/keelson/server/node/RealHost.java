@@ -72,7 +72,7 @@ final class RealHost implements Host, Closeable {
     configuredDatabase = folder.database();
     health = new ClusterHealth(port);
     disk = Disk.open(folder, ticket -> core.submit(() -> logic().onDurable(ticket)), halt);
-    network = new Network(port, core, this::logic);
+    network = new Network(port, core, scheduler.peerReader(), this::logic);
     readers =
         Executors.newFixedThreadPool(
             Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 16),

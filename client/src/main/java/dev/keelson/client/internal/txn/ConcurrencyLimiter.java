@@ -28,11 +28,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConcurrencyLimiter implements Session.Tenant {
   static final int PLACES = 64;
-  
-/** With fewer, one update that waits for a hot object would hold up the whole workstation. */
-static final int LEAST_PLACES = 4;
 
-static final long EXPIRY_NANOS = 1_000_000_000;
+  /** With fewer, one update that waits for a hot object would hold up the whole workstation. */
+  static final int LEAST_PLACES = 4;
+
+  static final long EXPIRY_NANOS = 1_000_000_000;
 
   /** Once no call has got in for this long, conflicts are not what holds this client up. */
   static final long STUCK_NANOS = 500_000_000;

@@ -160,7 +160,7 @@ final class Reserver {
     learnFrom(tx);
     losses++;
     boolean raced = tx.wasRefreshed() || staleNanos < now() - tx.beganNanos;
- races += raced && !(tx.gaveWay && losses < ConcurrencyLimiter.LEAST_PLACES) ? 1 : 0;
+    races += raced && !(tx.gaveWay && losses < ConcurrencyLimiter.LEAST_PLACES) ? 1 : 0;
     if (tx.ranReserved() && millis(tx.computeNanos()) > limitMillis) {
       overruns++;
     } else if (tx.ranReserved() && isLong() && reservation instanceof Reservation held) {

@@ -1,7 +1,6 @@
 package dev.keelson.server.node.loop;
 
 import dev.keelson.server.host.Agent;
-import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.host.Mailbox;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
@@ -12,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +36,7 @@ public final class AgentRunner {
 
   private @Nullable Agent agent;
   private Runnable flush = () -> {};
+  private BooleanSupplier backedUp = () -> false;
   private long dueNanos = System.nanoTime();
 
   AgentRunner(Clock clock, Loop loop) {
@@ -48,6 +49,11 @@ public final class AgentRunner {
   public void start(Agent agent, Runnable flush) {
     this.agent = agent;
     this.flush = flush;
+  }
+
+  /** Says when its sockets are to be left unread, if it has a thread to itself. */
+  public void pauseWhile(BooleanSupplier backedUp) {
+    this.backedUp = backedUp;
   }
 
   /** Queues an event, from the agent's thread. */
@@ -155,7 +161,7 @@ public final class AgentRunner {
   }
 
   boolean isBackedUp() {
-    return agent instanceof GatewayLogic gateway && gateway.isBackedUp();
+    return backedUp.getAsBoolean();
   }
 
   long nanosUntilDue(long nowNanos) {

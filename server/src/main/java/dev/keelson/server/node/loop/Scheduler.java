@@ -18,9 +18,9 @@ import java.util.function.Consumer;
  *
  * <p>Every thread costs wake-ups, and every message between threads a wait. So all agents start on
  * the main thread, which the core never leaves. While that thread has no time to rest, one gateway
- * after another moves to a thread of its own, sockets and all. It moves back once it would have
- * fitted for a second. A thread that is busy only because it gets little CPU stays as it is, since
- * more threads would get no more.
+ * after another moves to a thread of its own, sockets and all, and last the reading of what other
+ * nodes send. It moves back once it would have fitted for a second. A thread that is busy only
+ * because it gets little CPU stays as it is, since more threads would get no more.
  */
 public final class Scheduler {
   private static final long SAMPLE_MICROS = 100_000;
@@ -57,7 +57,7 @@ public final class Scheduler {
     }
   }
 
-  /** A gateway, and the thread that it has when it is not on the main one. */
+  /** A gateway or the peers' reader, and the thread that it has when it is not on the main one. */
   private record Seat(AgentRunner runner, Metered own) {}
 
   private final Clock clock = new Clock();
@@ -85,6 +85,7 @@ public final class Scheduler {
     main = new Metered(new Loop(mainThread, clock, handlers));
     core = new AgentRunner(clock, main.loop);
     main.loop.add(core);
+    addSeat("keelson-peer-reader");
   }
 
   public Clock clock() {
@@ -93,10 +94,15 @@ public final class Scheduler {
 
   /** The runner of the agent with this number. Gateways must be asked for before {@link #run}. */
   public AgentRunner runner(int agent) {
-    while (seats.size() < agent) {
-      addSeat();
+    while (seats.size() <= agent) {
+      addSeat("keelson-gateway-" + seats.size());
     }
-    return agent == Agent.CORE ? core : seats.get(agent - 1).runner;
+    return agent == Agent.CORE ? core : seats.get(agent).runner;
+  }
+
+  /** A runner with no agent, for the sockets on which other nodes send. */
+  public AgentRunner peerReader() {
+    return seats.getFirst().runner;
   }
 
   public void run(BooleanSupplier running) {
@@ -157,13 +163,10 @@ public final class Scheduler {
     return List.of(new Measure("agent_threads", 1 + seats.stream().filter(this::isApart).count()));
   }
 
-  private void addSeat() {
+  private void addSeat(String name) {
     int index = seats.size();
     Thread thread =
-        Thread.ofPlatform()
-            .name("keelson-gateway-" + (index + 1))
-            .daemon()
-            .unstarted(() -> serve(seats.get(index)));
+        Thread.ofPlatform().name(name).daemon().unstarted(() -> serve(seats.get(index)));
     AgentRunner runner = new AgentRunner(clock, main.loop);
     main.loop.add(runner);
     seats.add(new Seat(runner, new Metered(new Loop(thread, clock, handlers))));
@@ -208,7 +211,10 @@ public final class Scheduler {
             ? roomySamples >= SAMPLES_TO_GATHER
             : threading == Threading.RESTLESS;
     if (spread) {
-      seats.stream().filter(seat -> main.loop.has(seat.runner)).findAny().ifPresent(this::spread);
+      seats.reversed().stream()
+          .filter(seat -> main.loop.has(seat.runner))
+          .findFirst()
+          .ifPresent(this::spread);
     } else if (gather && idlest != null) {
       idlest.own.recalled = true;
       idlest.own.loop.execute(() -> {});

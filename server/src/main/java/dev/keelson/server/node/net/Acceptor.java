@@ -47,11 +47,10 @@ final class Acceptor implements AutoCloseable {
     /** On an acceptor thread. */
     Greeting.Arrival addClient(Channel channel, Principal principal);
 
-    /** On the core's thread. Why the caller is not the node that it names, or null if it may be. */
-    @Nullable String objection(Hello.Peer hello);
-
-    /** On the core's thread. */
-    Connection addPeer(Channel channel, Hello.Peer hello);
+    /**
+     * On an acceptor thread. The task answers the caller, on the thread that then has the channel.
+     */
+    Greeting.Arrival addPeer(Channel channel, Hello.Peer hello, Runnable answer);
 
     /** On an acceptor thread. */
     void serveHttp(Channel channel, Principal principal);
@@ -298,17 +297,7 @@ final class Acceptor implements AutoCloseable {
             throw new MalformedException("the caller's address is not host:port");
           }
           limit.onGreeted(channel);
-          yield new Arrival(
-              core,
-              () -> {
-                if (inside.objection(peer) instanceof String why) {
-                  complaints.close(channel, why);
-                  return null;
-                }
-                // Only now, so that of two connections the one that carries messages is the later.
-                send(channel, ownHello(peer.bulk()));
-                return inside.addPeer(channel, peer);
-              });
+          yield inside.addPeer(channel, peer, () -> send(channel, ownHello(peer.bulk())));
         }
       };
     }

@@ -29,11 +29,8 @@ import org.jspecify.annotations.Nullable;
 abstract class Greeting extends ChannelInboundHandlerAdapter {
   private static final int MAX_HELLO_BYTES = 2048;
 
-  /**
-   * The agent that takes a connection, and what makes the connection on that agent's thread. That
-   * may instead close the channel and give null.
-   */
-  record Arrival(AgentRunner agent, Supplier<@Nullable Connection> connection) {}
+  /** The agent that takes a connection, and what makes the connection on that agent's thread. */
+  record Arrival(AgentRunner agent, Supplier<Connection> connection) {}
 
   private final Complaints complaints;
   private final Duration patience;
@@ -128,7 +125,8 @@ abstract class Greeting extends ChannelInboundHandlerAdapter {
 
   /** On the agent's thread. What came behind the hello is the connection's first input. */
   private void arrive(Channel channel, Arrival arrival) {
-    if (channel.isActive() && arrival.connection.get() instanceof Connection opened) {
+    if (channel.isActive()) {
+      Connection opened = arrival.connection.get();
       channel.pipeline().replace(this, null, opened);
       channel.config().setAutoRead(true);
       Tls.onExpiry(channel, why -> arrival.agent.submit(() -> opened.onExpired(why)));

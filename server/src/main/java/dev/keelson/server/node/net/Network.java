@@ -38,17 +38,20 @@ public final class Network implements AutoCloseable {
   private final List<Clients> gateways = new ArrayList<>();
   private final ConnectionLimit limit;
   private final long heapBytes = Runtime.getRuntime().maxMemory();
+  private final PeerInbox inbox;
   private final Peers peers;
   private Sample sample = new Sample(System.nanoTime(), 0, 0);
 
   /** The logic is asked for only by events, so it need not exist yet. */
-  public Network(Settings settings, AgentRunner core, Supplier<NodeLogic> logic) {
+  public Network(
+      Settings settings, AgentRunner core, AgentRunner peerReader, Supplier<NodeLogic> logic) {
     node = settings.node();
     this.logic = logic;
     traffic = new Traffic(core, new Complaints(node));
     limit = new ConnectionLimit(heapBytes, traffic.complaints);
     acceptor = new Acceptor(settings, core, traffic.complaints, limit);
-    peers = new Peers(traffic, logic, acceptor);
+    inbox = new PeerInbox(new Traffic(peerReader, traffic.complaints), core);
+    peers = new Peers(traffic, inbox, logic, acceptor);
   }
 
   /** Gives a gateway its share of the clients, which must be done before listening. */
@@ -57,6 +60,7 @@ public final class Network implements AutoCloseable {
     int maxClients = Math.max(1, limit.maxClients() / gatewayCount);
     gateways.add(new Clients(own, gateway, heapBytes / gatewayCount, maxClients));
     runner.start(gateway, own::flush);
+    runner.pauseWhile(gateway::isBackedUp);
   }
 
   /** Binds the port. {@code web} sets up the connections that turn out to speak HTTP. */
@@ -70,13 +74,8 @@ public final class Network implements AutoCloseable {
           }
 
           @Override
-          public @Nullable String objection(Hello.Peer hello) {
-            return peers.objection(hello);
-          }
-
-          @Override
-          public Connection addPeer(Channel channel, Hello.Peer hello) {
-            return peers.add(channel, hello);
+          public Greeting.Arrival addPeer(Channel channel, Hello.Peer hello, Runnable answer) {
+            return peers.expect(channel, hello, answer);
           }
 
           @Override
@@ -158,7 +157,9 @@ public final class Network implements AutoCloseable {
   }
 
   private long total(ToLongFunction<Traffic> measure) {
-    return measure.applyAsLong(traffic) + ofClients(each -> measure.applyAsLong(each.traffic()));
+    return measure.applyAsLong(traffic)
+        + measure.applyAsLong(inbox.traffic)
+        + ofClients(each -> measure.applyAsLong(each.traffic()));
   }
 
   /** Reads other threads' figures, so it may be a moment out of date. */

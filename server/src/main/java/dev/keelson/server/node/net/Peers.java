@@ -22,13 +22,15 @@ final class Peers {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
 
   private final Traffic traffic;
+  private final PeerInbox inbox;
   private final Supplier<NodeLogic> logic;
   private final Acceptor acceptor;
   private final Int2ObjectOpenHashMap<Peer> peers = new Int2ObjectOpenHashMap<>();
   private final Resends resends = new Resends();
   private long droppedMessages;
 
-  Peers(Traffic traffic, Supplier<NodeLogic> logic, Acceptor acceptor) {
+  Peers(Traffic traffic, PeerInbox inbox, Supplier<NodeLogic> logic, Acceptor acceptor) {
+    this.inbox = inbox;
     this.traffic = traffic;
     this.logic = logic;
     this.acceptor = acceptor;
@@ -48,30 +50,44 @@ final class Peers {
   }
 
   /**
-   * Why a caller is not the node that it names, or null if it may be. The node is the process that
-   * answers at its address. A restarted one gets in once the links to its last run have broken.
+   * Takes a caller that says it is a node, and answers it if it may be. Any thread may call this.
    */
-  @Nullable String objection(Hello.Peer hello) {
-    Peer peer = peer(hello.node());
-    return peer.isAnotherThan(hello.run())
-        ? "it calls as node %d of %s, but may be a copy: another process has answered as that node at %s"
-            .formatted(peer.node, hello.address(), peer.address)
-        : null;
+  Greeting.Arrival expect(Channel channel, Hello.Peer hello, Runnable answer) {
+    return new Greeting.Arrival(
+        inbox.traffic.runner,
+        () -> {
+          Transport.breakAfterSilence(channel, NetworkLimits.PEER_SILENCE_SECONDS);
+          Inbound link = new Inbound(channel, hello);
+          inbox.add(() -> admit(link, answer), 0);
+          return link;
+        });
   }
 
-  /** Takes a node's connection in place of its last, from which nothing more is heard. */
-  Connection add(Channel channel, Hello.Peer hello) {
-    Transport.breakAfterSilence(channel, NetworkLimits.PEER_SILENCE_SECONDS);
+  /**
+   * Takes a node's connection in place of its last, from which nothing more is heard. The node is
+   * the process that answers at its address. A restarted one gets in once the links to its last run
+   * have broken.
+   */
+  private void admit(Inbound link, Runnable answer) {
+    Hello.Peer hello = link.hello;
     Peer peer = peer(hello.node());
+    if (peer.isAnotherThan(hello.run())) {
+      String why =
+          "it calls as node %d of %s, but may be a copy: another process has answered as that node at %s"
+              .formatted(peer.node, hello.address(), peer.address);
+      inbox.traffic.runner.submit(() -> link.drop(why));
+      return;
+    }
     if (!peer.located) {
       peer.moveTo(hello.address());
     }
-    Inbound connection = new Inbound(channel, peer, hello.run());
-    Inbound old = peer.inbound.put(hello.bulk(), connection);
-    if (old != null) {
-      old.end();
+    if (peer.inbound.get(hello.bulk()) instanceof Inbound old) {
+      old.retire();
     }
-    return connection;
+    peer.inbound.put(hello.bulk(), link);
+    link.isHeard = true;
+    // Only now, so that of two connections the one that carries messages is the later.
+    inbox.traffic.runner.submit(answer);
   }
 
   long droppedMessages() {
@@ -145,8 +161,8 @@ final class Peers {
         bulk.disconnect();
       }
       for (Inbound link : List.copyOf(inbound.values())) {
-        if (link.run != run) {
-          link.end();
+        if (link.hello.run() != run) {
+          link.retire();
         }
       }
     }
@@ -179,26 +195,41 @@ final class Peers {
     }
   }
 
+  /** The connection is the reader's, and whether it is heard is the core's to say. */
   private final class Inbound extends Connection {
-    private final Peer peer;
-    private final long run;
+    private final Hello.Peer hello;
+    private boolean isHeard;
 
-    Inbound(Channel channel, Peer peer, long run) {
-      super(channel, Peers.this.traffic);
-      this.peer = peer;
-      this.run = run;
+    Inbound(Channel channel, Hello.Peer hello) {
+      super(channel, inbox.traffic);
+      this.hello = hello;
     }
 
     @Override
     public void onFrame(byte[] bytes, int length) {
       PeerMessage message = PeerMessage.CODEC.decode(bytes, 0, length);
-      traffic.runner.post(() -> logic.get().onMessage(peer.node, message));
+      inbox.add(() -> deliver(message), length);
     }
 
     @Override
     void onEnd() {
-      peer.inbound.values().remove(this);
-      peer.reportDown();
+      inbox.add(this::retire, 0);
+    }
+
+    private void deliver(PeerMessage message) {
+      if (isHeard) {
+        Peers.this.traffic.runner.post(() -> logic.get().onMessage(hello.node(), message));
+      }
+    }
+
+    private void retire() {
+      if (isHeard) {
+        isHeard = false;
+        Peer peer = peer(hello.node());
+        peer.inbound.remove(hello.bulk());
+        peer.reportDown();
+        inbox.traffic.runner.submit(this::end);
+      }
     }
   }
 }
