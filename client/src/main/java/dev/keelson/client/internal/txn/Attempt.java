@@ -50,9 +50,6 @@ class Attempt extends OnlineView {
    */
   final PageMasks lostWithoutNumber = new PageMasks();
 
-  /** Whether it has waited for a commit of its own client's, as {@link CommitsUnderWay} says. */
-  boolean gaveWay;
-
   /** The hot objects among those read. */
   final PageMasks hotReads = new PageMasks();
 

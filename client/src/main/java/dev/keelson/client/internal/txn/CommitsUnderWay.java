@@ -42,7 +42,7 @@ final class CommitsUnderWay {
     }
     for (Flight earlier : flights) {
       if (!tx.isKnownStale() && dooms(earlier.written, tx, reservation)) {
-        tx.gaveWay = true;
+
         await(earlier, reservation);
         break;
       }

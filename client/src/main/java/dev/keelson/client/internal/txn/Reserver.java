@@ -33,6 +33,12 @@ final class Reserver {
   /** A hot object's writers wait for the slowest of its many readers, so those get little slack. */
   private static final double READER_SLACK = 1.5;
 
+  /**
+   * Losses on different objects are bad luck, and reserving those objects would not prevent the
+   * next. After this many, an update reserves all that it reads.
+   */
+  private static final int CHANCE_LOSSES = 4;
+
   private static final long SLACK = 8;
   private static final long SHORTEST_LIMIT_MILLIS = 100;
 
@@ -60,12 +66,6 @@ final class Reserver {
   private long limitMillis;
   private int losses;
 
-  /** How old the cache was when the update began. */
-  private final long staleNanos;
-
-  /** The losses that the cache's age does not explain better than the attempt's own length. */
-  private int races;
-
   private int overruns;
   private boolean writesHotObject;
   private boolean keepsForRerun;
@@ -79,7 +79,6 @@ final class Reserver {
     this.hotUsage = shared.hotUsage;
     this.cache = cache;
     this.permit = permit;
-    staleNanos = shared.session.nanosSinceMoved();
   }
 
   /** The reservation of the current attempt, if it has one. */
@@ -157,16 +156,15 @@ final class Reserver {
     if (tx.strayed()) {
       hotUsage.onStrayed();
     }
-    learnFrom(tx);
+    boolean lostAgain = tx.conflicts.stream().anyMatch(newer -> contested.contains(newer.id()));
     losses++;
-    boolean raced = tx.wasRefreshed() || staleNanos < now() - tx.beganNanos;
-    races += raced && !(tx.gaveWay && losses < ConcurrencyLimiter.LEAST_PLACES) ? 1 : 0;
+    learnFrom(tx);
     if (tx.ranReserved() && millis(tx.computeNanos()) > limitMillis) {
       overruns++;
     } else if (tx.ranReserved() && isLong() && reservation instanceof Reservation held) {
       firm |= tx.conflicts.stream().anyMatch(newer -> held.covers(newer.id()));
     }
-    reservesAhead = races > 1 || isLong() || writesHotObject;
+    reservesAhead |= lostAgain || losses >= CHANCE_LOSSES || isLong() || writesHotObject;
     if (!keepsForRerun || isTooLong() || (reservation != null && reservation.id() == 0)) {
       release();
     }
@@ -203,7 +201,8 @@ final class Reserver {
         tx.writesHotObject() && suitsDeferral(tx) ? tx.reads.without(tx.created) : null;
     // Under a reservation, waits for the cluster count too: they may be why it ran out.
     holdNanos = tx.ranReserved() ? now() - tx.beganNanos : bodyNanos + hotUsage.commitNanos(false);
-    if (tx.ranReserved() || (isLong() && tx.reads.pageCount() <= MODEST_PAGES)) {
+    if (tx.ranReserved()
+        || ((isLong() || losses >= CHANCE_LOSSES) && tx.reads.pageCount() <= MODEST_PAGES)) {
       read.addAll(tx.reads.without(tx.created));
     }
   }
