@@ -42,7 +42,7 @@ final class Affinity {
   private static final int MAX_HOT_WRITERS = 512;
 
   private static final long HOT_WRITERS_PERIOD_MICROS = 60_000_000;
-  private static final int NODES_TO_SPARE_LEADER = 6;
+  private static final int NODES_TO_SPARE_LEADER = Integer.getInteger("spare", 6);
 
   private final AgentContext context;
   private final CoreLink core;
@@ -129,11 +129,11 @@ final class Affinity {
     return core.leader() == context.node() && sparesLeader(feed.ledger().topology());
   }
 
-  /** Only to a replica that has just answered, and not to the leader, which has enough to do. */
+  /** Only to a replica that answers, and not to the leader, which has enough to do. */
   private void refer(Session session, Part home) {
     Topology topology = feed.ledger().topology();
     int share = 1 + (sessions.all().size() + referred) / topology.nodes().size();
-    home.holders()
+    home.answering()
         .filter(node -> node != core.leader() && !context.avoids(node))
         .filter(node -> sendsWritersAway() || referredTo.get(node) < share)
         .boxed()

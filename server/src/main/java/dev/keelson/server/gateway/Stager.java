@@ -78,12 +78,8 @@ final class Stager {
       return placement.isOn(node);
     }
 
-    /** The replicas that have said that they hold it. */
-    IntStream holders() {
-      return IntStream.range(0, statuses.length)
-          .filter(place -> statuses[place] == Status.OK)
-          .map(placement.replicas()::get);
-    }
+    /** Its replicas that answer. Not only the quickest, or one of them would be given all the work. */
+IntStream answering() { return Arrays.stream(replicas).filter(node -> !window(node).isSilent(context.now())); }
 
     boolean isDurable() {
       return count(Status.OK) >= placement.majority();
@@ -210,9 +206,7 @@ final class Stager {
     if (ledger.topology().nodes().size() <= ledger.topology().replication()) {
       return List.of();
     }
-    List<Part> parts = split(0, 0, writes, false, ledger);
-    parts.forEach(part -> Arrays.fill(part.statuses, Status.OK));
-    return parts;
+    return split(0, 0, writes, false, ledger);
   }
 
   void onResult(int from, StageResult result) {
