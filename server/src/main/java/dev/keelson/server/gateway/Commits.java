@@ -11,7 +11,6 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.gateway.Stager.Part;
-import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.AgentContext;
@@ -25,7 +24,6 @@ import dev.keelson.server.wire.Staged;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -41,8 +39,7 @@ import org.jspecify.annotations.Nullable;
  * QUEUED --room at the replicas, and no conflict in the feed--> STAGING
  * QUEUED --the same, and its writes go in the log--> STAGED
  * STAGING --a majority of every shard--> STAGED
- * STAGED --a leader is known--> ASKED --the feed has its decision--> answered
- * ASKED --a commit result: it has lost, or the log keeps its writes--> answered
+ * STAGED --a leader is known--> ASKED --its commit result--> answered
  * ASKED --the log has no room for its writes--> QUEUED, to be staged
  * ASKED --silence or a new leader--> resolved: the sequencer finds the decision or fences it
  * </pre>
@@ -90,9 +87,6 @@ final class Commits {
    */
   private final Long2ObjectOpenHashMap<Session> decided = new Long2ObjectOpenHashMap<>();
 
-  /** Answered once the sessions have been told of the rest of the batch (I5). */
-  private final ArrayDeque<Commit> committed = new ArrayDeque<>();
-
   private final LongArrayList conflicts = new LongArrayList();
   private boolean lostLink;
   private long tickedTerm;
@@ -137,14 +131,11 @@ final class Commits {
     return ids;
   }
 
-  /** Notes a decision in the feed, and returns its session if that is one of this gateway's. */
-  @Nullable Session onDecision(Decision decision) {
-    if (!(inFlight.get(decision.commit().stageKey()) instanceof Commit own)) {
-      return decided.isEmpty() ? null : decided.get(decision.commit().stageKey());
-    } else if (!decision.isKept()) {
-      own.onCommitted(decision.number());
-    }
-    return own.session;
+  /** The session that made the commit, if it is one of this gateway's. */
+  @Nullable Session writerOf(Command.Commit commit) {
+    return inFlight.get(commit.stageKey()) instanceof Commit own
+        ? own.session
+        : decided.get(commit.stageKey());
   }
 
   void commit(Session session, long call, Request.Commit request) {
@@ -165,11 +156,8 @@ final class Commits {
     }
   }
 
-  /** Answers what the feed has committed, and gives the replicas' room to the waiting commits. */
+  /** Gives the replicas' room to the waiting commits. */
   void step() {
-    while (committed.poll() instanceof Commit commit) {
-      commit.conclude(new Reply.Committed(commit.number));
-    }
 
     int stayed = 0;
     for (Iterator<Commit> each = queued.iterator(); each.hasNext() && stayed < MAX_LOOKED_AT; ) {
@@ -269,7 +257,6 @@ final class Commits {
     private Phase phase = Phase.QUEUED;
     private long resendMicros;
     private long deadlineMicros = arrivedMicros + GatewayLimits.COMMIT_QUEUE_MICROS;
-    private long number;
     private long askedMicros;
     private long askedTerm;
     private int askedNode;
@@ -435,21 +422,10 @@ final class Commits {
       }
     }
 
-    void onCommitted(long number) {
-      check(phase == Phase.ASKED, "only what was asked for is decided");
-      onDecided();
-      this.number = number;
-      committed.add(this);
-    }
-
-    private void onDecided() {
+    private void onCommitResult(CommitResult commitResult) {
       end();
       context.time(
           queuedAsHot ? Latency.HOT_DECISION : Latency.DECISION, context.now() - askedMicros);
-    }
-
-    private void onCommitResult(CommitResult commitResult) {
-      onDecided();
       decided.put(key, session);
       core.whenApplied(
           commitResult.index(),

@@ -171,7 +171,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
           .filter(write -> write.kind() != Write.Kind.DELETE)
           .forEach(write -> values.offer(write.id(), decision.number(), write.value()));
     }
-    sessions.onDecision(decision, writes, commits.onDecision(decision));
+    sessions.onDecision(decision, writes, commits.writerOf(decision.commit()));
   }
 
   @Override

@@ -79,21 +79,19 @@ final class LoggedWrites {
             || (paidMicros < now + 1_000_000 && holdsOfMajorities(shards, raft::isInStep)));
   }
 
-  /**
-   * Logs a commit, with its writes unless they are staged. Its gateway sees it in the feed, and is
-   * sent a result only if the log keeps its writes, since it cannot tell who holds those.
-   */
+  /** Logs a commit, with its writes unless they are staged, and acknowledges it when it may be. */
   void commit(int from, Decide request) {
     boolean kept = log(request.commit(), request.unstaged(), request.message());
-
+    Reply.Committed committed = new Reply.Committed(speculative.ledger().commitNumber());
     if (kept) {
       long bytesPerSecond = context.tuning().retainedLogBytes() / SECONDS_OF_KEPT_WRITES + 1;
       paidMicros =
           Math.max(paidMicros, context.now())
               + Staged.weightOf(request.unstaged()) * 1_000_000 / bytesPerSecond;
-      answer(from, request.call(), new Reply.Committed(speculative.ledger().commitNumber()));
+      answer(from, request.call(), committed);
+    } else {
+      speculative.answer(from, request.call(), committed);
     }
-    speculative.proposeIfFull();
   }
 
   /** Gives a commit its number, and tells whether the log keeps its writes. */

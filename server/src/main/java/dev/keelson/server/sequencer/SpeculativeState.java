@@ -158,10 +158,6 @@ final class SpeculativeState {
   /** Hands on the index of the entry that holds all that has been logged, once it is committed. */
   void whenCommitted(LongConsumer then) {
     waiters.add(then);
-    proposeIfFull();
-  }
-
-  void proposeIfFull() {
     if (batchIds > BATCH_IDS) {
       propose();
     }
