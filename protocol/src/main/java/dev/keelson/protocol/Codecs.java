@@ -61,7 +61,7 @@ final class Codecs {
   }
 
   /** The cases of a sealed type. */
-  private record Cases(String name, Map<Class<?>, Integer> tags, @Nullable Form[] byTag) {}
+  record Cases(String name, Map<Class<?>, Integer> tags, @Nullable Form[] byTag) {}
 
   /** A small record, the header of an array in it, and its place in a list. */
   private static final int ELEMENT_HEAP_BYTES = 64;

@@ -42,7 +42,7 @@ final class Affinity {
   private static final int MAX_HOT_WRITERS = 512;
 
   private static final long HOT_WRITERS_PERIOD_MICROS = 60_000_000;
-  private static final int NODES_TO_SPARE_LEADER = Integer.getInteger("spare", 6);
+  private static final int NODES_TO_SPARE_LEADER = 6;
 
   private final AgentContext context;
   private final CoreLink core;

@@ -78,8 +78,12 @@ final class Stager {
       return placement.isOn(node);
     }
 
-    /** Its replicas that answer. Not only the quickest, or one of them would be given all the work. */
-IntStream answering() { return Arrays.stream(replicas).filter(node -> !window(node).isSilent(context.now())); }
+    /**
+     * Its replicas that answer. Not only the quickest, or one of them would be given all the work.
+     */
+    IntStream answering() {
+      return Arrays.stream(replicas).filter(node -> !window(node).isSilent(context.now()));
+    }
 
     boolean isDurable() {
       return count(Status.OK) >= placement.majority();

@@ -50,6 +50,9 @@ final class Judge {
    */
   private static final long BUSY_BYTES_PER_SECOND = 100_000_000;
 
+  /** A burst of twice that leaves queues behind, which take up to this long to drain. */
+  private static final long DRAINING_MICROS = 3_000_000;
+
   /** A busy node that is this young is compiling and catching up, and reads its sockets late. */
   private static final long WARM_UP_MICROS = 30_000_000;
 
@@ -73,6 +76,7 @@ final class Judge {
   private boolean hasSymptom;
   private long onsetMicros;
   private long symptomMicros;
+  private long drainedMicros;
 
   /** The time left until then is the evidence that the peers' stalls call for. */
   private long unrestUntilMicros;
@@ -87,6 +91,7 @@ final class Judge {
   Judge(int node, long startMicros) {
     this.startMicros = startMicros;
     this.unrestUntilMicros = startMicros;
+    this.drainedMicros = startMicros;
     this.node = node;
   }
 
@@ -108,9 +113,12 @@ final class Judge {
   }
 
   void review(Vitals own, List<Vitals> peers, boolean leading, long now) {
+    if (own.bytesPerSecond() > 2 * BUSY_BYTES_PER_SECOND) {
+      drainedMicros = now + DRAINING_MICROS;
+    }
     Outlier symptom = null;
     if (!peers.isEmpty()) {
-      symptom = symptom(own, peers);
+      symptom = symptom(own, peers, now);
       long unrest = EVIDENCE_PER_STALL * (typical(peers, Vitals::stallMicros) - CALM_STALL_MICROS);
       unrestUntilMicros = Math.max(unrestUntilMicros, now + Math.min(unrest, BUSY_EVIDENCE_MICROS));
     }
@@ -136,16 +144,14 @@ final class Judge {
   }
 
   /** A lack of CPU comes first, since it makes everything else look slow too. */
-  private @Nullable Outlier symptom(Vitals own, List<Vitals> peers) {
+  private @Nullable Outlier symptom(Vitals own, List<Vitals> peers, long now) {
     boolean sharesLoad =
         own.cpuPercent() >= BUSY_PERCENT
             && own.cpuPercent() < FACTOR * typical(peers, Vitals::cpuPercent);
     long stall = own.stallMicros();
     Outlier found =
         sharesLoad ? null : test(Reason.CPU, Vitals::stallMicros, STALL_MARGIN_MICROS, own, peers);
-    if (found != null
-        || (own.bytesPerSecond() > BUSY_BYTES_PER_SECOND
-            && own.fsyncMicros() < DISK_EVIDENCE_MICROS)) {
+    if (found != null || (movesBulk(own, now) && own.fsyncMicros() < DISK_EVIDENCE_MICROS)) {
       return found;
     }
     found =
@@ -161,6 +167,10 @@ final class Judge {
       found = test(Reason.FEED, Vitals::feedLagMicros, margin, own, peers);
     }
     return found;
+  }
+
+  private boolean movesBulk(Vitals own, long now) {
+    return own.bytesPerSecond() > BUSY_BYTES_PER_SECOND || now < drainedMicros;
   }
 
   private @Nullable Outlier test(
@@ -187,7 +197,7 @@ final class Judge {
         };
     micros = Math.max(micros, unrestUntilMicros - now);
     boolean young = onsetMicros < startMicros + WARM_UP_MICROS;
-    if (own.cpuPercent() >= BUSY_PERCENT
+    if ((own.cpuPercent() >= BUSY_PERCENT || now < drainedMicros)
         && (reason == Reason.CPU || (young && (reason == Reason.FEED || reason == Reason.LOSS)))) {
       micros = BUSY_EVIDENCE_MICROS;
     }

@@ -76,6 +76,21 @@ class JudgeTest {
   }
 
   @Test
+  void theQueuesThatABurstLeavesBehindConvictNobody() {
+    review(100, new Vitals(1_000, 0, 500, 30, 400_000_000, 1_000, 0), SOUND, SOUND);
+    review(2_500, new Vitals(44_000, 0, 500, 30, 0, 1_000, 0), SOUND, SOUND);
+    assertThat(judge.diagnosis()).isNull();
+    review(1_000, new Vitals(44_000, 0, 500, 30, 0, 1_000, 0), SOUND, SOUND);
+    assertThat(judge.diagnosis()).isNotNull();
+  }
+
+  @Test
+  void aNodeThatFillsCachesIsGivenTimeAlthoughItsCpuLooksIdle() {
+    review(4_000, new Vitals(1_000, 0, 40_000, 30, 400_000_000, 1_000, 0), SOUND, SOUND);
+    assertThat(judge.diagnosis()).isNull();
+  }
+
+  @Test
   void eachRelapseIsRememberedForLonger() {
     for (long millis : new long[] {3_000, 6_000, 12_000}) {
       review(1_000, STARVED, SOUND, SOUND);

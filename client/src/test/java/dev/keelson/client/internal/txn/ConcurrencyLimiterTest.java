@@ -70,19 +70,19 @@ class ConcurrencyLimiterTest extends ScriptedTest {
   }
 
   @Test
-  void updatesThatLoseToOneAnotherRunOneAtATimeUntilTheyStop() {
-    shrinkToOne();
+  void updatesThatLoseToOneAnotherRunFewAtATimeUntilTheyStop() {
+    shrink();
     assertThat(getsIn(() -> {})).isFalse();
     assertThat(getsIn(this::leave)).isTrue();
 
-    IntStream.range(0, 20).forEach(i -> limiter.onCommitted(false));
+    IntStream.range(0, 6).forEach(i -> limiter.onCommitted(false));
     assertThat(getsIn(() -> {})).isTrue();
     assertThat(getsIn(() -> {})).isFalse();
   }
 
   @Test
-  void oneUpdateThatIsStuckDoesNotKeepTheOthersOut() {
-    shrinkToOne();
+  void updatesThatAreStuckDoNotKeepTheOthersOut() {
+    shrink();
     assertThat(getsIn(() -> tickAfter(ConcurrencyLimiter.STUCK_NANOS - 1))).isFalse();
     assertThat(inside.element().awaitReservation(() -> getsIn(() -> tickAfter(1)))).isTrue();
   }
@@ -101,8 +101,8 @@ class ConcurrencyLimiterTest extends ScriptedTest {
     }
   }
 
-  private void shrinkToOne() {
-    while (inside.size() > 1) {
+  private void shrink() {
+    while (inside.size() > ConcurrencyLimiter.LEAST_PLACES) {
       leave();
     }
     limiter.onCommitted(true);
