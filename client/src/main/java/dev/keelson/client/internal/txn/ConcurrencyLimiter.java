@@ -30,7 +30,7 @@ final class ConcurrencyLimiter implements Session.Tenant {
   static final int PLACES = 64;
 
   /** With fewer, one update that waits for a hot object would hold up the whole workstation. */
-  static final int LEAST_PLACES = 4;
+  static final int LEAST_PLACES = 2;
 
   static final long EXPIRY_NANOS = 1_000_000_000;
 

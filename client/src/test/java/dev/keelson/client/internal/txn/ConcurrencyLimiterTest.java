@@ -75,7 +75,7 @@ class ConcurrencyLimiterTest extends ScriptedTest {
     assertThat(getsIn(() -> {})).isFalse();
     assertThat(getsIn(this::leave)).isTrue();
 
-    IntStream.range(0, 6).forEach(i -> limiter.onCommitted(false));
+    IntStream.range(0, 12).forEach(i -> limiter.onCommitted(false));
     assertThat(getsIn(() -> {})).isTrue();
     assertThat(getsIn(() -> {})).isFalse();
   }

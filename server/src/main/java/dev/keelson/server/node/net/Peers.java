@@ -171,6 +171,7 @@ final class Peers {
       BiFunction<Channel, Hello.Peer, Connection> onConnected =
           (channel, answer) -> {
             onAnsweredBy(answer.run());
+            Transport.sendInBursts(channel);
             Transport.breakAfterSilence(channel, NetworkLimits.PEER_SILENCE_SECONDS);
             if (unreachable) {
               LOG.info("Node {} can be reached", node);

@@ -25,7 +25,9 @@ public final class Transport {
 
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_CONGESTION = 13;
-  private static final String BURSTING = System.getProperty("cc", "reno");
+
+  /** The one that Linux always has, and lets any user choose. */
+  private static final byte[] RENO = "reno".getBytes(StandardCharsets.US_ASCII);
 
   private Transport() {}
 
@@ -46,11 +48,10 @@ public final class Transport {
    * over the time until the next step, and shrinks its window to four packets every ten seconds.
    */
   static void sendInBursts(Channel channel) {
-    if (EPOLL && !BURSTING.equals("no")) {
-      byte[] name = BURSTING.getBytes(StandardCharsets.US_ASCII);
+    if (EPOLL) {
       channel.setOption(
-          new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, name.length),
-          ByteBuffer.allocateDirect(name.length).put(name).flip());
+          new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, RENO.length),
+          ByteBuffer.allocateDirect(RENO.length).put(RENO).flip());
     }
   }
 
@@ -59,7 +60,6 @@ public final class Transport {
    * Otherwise TCP backs off for minutes, and a link stays dead long after a partition has healed.
    */
   static void breakAfterSilence(Channel channel, int seconds) {
-    sendInBursts(channel);
     int probeSeconds = seconds / 3 + 1;
     channel.setOption(ChannelOption.SO_KEEPALIVE, true);
     if (EPOLL) {
