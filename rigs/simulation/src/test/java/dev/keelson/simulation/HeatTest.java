@@ -13,11 +13,13 @@ import dev.keelson.simulation.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What counts as hot, and what a hot object's readers and writers may cost one another. */
@@ -40,6 +42,41 @@ final class HeatTest {
 
     assertThat(scene.total("conflicts")).isPositive();
     assertThat(scene.total("reservations")).isZero();
+  }
+
+  @Test
+  void anUpdateThatItsOwnClientsCommitDoomsIsNotSent() {
+    owner.increment(ids[1]);
+    List<Reply> replies = scene.repliesTo(Request.Commit.class);
+    Supplier<Long> first = owner.startIncrement(ids[1]);
+    Supplier<Long> second = owner.startIncrement(ids[1]);
+    assertThat(first.get()).isNotEqualTo(second.get());
+    assertThat(replies).hasSize(2).allMatch(Reply.Committed.class::isInstance);
+    assertThat(owner.read(ids[1])).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1 2 3, 0", "1 1, 1", "1 2 3 4, 1"})
+  void anUpdateReservesAfterTwoLossesOnOneObjectOrFourOnAny(String changed, int reservations) {
+    User rival = connect();
+    Arrays.stream(ids).forEach(owner::read);
+    Arrays.stream(ids).forEach(rival::read);
+    Iterator<String> losses = List.of(changed.split(" ")).iterator();
+    int[] runs = {0};
+    owner.call(
+        db ->
+            db.write(
+                tx -> {
+                  runs[0]++;
+                  Arrays.stream(ids).forEach(tx::get);
+                  increment(tx, plan);
+                  if (losses.hasNext()) {
+                    var _ = rival.startIncrement(ids[Integer.parseInt(losses.next())]);
+                    owner.workstation.sleep(6 * MILLIS);
+                  }
+                }));
+    assertThat(runs[0]).isEqualTo(changed.split(" ").length + 1);
+    assertThat(scene.total("reservations")).isEqualTo(reservations);
   }
 
   @Test

@@ -242,9 +242,13 @@ class CommitGuardsTest {
   }
 
   @Test
-  void commitInAnotherClientsNameIsRefusedBeforeItIsStaged() {
+  void commitInAnotherClientsNameIsRefusedAndLeavesNothingStaged() {
     assertRefused(cluster.connect(2, "bob").ask(ann.transaction(put(a, "1"))), Reason.DENIED);
-    assertThat(cluster.sent(Stage.class, 2, ANY)).isEmpty();
+    cluster.run(100);
+    assertThat(cluster.status(1).commitNumber()).isEqualTo(cluster.created);
+    for (int node = 1; node <= 3; node++) {
+      assertThat(cluster.measure(node, "staged_bytes")).isZero();
+    }
   }
 
   private List<Write> blindWrites(int count, byte[] value) {

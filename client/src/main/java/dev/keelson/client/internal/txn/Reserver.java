@@ -157,8 +157,11 @@ final class Reserver {
       hotUsage.onStrayed();
     }
     boolean lostAgain = tx.conflicts.stream().anyMatch(newer -> contested.contains(newer.id()));
-    losses++;
     learnFrom(tx);
+    losses++;
+    if (losses >= CHANCE_LOSSES && tx.reads.pageCount() <= MODEST_PAGES) {
+      read.addAll(tx.reads.without(tx.created));
+    }
     if (tx.ranReserved() && millis(tx.computeNanos()) > limitMillis) {
       overruns++;
     } else if (tx.ranReserved() && isLong() && reservation instanceof Reservation held) {
@@ -201,8 +204,7 @@ final class Reserver {
         tx.writesHotObject() && suitsDeferral(tx) ? tx.reads.without(tx.created) : null;
     // Under a reservation, waits for the cluster count too: they may be why it ran out.
     holdNanos = tx.ranReserved() ? now() - tx.beganNanos : bodyNanos + hotUsage.commitNanos(false);
-    if (tx.ranReserved()
-        || ((isLong() || losses >= CHANCE_LOSSES) && tx.reads.pageCount() <= MODEST_PAGES)) {
+    if (tx.ranReserved() || (isLong() && tx.reads.pageCount() <= MODEST_PAGES)) {
       read.addAll(tx.reads.without(tx.created));
     }
   }
