@@ -140,7 +140,16 @@ public final class Index<K extends Comparable<? super K>, V> implements Handle {
   }
 
   private void change(ObjectTransaction tx, Consumer<TreeWriter> change) {
-    tx.allOrNoCommit(() -> change.accept(new TreeWriter(tx.view(), tx.nodes(nodes), root)));
+    NodeStore store = tx.nodes(nodes);
+    tx.allOrNoCommit(
+        () -> {
+          try {
+            change.accept(new TreeWriter(tx.view(), store, root));
+          } catch (IllegalStateException | IndexOutOfBoundsException e) {
+            store.checkWhole(root); // Unsaved edits may no longer fit the nodes around them.
+            throw e;
+          }
+        });
   }
 
   @Override

@@ -42,7 +42,7 @@ final class NodeStore {
     }
   }
 
-  private void checkWhole(long root) {
+  void checkWhole(long root) {
     if (view instanceof Structures session) {
       session.checkWhole(root);
     }

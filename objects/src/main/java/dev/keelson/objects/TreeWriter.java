@@ -81,6 +81,9 @@ final class TreeWriter {
     while (from < entries.size()) {
       int child = branch.childFor(entries.key(from));
       int to = child + 1 < branch.size() ? entries.ceiling(branch.key(child + 1)) : entries.size();
+      if (to <= from || child < copied) {
+        throw new IllegalStateException("The keys of index " + root + " are out of order");
+      }
       Node changed = insert(nodes.load(branch.id(child)), entries.slice(from, to));
       if (changed != null) {
         grown.add(branch, copied, child);
