@@ -115,6 +115,6 @@ sealed interface Binding
     }
     Encoding out = new Encoding(item.size(), tracer);
     writeNullable(out, value);
-    return Document.parse(out.toArray(), 0, out.size(), out.nodes());
+    return new CborInput(out.toArray(), 0).node(out.nodes(), 0);
   }
 }

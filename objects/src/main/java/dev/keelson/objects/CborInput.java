@@ -1,13 +1,20 @@
 package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.BinaryNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.DoubleNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.LongNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.Supplier;
 
 /**
  * Reads CBOR in place, in the forms that {@link CborOutput} writes. Any other form, and any damage,
@@ -114,7 +121,7 @@ class CborInput {
     int length = length();
     String text = new String(bytes, advance(length), length, StandardCharsets.UTF_8);
     // That character may stand for bytes that are not UTF-8.
-    return text.indexOf('\uFFFD') < 0 ? text : Document.parse(bytes, start, at).textValue();
+    return text.indexOf('\uFFFD') < 0 ? text : ForeignCbor.item(bytes, start, at).textValue();
   }
 
   private String chunks() {
@@ -155,12 +162,47 @@ class CborInput {
 
   /** The next item as a tree. */
   final JsonNode node() {
+    return node(JsonNodeFactory.instance::objectNode, 0);
+  }
+
+  /** The same, inside this many containers, with an empty node for each map from a supplier. */
+  final JsonNode node(Supplier<ObjectNode> maps, int depth) {
+    if (!is(Cbor.MAP) && !is(Cbor.ARRAY)) {
+      return scalar();
+    } else if (depth >= Document.MAX_DEPTH) {
+      throw new Irregular();
+    } else if (is(Cbor.ARRAY)) {
+      ArrayNode array = JsonNodeFactory.instance.arrayNode();
+      for (int left = length(); left > 0; left--) {
+        array.add(node(maps, depth + 1));
+      }
+      return array;
+    }
+    ObjectNode object = maps.get();
+    for (int left = length(); left > 0; left--) {
+      if (!is(Cbor.TEXT)) {
+        throw new Irregular();
+      }
+      object.set(text(), node(maps, depth + 1));
+    }
+    return object;
+  }
+
+  private JsonNode scalar() {
     if (isLong()) {
       return LongNode.valueOf(integer());
     } else if (isDouble()) {
       return DoubleNode.valueOf(float64());
     } else if (is(Cbor.TEXT)) {
       return TextNode.valueOf(text());
+    } else if (takeReferenceTag()) {
+      return Document.reference(integer());
+    } else if (is(Cbor.BYTES)) {
+      return BinaryNode.valueOf(byteString());
+    } else if (take(Cbor.NULL)) {
+      return NullNode.getInstance();
+    } else if (Cbor.isConstant(peek())) {
+      return BooleanNode.valueOf((bytes[at++] & 0xFF) == Cbor.TRUE);
     }
     int start = at;
     if (take(Cbor.TAG | Cbor.DECIMAL_TAG) && take(Cbor.ARRAY | 2) && isLong()) {
@@ -171,7 +213,7 @@ class CborInput {
     }
     at = start;
     skip();
-    return Document.parse(bytes, start, at);
+    return ForeignCbor.item(bytes, start, at); // A number of more than 64 bits.
   }
 
   /** Steps over the next item, however deep it is. */

@@ -62,12 +62,13 @@ final class Merge {
   /** The next version of a stored record. */
   static ObjectNode record(
       RecordBinding record, JsonNode stored, ObjectNode written, Consumer<PartlyKnown> onRemoved) {
-    if (Views.identical(record.view(stored), stored)) {
+    JsonNode view = record.tracedView(stored);
+    if (Views.identical(view, stored)) {
       return (ObjectNode) PassedOn.restoreParts(written);
     }
     record.checkIsVersion(stored);
     Merge merge = new Merge();
-    ObjectNode merged = merge.fields(record, stored, record.tracedView(stored), written, "");
+    ObjectNode merged = merge.fields(record, stored, view, written, "");
     List<PartlyKnown> removed = merge.certainRemovals();
     if (!Views.readsAs(record, merged, written)) {
       throw new WrongTypeException(
@@ -127,7 +128,9 @@ final class Merge {
       }
       String fieldPath = PartlyKnown.pathOf(path, field.name());
       if (Views.unchanged(view.path(field.name()), after)) {
-        if (Views.identical(binding.view(before), after)) {
+        if (Views.showsAsStored(binding, after, before)) {
+          continue;
+        } else if (Views.identical(binding.view(before), after)) {
           if (!before.isMissingNode()) {
             merged.set(field.name(), asConstructed(binding, before, fieldPath));
           }

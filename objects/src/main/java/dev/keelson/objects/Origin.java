@@ -8,6 +8,6 @@ record Origin(byte[] bytes, int offset) {
   JsonNode parse(RecordBinding binding) {
     return offset == 0 && Document.isDocument(bytes)
         ? binding.fieldsOf(Document.decode(bytes))
-        : Document.parse(bytes, offset, bytes.length);
+        : new CborInput(bytes, offset).node();
   }
 }

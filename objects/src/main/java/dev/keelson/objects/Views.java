@@ -86,6 +86,33 @@ final class Views {
     return true;
   }
 
+  /** Whether a view is the stored node without its unknown fields, and otherwise unchanged. */
+  static boolean showsAsStored(Binding binding, JsonNode view, JsonNode stored) {
+    if (!binding.holdsRecords() || !view.isContainerNode()) {
+      return identical(view, stored);
+    } else if (binding instanceof OptionalBinding optional) {
+      return showsAsStored(optional.content(), view, stored);
+    } else if (binding instanceof CollectionBinding collection) {
+      boolean same = stored.isArray() && stored.size() == view.size();
+      for (int i = 0; same && i < view.size(); i++) {
+        same = showsAsStored(collection.element(), view.get(i), stored.get(i));
+      }
+      return same;
+    } else if (binding.recordIn(view) instanceof RecordBinding record) {
+      boolean same =
+          stored.isObject()
+              && view.path(SealedBinding.TYPE_FIELD).equals(stored.path(SealedBinding.TYPE_FIELD));
+      for (RecordField field : record.fields()) {
+        same =
+            same
+                && showsAsStored(
+                    field.binding(), view.path(field.name()), stored.path(field.name()));
+      }
+      return same;
+    }
+    return identical(view, stored);
+  }
+
   /** Whether a program that reads this stored node gets the value that it wrote. */
   static boolean readsAs(Binding binding, JsonNode stored, JsonNode written) {
     JsonNode view = binding.view(stored);

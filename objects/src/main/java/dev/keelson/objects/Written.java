@@ -25,6 +25,6 @@ record Written(RecordBinding record, byte[] bytes, Encoding encoding) {
   /** The fields as a tree, with a {@link PassedOn} for each instance that was read. */
   ObjectNode fields() {
     return (ObjectNode)
-        Document.parse(bytes, record.documentHead().length(), bytes.length, encoding.nodes());
+        new CborInput(bytes, record.documentHead().length()).node(encoding.nodes(), 0);
   }
 }

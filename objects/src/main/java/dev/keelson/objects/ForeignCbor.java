@@ -1,0 +1,117 @@
+package dev.keelson.objects;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.BigIntegerNode;
+import com.fasterxml.jackson.databind.node.BinaryNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.DoubleNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.LongNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.dataformat.cbor.CBORFactory;
+import com.fasterxml.jackson.dataformat.cbor.CBORParser;
+import dev.keelson.protocol.Limits;
+import java.io.IOException;
+
+/** Reads every form of CBOR, with Jackson: other programs may write documents too. */
+final class ForeignCbor {
+  private static final CBORFactory CBOR =
+      CBORFactory.builder()
+          .enable(CBORParser.Feature.DECODE_USING_STANDARD_NEGATIVE_BIGINT_ENCODING)
+          // Field names include the keys of users' maps, which would overflow a shared table.
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(
+                      Document.MAX_DEPTH + 1) // The parser counts a decimal as an array.
+                  .maxNameLength(Limits.OBJECT_BYTES)
+                  .maxNumberLength(Limits.OBJECT_BYTES)
+                  .build())
+          .build();
+
+  private ForeignCbor() {}
+
+  /** A whole object, which begins as a document does. */
+  static Document document(byte[] bytes) {
+    try (CBORParser in = CBOR.createParser(bytes)) {
+      next(in);
+      next(in);
+      if (in.getIntValue() != Document.FORMAT_VERSION) {
+        throw new WrongTypeException(
+            "it is in format version " + in.getText() + ", which needs a newer Keelson library");
+      }
+      if (read(in, next(in)) instanceof TextNode type
+          && read(in, next(in)) instanceof ObjectNode fields) {
+        return new Document(type.textValue(), fields);
+      }
+      throw new JsonParseException(in, "no type and fields");
+    } catch (IOException e) {
+      throw malformed(e);
+    }
+  }
+
+  static JsonNode item(byte[] bytes, int from, int to) {
+    try (CBORParser in = CBOR.createParser(bytes, from, to - from)) {
+      return read(in, next(in));
+    } catch (IOException e) {
+      throw malformed(e);
+    }
+  }
+
+  private static WrongTypeException malformed(IOException cause) {
+    return new WrongTypeException("it is not a well-formed typed object", cause);
+  }
+
+  private static JsonToken next(CBORParser in) throws IOException {
+    JsonToken token = in.nextToken();
+    if (token == null) {
+      throw new JsonParseException(in, "the object ends early");
+    }
+    return token;
+  }
+
+  private static JsonNode read(CBORParser in, JsonToken token) throws IOException {
+    return switch (token) {
+      case START_OBJECT -> {
+        ObjectNode object = JsonNodeFactory.instance.objectNode();
+        while (next(in) == JsonToken.FIELD_NAME) {
+          object.set(in.currentName(), read(in, next(in)));
+        }
+        yield object;
+      }
+      case START_ARRAY -> {
+        ArrayNode array = JsonNodeFactory.instance.arrayNode();
+        for (JsonToken item = next(in); item != JsonToken.END_ARRAY; item = next(in)) {
+          array.add(read(in, item));
+        }
+        yield array;
+      }
+      case VALUE_NUMBER_INT -> {
+        if (in.getCurrentTag() == Cbor.REFERENCE_TAG) {
+          yield Document.reference(in.getLongValue());
+        }
+        yield in.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+            ? BigIntegerNode.valueOf(in.getBigIntegerValue())
+            : LongNode.valueOf(in.getLongValue());
+      }
+      case VALUE_NUMBER_FLOAT ->
+          in.getNumberType() == JsonParser.NumberType.BIG_DECIMAL
+              ? DecimalNode.valueOf(in.getDecimalValue())
+              : DoubleNode.valueOf(in.getDoubleValue());
+      case VALUE_STRING -> TextNode.valueOf(in.getText());
+      case VALUE_EMBEDDED_OBJECT -> BinaryNode.valueOf(in.getBinaryValue());
+      case VALUE_TRUE, VALUE_FALSE -> BooleanNode.valueOf(token == JsonToken.VALUE_TRUE);
+      case VALUE_NULL -> NullNode.getInstance();
+      default -> throw new JsonParseException(in, "unexpected " + token);
+    };
+  }
+}
