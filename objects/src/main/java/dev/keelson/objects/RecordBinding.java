@@ -32,6 +32,7 @@ final class RecordBinding implements Binding {
 
   // These are set once all the fields have been added.
   private StoredFields stored;
+  private @Nullable Literal shapeHead;
   private List<RecordField> changeable = List.of();
 
   RecordBinding(Class<?> type) {
@@ -105,6 +106,21 @@ final class RecordBinding implements Binding {
 
   Literal documentHead() {
     return documentHead;
+  }
+
+  Literal shapeHead() {
+    if (shapeHead == null) {
+      shapeHead = Shapes.head(this);
+    }
+    return shapeHead;
+  }
+
+  /** Reads the values of an array whose head has been read. */
+  Object readValues(Decoding in) {
+    in.descend();
+    Object record = construct(in);
+    in.ascend();
+    return record;
   }
 
   boolean hasKey() {
@@ -189,6 +205,10 @@ final class RecordBinding implements Binding {
 
   @Override
   public Object read(Decoding in) {
+    if (in.positional) {
+      in.length();
+      return readValues(in);
+    }
     if (!in.is(Cbor.MAP)) {
       throw WrongTypeException.expected(name, in.node());
     }
@@ -238,8 +258,10 @@ final class RecordBinding implements Binding {
   /** A record that is named has that first, so that a reader need not search for it. */
   void write(Encoding out, Object value, boolean named) {
     out.trace(this, value);
-    out.open(Cbor.MAP, fields.size() + (named ? 1 : 0));
-    if (named) {
+    out.open(out.positional ? Cbor.ARRAY : Cbor.MAP, fields.size() + (named ? 1 : 0));
+    if (named && out.positional) {
+      out.text(name);
+    } else if (named) {
       out.put(typeEntry);
     }
     try {

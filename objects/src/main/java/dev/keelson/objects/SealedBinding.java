@@ -113,6 +113,10 @@ final class SealedBinding implements Binding {
 
   @Override
   public Object read(Decoding in) {
+    if (in.positional) {
+      in.length();
+      return readName(in).readValues(in);
+    }
     return namedIn(in).read(in);
   }
 
