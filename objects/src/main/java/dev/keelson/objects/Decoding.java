@@ -27,9 +27,6 @@ final class Decoding extends CborInput {
   int entriesLeft;
   int @Nullable [] places;
 
-  /** Whether records are arrays. See {@link Shapes}. */
-  boolean positional;
-
   private int depth;
 
   Decoding(byte[] bytes, int at, boolean traced) {

@@ -66,9 +66,6 @@ public record Document(String type, ObjectNode fields) {
     }
     CborInput in = new CborInput(bytes, 0);
     try {
-      if (Shapes.startsWith(bytes, Shapes.START)) {
-        return Shapes.expand(bytes);
-      }
       if (in.take(START)
           && in.node() instanceof TextNode type
           && in.node(JsonNodeFactory.instance::objectNode, 1) instanceof ObjectNode fields) {

@@ -38,9 +38,6 @@ final class Encoding extends CborOutput {
 
   boolean hasFallbacks;
 
-  /** Whether records are arrays. See {@link Shapes}. */
-  boolean positional;
-
   Encoding(int capacity, Tracer tracer) {
     super(capacity);
     this.tracer = tracer;
@@ -49,15 +46,12 @@ final class Encoding extends CborOutput {
   /** Writes a whole object. */
   void object(RecordBinding record, Object value) {
     fieldStarts = new int[record.fields().size()];
-    put(positional ? record.shapeHead() : record.documentHead());
+    put(record.documentHead());
     descend();
     record.write(this, value);
   }
 
   void key(RecordField field) {
-    if (positional) {
-      return;
-    }
     if (depth() == OBJECT_DEPTH && fieldStarts.length > 0) {
       fieldStarts[field.index()] = size();
     }

@@ -55,12 +55,7 @@ public final class Keelson implements AutoCloseable {
 
   /** Runs a transaction, again after each conflict, until it commits or the timeout passes. */
   public <T extends @Nullable Object> T update(Function<ObjectTransaction, T> body) {
-    return database.<T>update(
-        raw -> {
-          T result = ObjectTransaction.<T>apply(raw, body);
-          Shapes.publish(raw);
-          return result;
-        });
+    return database.<T>update(raw -> ObjectTransaction.<T>apply(raw, body));
   }
 
   /**
@@ -68,11 +63,7 @@ public final class Keelson implements AutoCloseable {
    * nothing.
    */
   public long write(Consumer<ObjectTransaction> body) {
-    return database.write(
-        raw -> {
-          ObjectTransaction.run(raw, body);
-          Shapes.publish(raw);
-        });
+    return database.write(raw -> ObjectTransaction.run(raw, body));
   }
 
   /** Begins a transaction that the caller commits or closes. It is not retried. */

@@ -89,13 +89,7 @@ final class ObjectCodec<T> implements Decoder<T> {
 
   /** An object's value, or null if it does not exist. */
   @Nullable T get(View view, long id) {
-    Object cached;
-    try {
-      cached = view.get(id, forCache);
-    } catch (Shapes.Unknown e) {
-      Shapes.fetch(view, e.fingerprint);
-      cached = view.get(id, forCache);
-    }
+    Object cached = view.get(id, forCache);
     if (cached == null) {
       return null;
     }
@@ -143,12 +137,6 @@ final class ObjectCodec<T> implements Decoder<T> {
 
   private Object readObject(Decoding in) {
     if (!in.take(Document.START)) {
-      for (RecordBinding record : family().members()) {
-        if (in.take(record.shapeHead())) {
-          in.positional = true;
-          return record.read(in);
-        }
-      }
       throw new CborInput.Irregular();
     }
     RecordBinding record = family().readName(in);
@@ -181,13 +169,7 @@ final class ObjectCodec<T> implements Decoder<T> {
   }
 
   private Written writeChecked(RecordBinding record, Object value) {
-    Encoding out = new Encoding(usualBytes, ORIGINS);
-    out.positional = true;
-    Shapes.noteWritten(record.shapeHead());
-    out.object(record, value);
-    if (out.passesAnyOn() || out.hasFallbacks) {
-      out = write(record, value, ORIGINS); // What holds unknown fields stays in format 1.
-    }
+    Encoding out = write(record, value, ORIGINS);
     Written written = new Written(record, out.toPortableArray(record.name()), out);
     if (out.size() > usualBytes || out.size() < usualBytes / 2) {
       usualBytes = out.size();
@@ -210,10 +192,7 @@ final class ObjectCodec<T> implements Decoder<T> {
     RuntimeException cause = null;
     try {
       Object read = readObject(new Decoding(bytes, 0, false));
-      Encoding again = new Encoding(bytes.length, Encoding.Tracer.NONE);
-      again.positional = written.encoding().positional;
-      again.object(record, read);
-      if (again.equalsRange(bytes, 0, bytes.length)
+      if (write(record, read, Encoding.Tracer.NONE).equalsRange(bytes, 0, bytes.length)
           || Views.readsAs(record, written.fields(), written.fields())) {
         return;
       }
@@ -243,10 +222,7 @@ final class ObjectCodec<T> implements Decoder<T> {
    * @throws WrongTypeException if the object is of another type, or the merge would be a guess
    */
   byte[] encodeOver(Written written, byte[] stored, Consumer<PartlyKnown> removed) {
-    if (written.isWhole() && Shapes.startsWith(stored, written.record().shapeHead())) {
-      return written.bytes();
-    } else if (!written.encoding().positional
-        && FieldMerge.of(written, stored) instanceof byte[] settled) {
+    if (FieldMerge.of(written, stored) instanceof byte[] settled) {
       return settled;
     }
     List<PartlyKnown> gone = new ArrayList<>();

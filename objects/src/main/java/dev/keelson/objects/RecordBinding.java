@@ -32,7 +32,6 @@ final class RecordBinding implements Binding {
 
   // These are set once all the fields have been added.
   private StoredFields stored;
-  private @Nullable Literal shapeHead;
   private List<RecordField> changeable = List.of();
 
   RecordBinding(Class<?> type) {
@@ -106,21 +105,6 @@ final class RecordBinding implements Binding {
 
   Literal documentHead() {
     return documentHead;
-  }
-
-  Literal shapeHead() {
-    if (shapeHead == null) {
-      shapeHead = Shapes.head(this);
-    }
-    return shapeHead;
-  }
-
-  /** Reads the values of an array whose head has been read. */
-  Object readValues(Decoding in) {
-    in.descend();
-    Object record = construct(in);
-    in.ascend();
-    return record;
   }
 
   boolean hasKey() {
@@ -205,10 +189,6 @@ final class RecordBinding implements Binding {
 
   @Override
   public Object read(Decoding in) {
-    if (in.positional) {
-      in.length();
-      return readValues(in);
-    }
     if (!in.is(Cbor.MAP)) {
       throw WrongTypeException.expected(name, in.node());
     }
@@ -258,10 +238,8 @@ final class RecordBinding implements Binding {
   /** A record that is named has that first, so that a reader need not search for it. */
   void write(Encoding out, Object value, boolean named) {
     out.trace(this, value);
-    out.open(out.positional ? Cbor.ARRAY : Cbor.MAP, fields.size() + (named ? 1 : 0));
-    if (named && out.positional) {
-      out.text(name);
-    } else if (named) {
+    out.open(Cbor.MAP, fields.size() + (named ? 1 : 0));
+    if (named) {
       out.put(typeEntry);
     }
     try {

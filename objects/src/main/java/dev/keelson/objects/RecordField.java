@@ -34,9 +34,6 @@ record RecordField(
 
   /** Goes to this field's value in the record that is being read, and says whether it has one. */
   private boolean seek(Decoding in) {
-    if (in.positional) {
-      return true;
-    }
     if (in.entriesLeft > 0 && in.take(key)) {
       in.entriesLeft--;
       return true;

@@ -113,10 +113,6 @@ final class SealedBinding implements Binding {
 
   @Override
   public Object read(Decoding in) {
-    if (in.positional) {
-      in.length();
-      return readName(in).readValues(in);
-    }
     return namedIn(in).read(in);
   }
 

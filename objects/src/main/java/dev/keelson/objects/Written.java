@@ -24,9 +24,6 @@ record Written(RecordBinding record, byte[] bytes, Encoding encoding) {
 
   /** The fields as a tree, with a {@link PassedOn} for each instance that was read. */
   ObjectNode fields() {
-    if (encoding.positional) {
-      return Shapes.expand(bytes).fields();
-    }
     return (ObjectNode)
         new CborInput(bytes, record.documentHead().length()).node(encoding.nodes(), 0);
   }
