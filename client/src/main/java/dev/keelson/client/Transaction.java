@@ -35,6 +35,11 @@ public interface Transaction extends View {
    */
   void delete(long id);
 
+  /** Whether this transaction has read the object, or written it other than blindly. */
+  default boolean hasRead(long id) {
+    return true;
+  }
+
   /** Gives a name to an object, in place of whatever had that name. */
   void setRoot(String name, long id);
 

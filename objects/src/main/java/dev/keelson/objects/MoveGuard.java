@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * as moved only if an equal record turns up.
  */
 final class MoveGuard {
-  private static final int READ_BITS = 4093;
-
   private record Removal(Ref<?> from, PartlyKnown record) {}
 
   /** What a nested record keeps when it is edited: the names of its fields, and its key if any. */
@@ -45,23 +42,7 @@ final class MoveGuard {
   /** By object, what it held before the first write. */
   private final Map<Long, byte[]> written = new HashMap<>();
 
-  /** A Bloom filter of what was read, so that deleting an unread object does not fetch it. */
-  private final AtomicLongArray read = new AtomicLongArray(READ_BITS / Long.SIZE + 1);
-
   private final List<Removal> removals = new ArrayList<>();
-
-  /** Needs no lock, unlike the other methods. */
-  void read(long id) {
-    if (!mayHaveRead(id)) {
-      int bit = Math.floorMod(id, READ_BITS);
-      read.accumulateAndGet(bit / Long.SIZE, 1L << bit, (word, mask) -> word | mask);
-    }
-  }
-
-  private boolean mayHaveRead(long id) {
-    int bit = Math.floorMod(id, READ_BITS);
-    return (read.get(bit / Long.SIZE) & 1L << bit) != 0;
-  }
 
   void wrote(long id) {
     wrote(id, NOTHING);
@@ -79,8 +60,9 @@ final class MoveGuard {
     records.forEach(record -> removals.add(new Removal(from, record)));
   }
 
+  /** Nothing can have been moved out of an object that was not read, so that is not fetched. */
   void deleting(Ref<?> ref, Transaction transaction) {
-    byte[] stored = mayHaveRead(ref.id()) ? transaction.get(ref.id()) : null;
+    byte[] stored = transaction.hasRead(ref.id()) ? transaction.get(ref.id()) : null;
     if (stored != null) {
       try {
         removed(ref, ref.codec().partlyKnownIn(stored));

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public sealed class ObjectTransaction extends ObjectView permits OpenObjectTransaction {
   private final Transaction transaction;
   private final MoveGuard moves = new MoveGuard();
+  private volatile String message = "";
   private int unfinishedChanges;
 
   ObjectTransaction(Transaction transaction) {
@@ -166,7 +167,12 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
 
   /** Says why, in up to 1,000 characters, for the history. */
   public final void setMessage(String message) {
-    raw().setMessage(message);
+    transaction.setMessage(message);
+    this.message = message;
+  }
+
+  final String message() {
+    return message;
   }
 
   @Override
@@ -181,7 +187,6 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
 
   @Override
   void beforeReading(Ref<?> ref) {
-    moves.read(ref.id());
     applyOverwrite(ref);
   }
 

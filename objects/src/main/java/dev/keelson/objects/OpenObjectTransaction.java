@@ -126,6 +126,7 @@ public final class OpenObjectTransaction extends ObjectTransaction implements Au
           return Keelson.of(database)
               .write(
                   tx -> {
+                    tx.setMessage(message());
                     tx.prefetch(overwritten());
                     overwrites.values().forEach(pending -> pending.applyIn(tx));
                   });

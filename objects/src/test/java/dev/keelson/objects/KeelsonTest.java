@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,37 @@ class KeelsonTest {
     assertThat(again).isEqualTo(deck);
     bob.write(tx -> tx.removeRoot(root));
     assertThat(alice.<Optional<Ref<Deck>>>read(tx -> tx.findRoot(root))).isEmpty();
+  }
+
+  @Test
+  void anOverwriteWithAMessageDoesNotConflict() {
+    try (var tx = alice.begin()) {
+      tx.overwrite(pipe, new Pipe("P1", 70));
+      tx.setMessage("Widen it");
+      bob.write(other -> other.put(pipe, new Pipe("P1", 60)));
+      long commit = tx.commit();
+      assertThat(alice.raw().history().commit(commit).message()).isEqualTo("Widen it");
+    }
+    assertThat(read(bob).bore()).isEqualTo(70);
+  }
+
+  @Test
+  void deletingWhatWasNotReadFetchesNothingHoweverMuchElseWasRead() {
+    List<Ref<Pipe>> small = createPipes(20_000, "small");
+    List<Ref<Pipe>> large = createPipes(50, "x".repeat(100_000));
+    bob.read(tx -> tx.getAll(small));
+    long before = bob.stats().bytesReceived();
+    bob.write(
+        tx -> {
+          tx.getAll(small);
+          large.forEach(tx::delete);
+        });
+    assertThat(bob.stats().bytesReceived() - before).isLessThan(100_000);
+  }
+
+  private List<Ref<Pipe>> createPipes(int count, String name) {
+    return alice.update(
+        tx -> IntStream.range(0, count).mapToObj(i -> tx.create(new Pipe(name, i))).toList());
   }
 
   @Test

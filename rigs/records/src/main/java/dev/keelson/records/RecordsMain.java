@@ -26,6 +26,7 @@ public final class RecordsMain implements Callable<Integer> {
     GETS,
     TYPES,
     THREADS,
+    FILE,
     OLDER
   }
 
@@ -86,6 +87,7 @@ public final class RecordsMain implements Callable<Integer> {
           case GETS -> reads.workingSets();
           case TYPES -> reads.referenceTypes();
           case THREADS -> reads.threads();
+          case FILE -> FirstTransaction.time(ship, folder.resolve("cache"));
           case OLDER -> reads.olderTools();
         }
       }

@@ -118,7 +118,9 @@ final class Audit {
   /** Once all clients have vanished, the nodes keep nothing for them. */
   void checkGarbage() {
     workload.close();
-    world.await(PATIENCE_MICROS, () -> garbage().isEmpty(), () -> "garbage stays: " + garbage());
+    // The pins of a client that fell silent last until it counts as dead.
+    long patience = PATIENCE_MICROS + cluster.tuning().deadNodeMicros();
+    world.await(patience, () -> garbage().isEmpty(), () -> "garbage stays: " + garbage());
   }
 
   /** Has a client make a call that must succeed, at once or when a dead client's locks expire. */

@@ -484,8 +484,29 @@ class ScenarioTest {
     readers.forEach(reader -> reader.workstation.program().freeze());
     scene.world.run(11 * SECONDS + 100 * MILLIS);
     assertThat(scene.total("sessions")).isZero();
-    scene.world.run(11 * SECONDS);
+    assertThat(scene.total("interest_bytes")).isZero();
+    scene.world.run(scene.cluster.tuning().deadNodeMicros() + SECONDS);
     assertThat(gauges).allMatch(gauge -> scene.total(gauge) == 0);
     assertThat(scene.total("history_bytes")).isZero();
+  }
+
+  @Test
+  void aSnapshotOutlastsItsClientsSleep() {
+    Scene scene = new Scene();
+    scene.cluster.limitHistory(1000, 1 << 20);
+    scene.world.run(10 * SECONDS);
+    User writer = scene.connect(scene.leader());
+    long[] ids = writer.create(10);
+    byte[] before = writer.call(db -> db.read(view -> view.get(ids[0])));
+    User sleeper = scene.connect(scene.leader());
+    var snapshot = sleeper.call(db -> db.snapshot());
+    scene.world.run(5 * SECONDS);
+    sleeper.workstation.program().freeze();
+    for (int second = 0; second < 45; second++) {
+      writer.increment(ids[0]);
+      scene.world.run(SECONDS);
+    }
+    sleeper.workstation.program().thaw();
+    assertThat(sleeper.<byte[]>call(db -> snapshot.get(ids[0]))).isEqualTo(before);
   }
 }

@@ -15,13 +15,6 @@ public final class Trail {
     ids[(int) turns++ & (TURNS - 1)] = id;
   }
 
-  /** Adds an object unless the last was on its page. */
-  public void addIfTurn(long id) {
-    if (Ids.page(ids[(int) (turns - 1) & (TURNS - 1)]) != Ids.page(id)) {
-      add(id);
-    }
-  }
-
   /**
    * What was read on those pages, the latest first.
    *

@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.cache;
 
 import dev.keelson.client.internal.heap.Budget;
+import dev.keelson.client.internal.heap.Layout;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
@@ -109,6 +110,8 @@ public final class Cache {
 
   private @Nullable PageMasks watchedChanges;
   private boolean followsAllPages;
+  private volatile long arrivedBytes;
+  private volatile long lastLargeBytes = Limits.SMALL_OBJECT_BYTES;
   private long lastHotRead;
   private long lastHotReadAt;
   private long identity;
@@ -172,6 +175,21 @@ public final class Cache {
 
   public long bytes() {
     return eviction.bytes() + oldCopies.bytes();
+  }
+
+  /** The room that can be filled without evicting. Needs no lock, and may then be stale. */
+  public long freeBytes() {
+    return budget.room() - budgetBytes / POOL_SHARE - bytes();
+  }
+
+  /** About how much fetching has brought, ever. Needs no lock. */
+  public long arrivedBytes() {
+    return arrivedBytes;
+  }
+
+  /** The size of the last large value that came, as a guess at the next. Needs no lock. */
+  public long lastLargeBytes() {
+    return lastLargeBytes;
   }
 
   public List<Page> pages() {
@@ -471,6 +489,7 @@ public final class Cache {
   public void install(long snapshot, Ask ask, PageImage image) {
     PageQuery query = ask.query();
     Page page = pages.get(query.page());
+    count(image, page == null);
     boolean adds = query.since() == 0 && query.track() && query.mask() != 0;
     if (page == null && adds && !unloaded.contains(query.page())) {
       page = addEmpty(query.page(), snapshot);
@@ -565,6 +584,19 @@ public final class Cache {
     }
     while (isOverfull() && (eviction.dropDecoded() || evict())) {}
     pool.free(readers.values());
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the holder of the lock writes.
+  private void count(PageImage image, boolean isNewPage) {
+    long bytes = isNewPage ? Page.OVERHEAD_BYTES : 0;
+    for (Version version : image.versions()) {
+      long size = Layout.bytes(version.bytes().length);
+      bytes += size;
+      if (version.bytes().length > Limits.SMALL_OBJECT_BYTES) {
+        lastLargeBytes = size;
+      }
+    }
+    arrivedBytes += bytes;
   }
 
   private boolean isOverfull() {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * <p>In the main queue, a page of which little is read keeps just those objects, as in Thor's
  * hybrid adaptive caching (Castro and others, SOSP 1997).
  *
- * <p>Decoded values can be made again without a round trip, so they go first: down to what they
- * have earned by displacing cold pages (see {@link DecodedShare}), or else to a small share.
+ * <p>Decoded values can be made again without a round trip, so they go first, down to a small
+ * share. Those that are missed then take the room of cold pages: see {@link DecodedShare}.
  */
 final class Eviction {
   enum Place {
@@ -31,9 +31,6 @@ final class Eviction {
   private static final int PROBATION_SHARE = 8;
   private static final int DECODED_SHARE = 32;
 
-  /** A page that goes for lack of room takes this share of its weight from what values earned. */
-  private static final int FORFEIT_SHARE = 4;
-
   /** With this many objects in use, a page is well clustered, and stays or goes as one. */
   private static final int DENSE_SLOTS = 16;
 
@@ -45,7 +42,6 @@ final class Eviction {
   private final LinkedHashMap<Page, Long> decoded = new LinkedHashMap<>();
 
   private long decodedBytes;
-  private long earnedBytes;
   private boolean hasOverflowed;
 
   // How much of each queue has not yet been searched for cold pages in this period.
@@ -71,7 +67,7 @@ final class Eviction {
 
   /** Drops the decoded values of one page that has not been used lately, unless they are few. */
   boolean dropDecoded() {
-    while (decodedBytes > Math.max(earnedBytes, hasOverflowed ? bytes / DECODED_SHARE : 0)) {
+    while (decodedBytes > (hasOverflowed ? bytes / DECODED_SHARE : 0)) {
       Map.Entry<Page, Long> oldest = decoded.pollFirstEntry();
       Page page = oldest.getKey();
       if (page.lastUsed == oldest.getValue()) {
@@ -107,7 +103,7 @@ final class Eviction {
     return false;
   }
 
-  /** Takes a cold page off the books, if it finds one. Decoded values earn its room. */
+  /** Takes a cold page off the books, if it finds one. */
   @Nullable Victim evictCold(Predicate<Page> isCold) {
     unsearchedProbation = Math.min(unsearchedProbation, probation.size());
     unsearchedMain = Math.min(unsearchedMain, main.size());
@@ -119,7 +115,6 @@ final class Eviction {
       Page page = queue.removeFirst();
       if (isCold.test(page)) {
         probationBytes -= onProbation ? page.chargedBytes : 0;
-        earnedBytes = decodedBytes;
         return discharge(page);
       }
       queue.add(page);
@@ -143,13 +138,6 @@ final class Eviction {
   /** Finds what is least useful, if anything. A page that keeps nothing is taken off the books. */
   @Nullable Victim evict() {
     hasOverflowed = true;
-    long before = bytes;
-    Victim victim = findVictim();
-    earnedBytes -= Math.min(earnedBytes, (before - bytes) / FORFEIT_SHARE);
-    return victim;
-  }
-
-  private @Nullable Victim findVictim() {
     while (!probation.isEmpty() || !main.isEmpty()) {
       if (main.isEmpty() || probationBytes > bytes / PROBATION_SHARE) {
         Page page = probation.removeFirst();
@@ -204,7 +192,6 @@ final class Eviction {
       decoded.remove(page);
     }
     decodedBytes += weight - page.chargedDecodedBytes;
-    earnedBytes = Math.min(earnedBytes, decodedBytes);
     page.chargedDecodedBytes = weight;
   }
 

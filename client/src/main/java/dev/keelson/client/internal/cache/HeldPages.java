@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An evicted page no longer changes, so its weight stays true. Guarded by the client's lock.
  */
 public final class HeldPages {
-  private static final long MAX_BYTES = 4 << 20;
+  public static final long MAX_BYTES = 4 << 20;
 
   private final Account account;
   private final ArrayPool pool;

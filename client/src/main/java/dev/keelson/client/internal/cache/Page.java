@@ -30,7 +30,7 @@ public final class Page {
   private static final VarHandle PATCH = MethodHandles.arrayElementVarHandle(Copy[].class);
 
   /** The page, the headers of its parts, and its places in the table and in eviction's queues. */
-  private static final int OVERHEAD_BYTES = 360;
+  static final int OVERHEAD_BYTES = 360;
 
   private static final long SLOT_ARRAY_BYTES = Layout.references(Ids.SLOTS);
 

@@ -6,7 +6,7 @@ package dev.keelson.client.internal.heap;
  * <p>What is not the cache's own has an account, whose limit follows the heap, so that a client
  * with a small cache can still edit and watch. The cache gives way to the accounts, down to half
  * its size. With the default cache of half the heap, the client so stays within that half unless
- * several accounts are full together, and within four fifths if all are.
+ * several accounts are full together, as they seldom are.
  */
 public final class Budget {
   /** Unsaved edits, the replaced ones among them too. A further edit is refused. */
@@ -24,6 +24,9 @@ public final class Budget {
   /** What views of earlier commits have read. The oldest goes. */
   public final Account history;
 
+  /** What open views have decoded of their own writes and of replaced versions. The oldest goes. */
+  public final Account viewValues;
+
   /** Where the cache file's pages lie. The file forgets the least recently used. */
   public final Account fileIndex;
 
@@ -35,7 +38,8 @@ public final class Budget {
     edits = new Holdings(heapBytes / 4);
     reports = new Account(heapBytes / 16);
     heldPages = new Account(heapBytes / 32);
-    history = new Account(cacheBytes / 8);
+    history = new Account(cacheBytes / 2);
+    viewValues = new Account(cacheBytes / 8);
     fileIndex = new Account(Math.max(heapBytes / 16, cacheBytes / 4));
   }
 
@@ -45,7 +49,8 @@ public final class Budget {
 
   /** What the cache may hold now. */
   public long room() {
-    long others = edits.used() + reports.used() + history.used() + fileIndex.used();
+    long others =
+        edits.used() + reports.used() + history.used() + viewValues.used() + fileIndex.used();
     return cacheBytes - Math.min(others, cacheBytes / 2);
   }
 }

@@ -50,6 +50,9 @@ class Attempt extends OnlineView {
    */
   final PageMasks lostWithoutNumber = new PageMasks();
 
+  /** Newer versions that a check has found of objects which were {@link #isReadInPart}. */
+  private final List<Version> suspects = new ArrayList<>();
+
   /** The hot objects among those read. */
   final PageMasks hotReads = new PageMasks();
 
@@ -63,7 +66,6 @@ class Attempt extends OnlineView {
   private final ObjectSet hotObjects;
 
   private @Nullable Deadline deadline;
-  private long waitedNanos;
   private int pageIndex;
   private long hotSlots;
   private long firstHotRead;
@@ -95,6 +97,19 @@ class Attempt extends OnlineView {
       onFirstRead(id);
       reads.addAt(pageIndex, Ids.bit(id));
     }
+  }
+
+  @Override
+  protected boolean tryToNoteRead(long id, Page holder) {
+    int index = reads.indexOf(holder.id);
+    if ((reads.mask(index) & Ids.bit(id)) == 0) {
+      if (hotObjects.contains(id)) {
+        return false;
+      }
+      onFirstRead(id);
+      reads.addAt(index, Ids.bit(id));
+    }
+    return true;
   }
 
   /**
@@ -138,13 +153,6 @@ class Attempt extends OnlineView {
   /** Lets a read-only attempt take its place at any moment from now on, and not only at its end. */
   final void settleForPresentAtStart() {
     afterCall = session.lastCallId();
-  }
-
-  @Override
-  public final void prefetch(PageMasks wanted) {
-    long start = session.platform.nanoTime();
-    super.prefetch(wanted);
-    waitedNanos += session.platform.nanoTime() - start;
   }
 
   /** Fetches the stale values among these objects, as far as their pages are cached and few. */
@@ -231,6 +239,7 @@ class Attempt extends OnlineView {
       return !isKnownStale();
     }
     pagesAtLastCheck = reads.pageCount();
+    suspects.clear();
     PageMasks unknown = new PageMasks();
     for (int i = 0; i < reads.pageCount(); i++) {
       long pageId = reads.page(i);
@@ -249,6 +258,13 @@ class Attempt extends OnlineView {
         return false;
       }
       fetcher.changes(cache, snapshot(), unknown, this::deadline, this::onNewer);
+    }
+    if (!isKnownStale() && !suspects.isEmpty()) {
+      if (!mayAsk) {
+        return false;
+      } else if (!partsAreUnchanged(suspects, target)) {
+        conflicts.addAll(suspects);
+      }
     }
     if (!isKnownStale()) {
       moveTo(target);
@@ -289,6 +305,16 @@ class Attempt extends OnlineView {
     return 0;
   }
 
+  /** Whether a newer version of an object that was read need not be a conflict. */
+  boolean isReadInPart(long id) {
+    return false;
+  }
+
+  /** Whether what was read of such objects is the same at this number, to which it will move. */
+  boolean partsAreUnchanged(List<Version> changed, long number) {
+    return false;
+  }
+
   /** Whether a later snapshot is of any use. */
   boolean gainsByAdvancing() {
     return !isConfirmed();
@@ -323,7 +349,7 @@ class Attempt extends OnlineView {
   }
 
   private void locateSlowly(long id, Need need, boolean first) {
-    long start = session.platform.nanoTime();
+    long start = session.platform.nanoTime() - waitedNanos;
     Page cached = cache.page(Ids.page(id));
     boolean newer =
         cached != null
@@ -348,7 +374,7 @@ class Attempt extends OnlineView {
     if (hot && at.length <= Limits.SMALL_OBJECT_BYTES) {
       cache.noteHotRead(id, clock);
     }
-    waitedNanos += session.platform.nanoTime() - start;
+    waitedNanos = session.platform.nanoTime() - start;
   }
 
   /** An attempt that is about to read a replaced version is lost unless it advances. */
@@ -384,7 +410,7 @@ class Attempt extends OnlineView {
     boolean matters =
         reads.contains(id) || (deleted && (slotsThatMustExist(Ids.page(id)) & Ids.bit(id)) != 0);
     if (matters && version.number() > snapshot() && conflicts.size() < MAX_CONFLICTS) {
-      conflicts.add(Version.mark(id, version.number(), deleted));
+      (isReadInPart(id) ? suspects : conflicts).add(Version.mark(id, version.number(), deleted));
     }
   }
 }

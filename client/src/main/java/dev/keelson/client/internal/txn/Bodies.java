@@ -43,8 +43,12 @@ public final class Bodies {
     }
   }
 
+  boolean isInside() {
+    return running.containsKey(platform.currentThread());
+  }
+
   public void checkOutside(String call) {
-    if (running.containsKey(platform.currentThread())) {
+    if (isInside()) {
       throw new IllegalStateException(
           call
               + " cannot be called inside the body of a read, update or write, which may run more"

@@ -70,6 +70,13 @@ final class Draft extends Tx implements EditingSession.Structures {
   }
 
   @Override
+  public boolean hasRead(long id) {
+    try (var guard = viewLock.acquire()) {
+      return super.hasRead(id) || readUnsaved.contains(id);
+    }
+  }
+
+  @Override
   public void addPart(long root, long part) {
     try (var guard = viewLock.acquire()) {
       parts.computeIfAbsent(root, unused -> new HashSet<>()).add(part);

@@ -67,7 +67,8 @@ public final class Runner {
 
   public <T extends @Nullable Object> T read(Cache cache, Function<View, T> body) {
     Deadline deadline = shared.fetcher.newDeadline();
-    try (var permit = readLimiter.enter(deadline)) {
+    // A nested read runs in its outer call's place, and waiting would only hold that up.
+    try (var permit = shared.bodies.isInside() ? null : readLimiter.enter(deadline)) {
       return read(cache, body, deadline);
     }
   }

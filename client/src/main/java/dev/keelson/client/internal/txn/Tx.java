@@ -25,8 +25,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An attempt that also writes, and that commits only if all that it read is still current. */
@@ -55,6 +53,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   private boolean refreshed;
   private long refreshedNanos;
   private @Nullable Placement placement;
+  private @Nullable RootNames rootNames;
   private @Nullable Reserver reserver;
   private @Nullable DeferredValues deferred;
   private boolean wantedNumbers;
@@ -88,6 +87,9 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
 
   @Override
   public void locate(long id, Need need) {
+    if (Ids.page(id) == Ids.ROOT_PAGE) {
+      rootNames().onLocated(id);
+    }
     Write write = writes.get(id);
     if (write == null || (need.readsBeneathOwnWrite() && !created.contains(id))) {
       if (deferred == null) {
@@ -186,12 +188,12 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     if (!isObject(id)) {
       throw new NoSuchObjectException(id + " is not an object's id");
     }
-    changeRoots(name, roots -> roots.put(name, id));
+    changeRoot(name, id);
   }
 
   @Override
   public void removeRoot(String name) {
-    changeRoots(name, roots -> roots.remove(name));
+    changeRoot(name, null);
   }
 
   @Override
@@ -379,13 +381,23 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
       } else {
         advance(false);
         if (!isKnownStale()) {
-          number = shared.committer.commit(this, reservation);
+          do {
+            number = shared.committer.commit(this, reservation);
+          } while (number.isEmpty() && movesPastConflicts());
         }
       }
       return number;
     } finally {
       end(number.isPresent());
     }
+  }
+
+  private boolean movesPastConflicts() {
+    if (conflicts.isEmpty() || !conflicts.stream().allMatch(newer -> isReadInPart(newer.id()))) {
+      return false;
+    }
+    conflicts.clear();
+    return catchUp();
   }
 
   boolean writesHotObject() {
@@ -467,6 +479,13 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     remember(id);
   }
 
+  @Override
+  public boolean hasRead(long id) {
+    try (var guard = viewLock.acquire()) {
+      return reads.contains(id) || (deferred != null && deferred.read().contains(id));
+    }
+  }
+
   /** Makes the commit depend on objects that were read elsewhere, at this snapshot or later. */
   void dependOn(PageMasks objects) {
     try (var guard = viewLock.acquire()) {
@@ -488,6 +507,23 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   @Override
   long slotsThatMustExist(long pageId) {
     return overwritten.maskOf(pageId);
+  }
+
+  @Override
+  protected @Nullable Long findRoot(String name) {
+    checkOpen();
+    return rootNames().get(name);
+  }
+
+  /** Only where a conflict would reach the application. The body of an update just runs again. */
+  @Override
+  boolean isReadInPart(long id) {
+    return seen != null && reserver == null && rootNames != null && rootNames.isReadOnlyByName(id);
+  }
+
+  @Override
+  boolean partsAreUnchanged(List<Version> changed, long number) {
+    return rootNames().moveTo(number, changed);
   }
 
   @Override
@@ -591,19 +627,16 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     return id;
   }
 
-  private void changeRoots(String name, Consumer<Map<String, Long>> change) {
+  private void changeRoot(String name, @Nullable Long id) {
     try (var guard = viewLock.acquire()) {
-      long id = Roots.bucketOf(name);
-      Map<String, Long> before = bucket(id);
-      Map<String, Long> after = new TreeMap<>(before);
-      change.accept(after);
-      if (!after.equals(before)) {
-        if (writes.get(id) == null) {
-          writes.replaces(Roots.encode(before).length);
-        }
-        writes.put(id, Write.Kind.PUT, Roots.encode(after));
-      }
+      checkOpen();
+      rootNames().set(name, id);
     }
+  }
+
+  private RootNames rootNames() {
+    rootNames = rootNames == null ? new RootNames(this) : rootNames;
+    return rootNames;
   }
 
   private Placement placement() {

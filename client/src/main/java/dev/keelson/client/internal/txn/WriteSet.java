@@ -6,6 +6,7 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Write;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,9 @@ final class WriteSet {
   /** In the order of writing, which is often that of the ids and then needs no sorting. */
   private final Map<Long, Write> byId = new LinkedHashMap<>();
 
+  /** Buckets whose values in {@link #byId} are out of date until somebody asks for them. */
+  private final Map<Long, RootBucket> buckets = new HashMap<>();
+
   private final PageMasks ids = new PageMasks();
   private long bytes;
 
@@ -23,10 +27,14 @@ final class WriteSet {
   private long replacedBytes;
 
   static void checkSize(byte[] value) {
-    if (value.length > Limits.OBJECT_BYTES) {
+    checkSize(value.length);
+  }
+
+  private static void checkSize(int length) {
+    if (length > Limits.OBJECT_BYTES) {
       throw new LimitExceededException(
           "An object holds at most %d bytes, not %d. Split it into several."
-              .formatted(Limits.OBJECT_BYTES, value.length));
+              .formatted(Limits.OBJECT_BYTES, length));
     }
   }
 
@@ -44,20 +52,50 @@ final class WriteSet {
   }
 
   @Nullable Write get(long id) {
-    return !byId.isEmpty() && ids.contains(id) ? byId.get(id) : null;
+    if (byId.isEmpty() || !ids.contains(id)) {
+      return null;
+    }
+    encode(id);
+    return byId.get(id);
   }
 
   /** Adds a write with a copy of the value, or else throws and changes nothing. */
   void put(long id, Write.Kind kind, byte[] value) {
-    checkSize(value);
-    Write replaced = get(id);
-    long total = bytes + value.length - (replaced == null ? 0 : replaced.value().length);
+    encode(id);
+    count(id, value.length);
+    byId.put(id, new Write(id, kind, value.clone()));
+  }
+
+  /** The bucket that was last given for this id, unless it has been read or replaced since. */
+  @Nullable RootBucket roots(long id) {
+    return buckets.get(id);
+  }
+
+  /** Like {@link #put}, for a bucket that the caller then brings to this length. */
+  void putRoots(long id, RootBucket bucket, int length) {
+    count(id, length);
+    byId.put(id, new Write(id, Write.Kind.PUT, new byte[0]));
+    buckets.put(id, bucket);
+  }
+
+  private void encode(long id) {
+    if (!buckets.isEmpty() && buckets.remove(id) instanceof RootBucket bucket) {
+      byId.put(id, new Write(id, Write.Kind.PUT, bucket.encode()));
+    }
+  }
+
+  private void count(long id, int length) {
+    checkSize(length);
+    Write replaced = ids.contains(id) ? byId.get(id) : null;
+    long total = bytes + length;
+    if (replaced != null) {
+      total -= roots(id) instanceof RootBucket bucket ? bucket.length() : replaced.value().length;
+    }
     if (total > Limits.TRANSACTION_BYTES) {
       throw tooMuch(Limits.TRANSACTION_BYTES + " bytes");
     } else if (replaced == null && byId.size() == Limits.TRANSACTION_WRITES) {
       throw tooMuch(Limits.TRANSACTION_WRITES + " objects");
     }
-    byId.put(id, new Write(id, kind, value.clone()));
     ids.add(id);
     bytes = total;
   }
@@ -74,6 +112,7 @@ final class WriteSet {
   }
 
   List<Write> inOrder() {
+    List.copyOf(buckets.keySet()).forEach(this::encode);
     List<Write> writes = new ArrayList<>(byId.values());
     writes.sort(Comparator.comparingLong(Write::id));
     return writes;

@@ -41,7 +41,8 @@ final class Asks {
   }
 
   /** The queries for one object's value, or for its version if that is not known yet. */
-  static List<Ask> forObject(Cache cache, long snapshot, long id, boolean versionKnown) {
+  static List<Ask> forObject(
+      Cache cache, long snapshot, long id, boolean versionKnown, boolean withValue) {
     Page page = cache.page(Ids.page(id));
     long unknown = unknown(page, Ids.bit(id));
     if (page == null || unknown != 0 || page.verified() < snapshot) {
@@ -51,6 +52,7 @@ final class Asks {
       List<Ask> asks = new ArrayList<>(2);
       long slots =
           unknown == 0 ? 0 : cache.granularity.onMiss(Ids.page(id), known(page), unknown, 1);
+      slots = withValue ? slots : withoutLargeValues(slots);
       addTracking(Ids.page(id), page, slots, snapshot, asks);
       return asks;
     }
@@ -111,15 +113,19 @@ final class Asks {
     return asks;
   }
 
-  /** Asks for values in passing. A large one would come if it were the only slot in the mask. */
+  /** Asks for values in passing. */
   static Ask smallValues(Page page, long slots, long snapshot) {
     long since = snapshot;
     for (long rest = slots; rest != 0; rest &= rest - 1) {
       long number = page.number(Long.numberOfTrailingZeros(rest));
       since = Math.min(since, number > snapshot ? 0 : number - 1);
     }
-    long mask = Long.bitCount(slots) == 1 ? slots | Long.rotateLeft(slots, 1) : slots;
-    return new Ask(new PageQuery(page.id, mask, since, false), null);
+    return new Ask(new PageQuery(page.id, withoutLargeValues(slots), since, false), null);
+  }
+
+  /** A large value would come if it were the only slot in the mask. */
+  private static long withoutLargeValues(long slots) {
+    return Long.bitCount(slots) == 1 ? slots | Long.rotateLeft(slots, 1) : slots;
   }
 
   /** Those of these slots that the page knows, but whose values at the snapshot are not cached. */

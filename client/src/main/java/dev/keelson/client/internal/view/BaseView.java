@@ -125,7 +125,7 @@ public abstract class BaseView implements View {
   @Override
   public final OptionalLong root(String name) {
     try (var guard = viewLock.acquire()) {
-      Long id = bucket(Roots.bucketOf(name)).get(name);
+      Long id = findRoot(name);
       return id == null ? OptionalLong.empty() : OptionalLong.of(id);
     }
   }
@@ -139,6 +139,10 @@ public abstract class BaseView implements View {
       }
       return Collections.unmodifiableMap(roots);
     }
+  }
+
+  protected @Nullable Long findRoot(String name) {
+    return bucket(Roots.bucketOf(name)).get(name);
   }
 
   public final Map<String, Long> bucket(long id) {
@@ -157,7 +161,7 @@ public abstract class BaseView implements View {
   @SuppressWarnings("unchecked") // What is kept under a decoder is what that decoder returned.
   private <T> T decode(long id, Decoder<T> decoder) {
     int reentries = viewLock.reentries();
-    if (page != null && at.isNumbered()) {
+    if (page != null && at.isNumbered() && isHead(page, id, at.number())) {
       long number = at.number();
       Page holder = page;
       if (decodedOn(holder, id, number, decoder) instanceof Object kept) {
@@ -168,12 +172,12 @@ public abstract class BaseView implements View {
         session.keepDecoded(cache, id, number, decoder, value);
       }
       return value;
-    } else if (decodedUncommitted(id, decoder) instanceof Object kept) {
+    } else if (decodedApart(id, decoder) instanceof Object kept) {
       return (T) kept;
     }
     T value = decoder.decode(at.copyOfValue());
     if (mayKeep(value, reentries)) {
-      keepUncommitted(id, decoder, value);
+      keepApart(id, decoder, value);
     }
     return value;
   }
@@ -188,16 +192,21 @@ public abstract class BaseView implements View {
     return null;
   }
 
+  /** Whether this version is the page's head, with which the cache keeps values. Only a hint. */
+  boolean isHead(Page holder, long id, long number) {
+    return true;
+  }
+
   @Nullable Object decodedOn(Page holder, long id, long number, Decoder<?> decoder) {
     return holder.decoded(Ids.slot(id), number, decoder);
   }
 
-  /** What a view has kept of decoding an object that is on no cached page, or null. */
-  @Nullable Object decodedUncommitted(long id, Decoder<?> decoder) {
+  /** What a view has kept of decoding the version at the cursor, which is no head, or null. */
+  @Nullable Object decodedApart(long id, Decoder<?> decoder) {
     return null;
   }
 
-  void keepUncommitted(long id, Decoder<?> decoder, Object value) {}
+  <T> void keepApart(long id, Decoder<T> decoder, T value) {}
 
   /** Whether the value is of a kind that can never be shared safely. */
   private static boolean isMutable(Object value) {

@@ -29,7 +29,9 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Brings the cache to the present, and brings into it what a view lacks at its snapshot. */
@@ -44,19 +46,31 @@ public final class Fetcher {
   record Found(Copy copy, @Nullable Page page, boolean waited) {}
 
   /** How many queries and slots go in one call, and how many calls are in flight. */
-  private record Batching(int queries, int slots, int calls) {
+  private record Batching(int queries, int slots, int calls, ToIntFunction<Ask> size) {
     /** A gateway sends an answer in one go, and its other workstations wait meanwhile. */
     static final Batching OBJECTS = new Batching(Limits.FETCH_PAGES, 16 * Ids.SLOTS, 16);
 
     static final Batching PARTS = new Batching(64, Integer.MAX_VALUE, 6);
-    static final Batching LARGE_OBJECTS = new Batching(4, Integer.MAX_VALUE, 6);
+    static final Batching LARGE_OBJECTS =
+        new Batching(Limits.FETCH_PAGES, 256, 6, Batching::sizeOfOne);
     static final Batching CHECKS = new Batching(Limits.FETCH_PAGES, Integer.MAX_VALUE, 6);
+
+    Batching(int queries, int slots, int calls) {
+      this(queries, slots, calls, ask -> ask.query().likelyObjects());
+    }
+
+    /** A value that comes alone counts as a page, unless its last version shows it to be small. */
+    private static int sizeOfOne(Ask ask) {
+      return ask.base() instanceof Copy base
+          ? Math.clamp(base.weight() / 1024, 1, Ids.SLOTS)
+          : Ids.SLOTS;
+    }
 
     List<List<Ask>> split(List<Ask> asks) {
       List<List<Ask>> parts = new ArrayList<>();
       for (int from = 0, to = 0; from < asks.size(); from = to) {
         for (int room = slots; to < asks.size() && to - from < queries && room > 0; to++) {
-          room -= asks.get(to).query().likelyObjects();
+          room -= size.applyAsInt(asks.get(to));
         }
         parts.add(asks.subList(from, to));
       }
@@ -141,7 +155,7 @@ public final class Fetcher {
                   }
                   return known;
                 }
-                asks.addAll(Asks.forObject(cache, snapshot, id, known != null));
+                asks.addAll(Asks.forObject(cache, snapshot, id, known != null, withValue));
                 return null;
               });
       if (found != null) {
@@ -169,9 +183,16 @@ public final class Fetcher {
    * Caches these objects' values: first their versions, then what is stale, then what is large.
    *
    * @param onArrival is given each page as it arrives, under the client's lock
+   * @param largeValues tells how many of the large values that are left may come now. With 0 it
+   *     ends
    * @return those of them that were not cached
    */
-  PageMasks prefetch(Cache cache, long snapshot, PageMasks wanted, Consumer<Page> onArrival) {
+  PageMasks prefetch(
+      Cache cache,
+      long snapshot,
+      PageMasks wanted,
+      Consumer<Page> onArrival,
+      IntUnaryOperator largeValues) {
     cache.unloaded.loadAll(wanted);
     PageMasks missed = new PageMasks();
     List<Ask> asks = new ArrayList<>();
@@ -200,7 +221,11 @@ public final class Fetcher {
     List<Ask> together = missingValues(cache, snapshot, wanted, false);
     fetchAll(cache, snapshot, together, Batching.PARTS, onArrival);
     List<Ask> alone = missingValues(cache, snapshot, wanted, true);
-    fetchAll(cache, snapshot, alone, Batching.LARGE_OBJECTS, onArrival);
+    while (!alone.isEmpty()) {
+      int count = largeValues.applyAsInt(alone.size());
+      fetchAll(cache, snapshot, alone.subList(0, count), Batching.LARGE_OBJECTS, onArrival);
+      alone = count == 0 ? List.of() : alone.subList(count, alone.size());
+    }
     return missed;
   }
 

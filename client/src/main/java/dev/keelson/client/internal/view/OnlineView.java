@@ -13,6 +13,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Reads at a snapshot (I4): from the cache without a lock if it can, or else by fetching. */
@@ -36,6 +37,8 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
 
   private volatile long snapshot;
   private final Trail trail = new Trail();
+  private final Cursor head = new Cursor();
+  private final ViewValues values = new ViewValues(cache.budget.viewValues);
   private long pageId = NO_PAGE;
   private @Nullable HeldPages held;
   private int readsInPage;
@@ -46,6 +49,12 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
 
   /** Objects that a prefetch counted as misses, until their first reads, which are no hits. */
   private @Nullable PageMasks prefetched;
+
+  /** The last batch that was too large to fetch at once. */
+  private @Nullable Hint unfinished;
+
+  /** The time that it has waited for the cluster. */
+  protected long waitedNanos;
 
   private boolean ended;
   private long endedNanos;
@@ -116,11 +125,26 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     if (value == null || !tryToNoteRead(id, holder)) {
       return null;
     }
-    trail.addIfTurn(id);
+    trail.add(id);
     holder.touch(clock, cache.decodedShare.period());
     holder.noteRead(Ids.slot(id));
     countHit(id);
     return value;
+  }
+
+  @Override
+  final boolean isHead(Page holder, long id, long number) {
+    return holder.peek(Ids.slot(id), 0, head) == number;
+  }
+
+  @Override
+  final @Nullable Object decodedApart(long id, Decoder<?> decoder) {
+    return values.get(id, at, decoder);
+  }
+
+  @Override
+  final <T> void keepApart(long id, Decoder<T> decoder, T value) {
+    values.put(id, at, decoder, value);
   }
 
   /** Notes a read of an object that is current on this page, unless that needs it located. */
@@ -136,6 +160,9 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
 
   /** Points the cursor at an object of the page at hand, the slow way. */
   public final void load(long id, Need need) {
+    if (unfinished instanceof Hint hint && hint.continuesAt(id)) {
+      unfinished = hint.resume(id, stretch -> prefetch(stretch, hint::admit)) ? hint : null;
+    }
     if (isKept(id, need)) {
       countHit(id);
     } else {
@@ -204,39 +231,23 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   @Override
   public final List<byte @Nullable []> getMany(long... ids) {
     try (var guard = viewLock.acquire()) {
-      long stretchBytes = batchBytes();
-      List<byte @Nullable []> values = new ArrayList<>(ids.length);
-      while (values.size() < ids.length) {
-        PageMasks wanted = new PageMasks();
-        int end = values.size();
-        for (long bytes = 0; end < ids.length && bytes <= stretchBytes; end++) {
-          long before = Long.bitCount(wanted.maskOf(Ids.page(ids[end])));
-          if (before * Limits.SMALL_OBJECT_BYTES < Limits.PAGE_FILL_BYTES) {
-            bytes += Limits.SMALL_OBJECT_BYTES;
-          }
-          want(wanted, ids[end]);
-        }
-        prefetch(wanted);
-        while (values.size() < end) {
-          int to = Math.min(end, values.size() + OVERLAPPED_READS);
-          readAhead(ids, values.size(), to);
-          while (values.size() < to) {
-            values.add(get(ids[values.size()]));
-          }
+      List<byte @Nullable []> found = new ArrayList<>(ids.length);
+      follow(ids, batchBytes());
+      while (found.size() < ids.length) {
+        int to = Math.min(ids.length, found.size() + OVERLAPPED_READS);
+        readAhead(ids, found.size(), to);
+        while (found.size() < to) {
+          found.add(get(ids[found.size()]));
         }
       }
-      return values;
+      return found;
     }
   }
 
   @Override
   public final void prefetch(long... ids) {
     try (var guard = viewLock.acquire()) {
-      PageMasks wanted = new PageMasks();
-      for (long id : ids) {
-        want(wanted, id);
-      }
-      prefetch(wanted);
+      follow(ids.clone(), Math.max(HeldPages.MAX_BYTES, cache.budget.room() / 2));
       readAhead(ids, 0, Math.min(ids.length, OVERLAPPED_READS));
     }
   }
@@ -246,13 +257,27 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     return Math.max(Limits.PAGE_FILL_BYTES, cache.budgetBytes() / STRETCH_SHARE);
   }
 
-  public void prefetch(PageMasks wanted) {
-    checkOpen();
-    persist(() -> tryToPrefetch(wanted));
+  public final void prefetch(PageMasks wanted) {
+    prefetch(wanted, all -> all);
   }
 
-  private void tryToPrefetch(PageMasks wanted) {
-    PageMasks lacking = fetcher.prefetch(cache, snapshot, wanted, held()::claim);
+  private void follow(long[] ids, long limitBytes) {
+    checkOpen();
+    Hint hint = new Hint(cache, ids, limitBytes);
+    if (hint.start(stretch -> prefetch(stretch, hint::admit))) {
+      unfinished = hint;
+    }
+  }
+
+  private void prefetch(PageMasks wanted, IntUnaryOperator largeValues) {
+    checkOpen();
+    long start = session.platform.nanoTime();
+    persist(() -> tryToPrefetch(wanted, largeValues));
+    waitedNanos += session.platform.nanoTime() - start;
+  }
+
+  private void tryToPrefetch(PageMasks wanted, IntUnaryOperator largeValues) {
+    PageMasks lacking = fetcher.prefetch(cache, snapshot, wanted, held()::claim, largeValues);
     if (lacking.pageCount() > 0) {
       misses += lacking.size();
       prefetched = prefetched == null ? new PageMasks() : prefetched;
@@ -268,6 +293,8 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
         endedNanos = session.platform.nanoTime();
         pageId = NO_PAGE;
         page = null;
+        unfinished = null;
+        values.clear();
         if (held != null) {
           session.runInOrder(held::close);
         }
@@ -319,11 +346,5 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
       }
     }
     loaded += sum;
-  }
-
-  private static void want(PageMasks wanted, long id) {
-    if (isObject(id)) {
-      wanted.add(id);
-    }
   }
 }

@@ -85,16 +85,25 @@ public class OverlayView extends BaseView {
   }
 
   @Override
-  @Nullable Object decodedUncommitted(long id, Decoder<?> decoder) {
-    Written written = overlay.find(id);
-    Written.Decoded kept = written == null ? null : written.decoded;
+  boolean isHead(Page holder, long id, long number) {
+    return below.isHead(holder, id, number);
+  }
+
+  @Override
+  @Nullable Object decodedApart(long id, Decoder<?> decoder) {
+    if (!(overlay.find(id) instanceof Written written)) {
+      return below.decodedApart(id, decoder);
+    }
+    Written.Decoded kept = written.decoded;
     return kept != null && kept.decoder.equals(decoder) ? kept.value.get() : null;
   }
 
   @Override
-  void keepUncommitted(long id, Decoder<?> decoder, Object value) {
+  <T> void keepApart(long id, Decoder<T> decoder, T value) {
     if (overlay.find(id) instanceof Written written) {
       written.decoded = new Written.Decoded(decoder, new SoftReference<>(value));
+    } else {
+      below.keepApart(id, decoder, value);
     }
   }
 

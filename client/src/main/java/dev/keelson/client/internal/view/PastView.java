@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.view;
 
+import dev.keelson.client.Decoder;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
@@ -10,21 +11,32 @@ import dev.keelson.protocol.Version;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A pinned snapshot of an earlier commit. It keeps the pages that it last read to itself. */
 public final class PastView extends BaseView implements Snapshot, Cache.Reader {
   private static final int PAGE_OVERHEAD_BYTES = 512;
 
+  /** About how much of large values is asked for at once. */
+  private static final long BATCH_BYTES = 2 << 20;
+
   private final PastReads reads;
   private final long commit;
   private final LinkedHashMap<Long, Copy[]> pages = new LinkedHashMap<>(16, 0.75f, true);
+  private final ViewValues decoded = new ViewValues(cache.budget.viewValues);
   private long bytes;
+
+  /** The largest of the values that last came one by one, as a guess at the next. */
+  private long largeBytes = Limits.OBJECT_BYTES;
+
+  /** The last object that was fetched ahead or alone, after which a miss continues a run. */
+  private long lastLarge;
+
   private boolean closed;
 
   /** Reads the roots, which most often shows at once if the history does not reach that far. */
@@ -56,9 +68,19 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
     }
     Copy copy = Objects.requireNonNull(pages.get(Ids.page(id)))[Ids.slot(id)];
     if (copy.isWithheld() && need == Need.VALUE) {
-      copy = Objects.requireNonNull(reads.objects(commit, id).get(id));
+      copy = Objects.requireNonNull(loadLarge(withFollowing(id)).get(id));
     }
     at.pointAt(copy);
+  }
+
+  @Override
+  @Nullable Object decodedApart(long id, Decoder<?> decoder) {
+    return decoded.get(id, at, decoder);
+  }
+
+  @Override
+  <T> void keepApart(long id, Decoder<T> decoder, T value) {
+    decoded.put(id, at, decoder, value);
   }
 
   @Override
@@ -87,6 +109,13 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
               .filter(page -> pages.get(page) == null)
               .boxed()
               .toList());
+      long[] large = Arrays.stream(ids).filter(this::isWithheld).distinct().toArray();
+      long room = cache.budget.history.limit() / 2;
+      for (int from = 0, to; from < large.length && room > 0; from = to) {
+        to = from + Math.clamp(batchSize(), 1, large.length - from);
+        room -=
+            weight(loadLarge(Arrays.copyOfRange(large, from, to)).values().toArray(Copy[]::new));
+      }
     }
   }
 
@@ -119,13 +148,14 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
     try (var guard = viewLock.acquire()) {
       closed = true;
       pages.clear();
+      decoded.clear();
       charge(-bytes);
       session.closeReader(cache, this);
     }
   }
 
   private long mostPages() {
-    return Math.max(1, cache.budget.history.limit() / Limits.PAGE_FILL_BYTES);
+    return Math.max(1, cache.budget.history.limit() / 2 / Limits.PAGE_FILL_BYTES);
   }
 
   /** Where the ids from one place on have turned to as many pages as can be kept. */
@@ -151,12 +181,46 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
           Copy.of(version, null);
     }
     charge(loaded.values().stream().mapToLong(PastView::weight).sum());
-    for (Iterator<Copy[]> oldest = pages.values().iterator();
-        oldest.hasNext() && cache.budget.history.isOverdrawn();
-        oldest.remove()) {
-      charge(-weight(oldest.next()));
-    }
+    makeRoom();
     pages.putAll(loaded);
+  }
+
+  /** The object, and if the view is reading large ones in order, the next of them on its page. */
+  private long[] withFollowing(long id) {
+    boolean inOrder = lastLarge != 0 && id > lastLarge && Ids.page(id) - Ids.page(lastLarge) <= 1;
+    return LongStream.range(id, Ids.of(Ids.page(id) + 1, 0))
+        .filter(this::isWithheld)
+        .limit(inOrder ? Math.max(1, batchSize()) : 1)
+        .toArray();
+  }
+
+  private long batchSize() {
+    return Math.min(BATCH_BYTES, cache.budget.history.limit() / 4) / largeBytes;
+  }
+
+  private boolean isWithheld(long id) {
+    return pages.get(Ids.page(id)) instanceof Copy[] slots && slots[Ids.slot(id)].isWithheld();
+  }
+
+  private Map<Long, Copy> loadLarge(long[] ids) {
+    Map<Long, Copy> found = reads.objects(commit, ids);
+    lastLarge = ids[ids.length - 1];
+    largeBytes = found.values().stream().mapToLong(Copy::weight).max().orElse(largeBytes);
+    found.forEach(
+        (id, copy) -> {
+          if (pages.get(Ids.page(id)) instanceof Copy[] slots) {
+            charge(copy.weight() - slots[Ids.slot(id)].weight());
+            slots[Ids.slot(id)] = copy;
+          }
+        });
+    makeRoom();
+    return found;
+  }
+
+  private void makeRoom() {
+    while (cache.budget.history.isOverdrawn() && !pages.isEmpty()) {
+      charge(-weight(pages.pollFirstEntry().getValue()));
+    }
   }
 
   private void charge(long more) {

@@ -71,7 +71,7 @@ public final class Refiller implements Session.Tenant {
     boolean succeeded = false;
     try (PinnedView view = new PinnedView(session, fetcher, cache)) {
       PageMasks lost = session.callInOrder(cache::lostValues);
-      fetcher.prefetch(cache, view.snapshot(), lost, page -> {});
+      fetcher.prefetch(cache, view.snapshot(), lost, page -> {}, all -> all);
       succeeded = true;
     } catch (KeelsonException | IllegalStateException e) {
       LOG.log(Level.DEBUG, "Cannot fetch changed values for the cache file yet", e);

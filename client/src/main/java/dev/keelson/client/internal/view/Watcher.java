@@ -97,19 +97,35 @@ final class Watcher {
   }
 
   /** Has the next round look at those of these slots that it watches. */
-  void check(long page, long slots) {
+  void suspect(long page, long slots) {
     long watched = slots & objects.maskOf(page);
     if (watched != 0) {
       suspects = suspects == null ? new PageMasks() : suspects;
       suspects.addAt(suspects.indexOf(page), watched);
-      startRound();
     }
   }
 
-  void checkAll() {
+  void suspectAll() {
     suspects = new PageMasks();
     suspects.addAll(objects);
+  }
+
+  void checkAll() {
+    suspectAll();
     startRound();
+  }
+
+  /** Takes the turn for a round, if one is due. The caller must then {@link #resume} it. */
+  boolean reserve() {
+    boolean due = !running && !stopped && suspects != null;
+    running |= due;
+    return due;
+  }
+
+  void addSuspectsTo(PageMasks all) {
+    if (suspects != null) {
+      all.addAll(suspects);
+    }
   }
 
   void stop() {
@@ -124,8 +140,7 @@ final class Watcher {
   }
 
   private void startRound() {
-    if (!running && !stopped && suspects != null) {
-      running = true;
+    if (reserve()) {
       session.platform.startPreemptible("keelson-watch", this::round);
     }
   }
@@ -200,7 +215,8 @@ final class Watcher {
         reported = Place.endOf(view.snapshot());
       } else {
         reported = changes.isEmpty() ? reported : due.get(changes.size() - 1);
-        session.runInOrder(() -> left.forEach(next -> check(Ids.page(next.id), Ids.bit(next.id))));
+        session.runInOrder(
+            () -> left.forEach(next -> suspect(Ids.page(next.id), Ids.bit(next.id))));
       }
       tracked = allTracked;
       return changes;
@@ -279,7 +295,7 @@ final class Watcher {
           candidates.add(id);
         }
         if (page != null && Asks.unknown(page, 1L << slot) == 0 && page.number(slot) > snapshot) {
-          check(page.id, 1L << slot);
+          suspect(page.id, 1L << slot);
         }
       }
     }

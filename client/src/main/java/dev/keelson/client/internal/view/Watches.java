@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.view;
 
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.Watch;
 import dev.keelson.client.internal.cache.Cache;
@@ -9,6 +10,9 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /**
  * The client's watches, indexed by page. A push only moves the cache, which notes the watched
@@ -23,6 +28,14 @@ import java.util.function.Consumer;
  * the gateway what is watched.
  */
 public final class Watches implements Session.Tenant {
+  private static final System.Logger LOG = System.getLogger(Watches.class.getName());
+
+  /** Up to this many watches fetch for themselves, so that none waits for another's shard. */
+  private static final int FEW_WATCHERS = 8;
+
+  /** More share their fetches in groups of this size. */
+  private static final int GROUP_WATCHERS = 1024;
+
   private final Session session;
   private final Fetcher fetcher;
   private final Reports reports;
@@ -63,17 +76,24 @@ public final class Watches implements Session.Tenant {
   public void onOpened() {
     gatewayTold = watchers.isEmpty();
     onTick();
-    watchers.forEach(Watcher::checkAll);
+    watchers.forEach(Watcher::suspectAll);
+    start(watchers, false);
   }
 
   @Override
   public void onAnswer() {
     PageMasks changed = session.cache().takeWatchedChanges();
-    for (int i = 0; changed != null && i < changed.pageCount(); i++) {
+    if (changed == null) {
+      return;
+    }
+    Set<Watcher> concerned = new LinkedHashSet<>();
+    for (int i = 0; i < changed.pageCount(); i++) {
       for (Watcher watcher : byPage.getOrDefault(changed.page(i), Set.of())) {
-        watcher.check(changed.page(i), changed.mask(i));
+        watcher.suspect(changed.page(i), changed.mask(i));
+        concerned.add(watcher);
       }
     }
+    start(concerned, true);
   }
 
   @Override
@@ -85,6 +105,44 @@ public final class Watches implements Session.Tenant {
   @Override
   public boolean isRelying() {
     return !watchers.isEmpty() || !gatewayTold;
+  }
+
+  /** Starts the rounds that are due. If their suspects have changed, they need the values too. */
+  private void start(Collection<Watcher> concerned, boolean haveChanged) {
+    List<Watcher> due = new ArrayList<>(concerned);
+    due.removeIf(watcher -> !watcher.reserve());
+    if (due.size() <= FEW_WATCHERS) {
+      due.forEach(Watcher::resume);
+    } else {
+      session.platform.startPreemptible("keelson-watches", () -> startInGroups(due, haveChanged));
+    }
+  }
+
+  private void startInGroups(List<Watcher> due, boolean haveChanged) {
+    boolean fetching = true;
+    for (int from = 0; from < due.size(); from += GROUP_WATCHERS) {
+      List<Watcher> group = due.subList(from, Math.min(due.size(), from + GROUP_WATCHERS));
+      fetching = fetching && fetchFor(group, haveChanged);
+      group.forEach(watcher -> session.runInOrder(watcher::resume));
+    }
+  }
+
+  /** Tells whether it succeeded. If not, each round fetches what it lacks. */
+  private boolean fetchFor(List<Watcher> group, boolean haveChanged) {
+    PageMasks suspects = new PageMasks();
+    session.runInOrder(() -> group.forEach(watcher -> watcher.addSuspectsTo(suspects)));
+    try (PinnedView view = new PinnedView(session, fetcher, session.cache())) {
+      fetcher.track(view.cache, view.snapshot(), suspects.toSet());
+      if (haveChanged) {
+        LongStream.Builder ids = LongStream.builder();
+        suspects.toSet().forEach(ids::add);
+        view.prefetch(ids.build().toArray());
+      }
+      return true;
+    } catch (KeelsonException | IllegalStateException e) {
+      LOG.log(Level.DEBUG, "Watches will fetch one by one", e);
+      return false;
+    }
   }
 
   private void add(Watcher watcher) {

@@ -74,6 +74,24 @@ class NestedCallTest extends ScriptedTest {
   }
 
   @Test
+  void aNestedReadNeedsNoPlaceOfItsOwn() {
+    Runnable[] nest = new Runnable[1];
+    int[] depth = {0};
+    nest[0] =
+        () ->
+            db.read(
+                view -> {
+                  if (++depth[0] < 4 * ConcurrencyLimiter.PLACES) {
+                    nest[0].run();
+                  }
+                  return true;
+                });
+    long start = cluster.nanoTime();
+    nest[0].run();
+    assertThat(cluster.nanoTime() - start).isLessThan(ConcurrencyLimiter.EXPIRY_NANOS);
+  }
+
+  @Test
   void aNestedReadSeesNoUncommittedWrite() {
     db.write(
         tx -> {

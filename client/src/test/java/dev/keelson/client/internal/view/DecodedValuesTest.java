@@ -54,6 +54,15 @@ class DecodedValuesTest extends ScriptedTest {
   }
 
   @Test
+  void pagesThatAreNeededAgainTakeTheirRoomBackFromValues() {
+    long[] ids = fill(PAGES);
+    Database db = connectFull(ids, null);
+    readAtRandom(db, Arrays.copyOf(ids, 6000), 100_000);
+    readAtRandom(db, ids, 50_000);
+    assertThat(db.stats().bytesReceived()).isLessThan(400L * (ids.length + 3 * 6000));
+  }
+
+  @Test
   void readsOfTheWholeCacheDisplaceNoPageAndKeepFewValues() {
     long[] ids = fill(PAGES);
     Database db = connectFull(ids, null);

@@ -1,0 +1,119 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.client.internal.view.PastReads;
+import dev.keelson.client.internal.view.Roots;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Version;
+import dev.keelson.protocol.Write;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transaction's use of the roots. Unrelated names share a bucket, and the servers validate whole
+ * buckets. So this notes what each name meant, and a transaction can move past a change to a bucket
+ * that leaves all its own names as they were.
+ */
+final class RootNames {
+  private final Tx tx;
+
+  /** By bucket, what each name that was read or changed meant at the snapshot. */
+  private final Map<Long, Map<String, @Nullable Long>> found = new HashMap<>();
+
+  /** The slots of the buckets that were read other than by name. */
+  private long readWhole;
+
+  private boolean readingByName;
+
+  RootNames(Tx tx) {
+    this.tx = tx;
+  }
+
+  /** Is told of each bucket that the transaction locates. */
+  void onLocated(long bucket) {
+    readWhole |= readingByName ? 0 : Ids.bit(bucket);
+  }
+
+  @Nullable Long get(String name) {
+    long id = Roots.bucketOf(name);
+    Long target =
+        tx.writes.roots(id) instanceof RootBucket changed ? changed.get(name) : read(id).get(name);
+    Map<String, @Nullable Long> names = found.computeIfAbsent(id, key -> new HashMap<>());
+    if (!names.containsKey(name)) {
+      names.put(name, target);
+    }
+    return target;
+  }
+
+  /** Given null, removes the name. */
+  void set(String name, @Nullable Long target) {
+    if (Objects.equals(get(name), target)) {
+      return;
+    }
+    long id = Roots.bucketOf(name);
+    RootBucket bucket = tx.writes.roots(id);
+    bucket = bucket == null ? new RootBucket(read(id)) : bucket;
+    int replaced = tx.writes.ids().contains(id) ? 0 : bucket.length();
+    tx.writes.putRoots(id, bucket, bucket.lengthWith(name, target));
+    tx.writes.replaces(replaced);
+    bucket.set(name, target);
+  }
+
+  boolean isReadOnlyByName(long id) {
+    return found.containsKey(id) && (readWhole & Ids.bit(id)) == 0;
+  }
+
+  /**
+   * Tells whether the names in these buckets mean the same at a later commit. If so, the
+   * transaction's own changes are made again on the buckets as they are there.
+   */
+  boolean moveTo(long commit, List<Version> buckets) {
+    Map<Long, Map<String, Long>> later = new HashMap<>();
+    try {
+      new PastReads(tx.session, tx.fetcher, tx.cache)
+          .objects(commit, buckets.stream().mapToLong(Version::id).toArray())
+          .forEach((id, copy) -> later.put(id, decode(copy)));
+    } catch (SnapshotTooOldException e) {
+      return false;
+    }
+    for (Version bucket : buckets) {
+      Map<String, Long> roots = later.computeIfAbsent(bucket.id(), never -> Map.of());
+      if (!names(bucket.id()).entrySet().stream()
+          .allMatch(name -> Objects.equals(roots.get(name.getKey()), name.getValue()))) {
+        return false;
+      }
+    }
+    later.forEach(this::changeAgain);
+    return true;
+  }
+
+  private void changeAgain(long id, Map<String, Long> later) {
+    if (tx.writes.get(id) instanceof Write write) {
+      Map<String, Long> own = Roots.DECODER.decode(write.value());
+      RootBucket bucket = new RootBucket(later);
+      names(id).keySet().forEach(name -> bucket.set(name, own.get(name)));
+      tx.writes.putRoots(id, bucket, bucket.length());
+    }
+  }
+
+  private Map<String, @Nullable Long> names(long bucket) {
+    return Objects.requireNonNull(found.get(bucket));
+  }
+
+  private Map<String, Long> read(long bucket) {
+    readingByName = true;
+    try {
+      return tx.bucket(bucket);
+    } finally {
+      readingByName = false;
+    }
+  }
+
+  private static Map<String, Long> decode(Copy bucket) {
+    return bucket.value() instanceof byte[] value ? Roots.DECODER.decode(value) : Map.of();
+  }
+}

@@ -1,0 +1,137 @@
+package dev.keelson.client.internal.view;
+
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import java.util.function.Consumer;
+
+/**
+ * Objects that a view will read in about this order. They are fetched only as far as they will
+ * still be cached when they are read, and further when the reading gets there. So a batch that is
+ * larger than the cache does not evict itself.
+ */
+final class Hint {
+  // Large values come in growing rounds, so that a wrong guess at their size costs little.
+  private static final int FIRST_LARGE = 24;
+  private static final int GROWTH = 4;
+
+  /** Ever shorter stretches would each cost a round trip. */
+  private static final int LAST_STRETCH_SHARE = 16;
+
+  /**
+   * A large value that is alone on its page comes at once, so a few pages go first if such might
+   * not fit.
+   */
+  private static final int SAMPLE_PAGES = 32;
+
+  private static final double LEAST_SCALE = 1.0 / 8;
+
+  private final Cache cache;
+  private final long[] ids;
+
+  /** How much may come at once, if the cache has less free room than that. */
+  private final long limitBytes;
+
+  /** The stretch at which fetching stopped, and its objects. */
+  private int from;
+
+  private int to;
+  private PageMasks stretch = new PageMasks();
+
+  /** The count of arrived bytes at which this run must stop. */
+  private long stopAtBytes;
+
+  /** What the last stretch brought, and a quarter more, against the most that small objects can. */
+  private double scale = 1;
+
+  private int admitted;
+  private boolean cutShort;
+
+  Hint(Cache cache, long[] ids, long limitBytes) {
+    this.cache = cache;
+    this.ids = ids;
+    this.limitBytes = limitBytes;
+  }
+
+  /**
+   * Fetches from the start, and tells whether any are left.
+   *
+   * @param fetch fetches a stretch, but large values only while the hint {@link #admit}s them
+   */
+  boolean start(Consumer<PageMasks> fetch) {
+    return run(0, fetch);
+  }
+
+  /** Whether a miss of this object shows that the reading has caught up with the fetching. */
+  boolean continuesAt(long id) {
+    return stretch.contains(id);
+  }
+
+  /** Like {@link #start}, from such an object. */
+  boolean resume(long id, Consumer<PageMasks> fetch) {
+    for (int at = from; at < to; at++) {
+      if (ids[at] == id) {
+        return run(at, fetch);
+      }
+    }
+    return true;
+  }
+
+  /** How many of these large values may come now. Their sizes are known only once they have. */
+  int admit(int values) {
+    long fit = (stopAtBytes - cache.arrivedBytes()) / cache.lastLargeBytes();
+    int count =
+        Math.clamp(fit, admitted == 0 ? 1 : 0, Math.min(values, FIRST_LARGE + GROWTH * admitted));
+    admitted += count;
+    cutShort = count == 0;
+    return count;
+  }
+
+  private boolean run(int first, Consumer<PageMasks> fetch) {
+    stopAtBytes = cache.arrivedBytes() + Math.max(limitBytes, cache.freeBytes());
+    admitted = 0;
+    cutShort = false;
+    for (from = first; from < ids.length; from = to) {
+      long room = stopAtBytes - cache.arrivedBytes();
+      if (from > first && room < limitBytes / LAST_STRETCH_SHARE) {
+        takeStretch(limitBytes, Integer.MAX_VALUE);
+        return true;
+      }
+      long assumed = takeStretch(room, Integer.MAX_VALUE);
+      if (from == 0 && stretch.pageCount() * cache.lastLargeBytes() > room) {
+        assumed = takeStretch(room, SAMPLE_PAGES);
+      }
+      long before = cache.arrivedBytes();
+      fetch.accept(stretch);
+      if (cache.arrivedBytes() > before && assumed > 0 && admitted == 0) {
+        scale = Math.max(LEAST_SCALE, 1.25 * (cache.arrivedBytes() - before) / assumed);
+      }
+      if (cutShort) {
+        from = Math.max(from, first + 1); // So that reads in any order end the hint in time.
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Takes as many objects as should fit in this room. Returns their greatest size if all are small.
+   */
+  private long takeStretch(long room, int mostPages) {
+    stretch = new PageMasks();
+    to = from;
+    long bytes = 0;
+    for (; to < ids.length && bytes * scale <= room && stretch.pageCount() < mostPages; to++) {
+      if (BaseView.isObject(ids[to])) {
+        int index = stretch.indexOf(Ids.page(ids[to]));
+        long before = Long.bitCount(stretch.mask(index));
+        if (before * Limits.SMALL_OBJECT_BYTES < Limits.PAGE_FILL_BYTES) {
+          bytes += Limits.SMALL_OBJECT_BYTES;
+        }
+        stretch.addAt(index, Ids.bit(ids[to]));
+      }
+    }
+    return bytes;
+  }
+}
