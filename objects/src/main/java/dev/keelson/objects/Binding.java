@@ -67,23 +67,6 @@ sealed interface Binding
     return null;
   }
 
-  default @Nullable Object readNullable(Decoding in) {
-    return in.take(Cbor.NULL) ? whenNull() : read(in);
-  }
-
-  default void writeNullable(Encoding out, @Nullable Object value) {
-    if (value == null) {
-      out.put(Cbor.NULL);
-    } else {
-      write(out, value);
-    }
-  }
-
-  /** A null is not exact in a primitive, which would write it as zero. */
-  default boolean skipNullableIfExact(Decoding in) {
-    return in.take(Cbor.NULL) ? !(this instanceof Scalar && whenNull() != null) : skipIfExact(in);
-  }
-
   /**
    * A stored node as this program sees it: without unknown fields, and rounded to the declared
    * types. It is {@link #NOTHING} if the program cannot read the node.
@@ -103,7 +86,7 @@ sealed interface Binding
     Decoding in = new Decoding(item.toArray(), 0, traced);
     Object value;
     try {
-      value = stored.isMissingNode() ? whenMissing() : readNullable(in);
+      value = stored.isMissingNode() ? whenMissing() : Items.read(this, in);
     } catch (WrongTypeException | CborInput.Irregular e) {
       return NOTHING;
     }
@@ -114,7 +97,7 @@ sealed interface Binding
       tracer = (binding, record) -> origins.get(record);
     }
     Encoding out = new Encoding(item.size(), tracer);
-    writeNullable(out, value);
+    Items.write(this, out, value);
     return new CborInput(out.toArray(), 0).node(out.nodes(), 0);
   }
 }

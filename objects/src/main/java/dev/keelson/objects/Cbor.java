@@ -39,7 +39,6 @@ final class Cbor {
   static final int REFERENCE_TAG = 39;
 
   static final VarHandle SHORT = view(short[].class, ByteOrder.BIG_ENDIAN);
-  static final VarHandle INT = view(int[].class, ByteOrder.BIG_ENDIAN);
   static final VarHandle LONG = view(long[].class, ByteOrder.BIG_ENDIAN);
 
   /** For bytes that are only compared or copied, eight at a time. */

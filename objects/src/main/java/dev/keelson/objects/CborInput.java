@@ -124,6 +124,18 @@ class CborInput {
     return text.indexOf('\uFFFD') < 0 ? text : ForeignCbor.item(bytes, start, at).textValue();
   }
 
+  /** Steps over the next item if it is text. */
+  final boolean skipText() {
+    if (!is(Cbor.TEXT)) {
+      return false;
+    } else if (peek() == (Cbor.TEXT | Cbor.INDEFINITE)) {
+      text();
+    } else {
+      advance(length());
+    }
+    return true;
+  }
+
   private String chunks() {
     StringBuilder text = new StringBuilder();
     while (!take(Cbor.BREAK)) {
@@ -221,13 +233,8 @@ class CborInput {
     for (long due = 1; due > 0; due--) {
       int first = peek();
       switch (first & Cbor.MAJOR) {
-        case Cbor.BYTES, Cbor.TEXT -> {
-          if (first == (Cbor.TEXT | Cbor.INDEFINITE)) {
-            text();
-          } else {
-            advance(length());
-          }
-        }
+        case Cbor.BYTES -> advance(length());
+        case Cbor.TEXT -> skipText();
         case Cbor.ARRAY -> due += length();
         case Cbor.MAP -> due += 2L * length();
         case Cbor.TAG -> {
@@ -260,13 +267,23 @@ class CborInput {
   }
 
   private long longArgument(int info) {
-    return switch (info) {
-      case Cbor.ONE_BYTE -> bytes[advance(1)] & 0xFFL;
-      case Cbor.TWO_BYTES -> (short) Cbor.SHORT.get(bytes, advance(2)) & 0xFFFFL;
-      case Cbor.FOUR_BYTES -> (int) Cbor.INT.get(bytes, advance(4)) & 0xFFFFFFFFL;
-      case Cbor.EIGHT_BYTES -> (long) Cbor.LONG.get(bytes, advance(8));
-      default -> throw new Irregular();
-    };
+    if (info > Cbor.EIGHT_BYTES) {
+      throw new Irregular();
+    }
+    int width = 1 << (info - Cbor.ONE_BYTE);
+    int start = advance(width);
+    long word =
+        start <= bytes.length - Long.BYTES ? (long) Cbor.LONG.get(bytes, start) : lastBytes(start);
+    return word >>> (Long.SIZE - width * Byte.SIZE);
+  }
+
+  /** The fewer than eight bytes from here to the end, followed by zeros. */
+  private long lastBytes(int start) {
+    long word = 0;
+    for (int i = start; i < start + Long.BYTES; i++) {
+      word = (word << Byte.SIZE) | (i < bytes.length ? bytes[i] & 0xFF : 0);
+    }
+    return word;
   }
 
   /** Steps over some bytes, and returns where they start. */

@@ -41,7 +41,7 @@ record CollectionBinding(Binding element, Class<?> elementType, Kind kind) imple
     } else {
       @Nullable Object[] items = new Object[size];
       for (int i = 0; i < size; i++) {
-        items[i] = in.take(Cbor.NULL) ? element.whenNull() : element.read(in);
+        items[i] = Items.read(element, in);
       }
       value = collect(items);
     }
@@ -84,11 +84,7 @@ record CollectionBinding(Binding element, Class<?> elementType, Kind kind) imple
     Object[] items = kind == Kind.ARRAY ? (Object[]) value : ((Collection<?>) value).toArray();
     out.open(Cbor.ARRAY, items.length);
     for (Object item : items) {
-      if (item == null) {
-        out.put(Cbor.NULL);
-      } else {
-        element.write(out, item);
-      }
+      Items.write(element, out, item);
     }
     out.ascend();
     out.mayNotReadBack |= isSet() && value instanceof SortedSet<?> set && set.comparator() != null;
@@ -103,7 +99,7 @@ record CollectionBinding(Binding element, Class<?> elementType, Kind kind) imple
     }
     in.descend();
     for (int left = in.length(); left > 0; left--) {
-      if (!(in.peek() == Cbor.NULL ? element.skipNullableIfExact(in) : element.skipIfExact(in))) {
+      if (!Items.skipIfExact(element, in)) {
         return false;
       }
     }

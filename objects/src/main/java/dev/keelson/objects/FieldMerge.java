@@ -75,7 +75,8 @@ final class FieldMerge {
       present[field.index()] = true;
       known++;
       int value = stored.at;
-      if (!skipIfSame(field) && !field.binding().skipNullableIfExact(stored)) {
+      if ((field.binding() instanceof Scalar || !skipIfSame(field))
+          && !Items.skipIfExact(field.binding(), stored)) {
         stored.at = value;
         JsonNode before = field.binding() instanceof Scalar ? stored.node() : null;
         if (before == null || before.isContainerNode()) {
@@ -119,7 +120,7 @@ final class FieldMerge {
 
   private boolean isDefault(RecordField field) {
     Encoding none = new Encoding(0, Encoding.Tracer.NONE);
-    field.binding().writeNullable(none, field.binding().whenMissing());
+    Items.write(field.binding(), none, field.binding().whenMissing());
     return none.equalsRange(written.bytes(), written.valueStart(field), written.end(field));
   }
 

@@ -42,7 +42,7 @@ record MapBinding(Scalar key, Binding value, boolean textKeys, boolean isSorted)
         throw new CborInput.Irregular();
       }
       Object k = key.read(in);
-      map.put(k, in.take(Cbor.NULL) ? value.whenNull() : value.read(in));
+      map.put(k, Items.read(value, in));
     }
     if (map.size() < size) {
       throw irregular(in, start);
@@ -70,12 +70,7 @@ record MapBinding(Scalar key, Binding value, boolean textKeys, boolean isSorted)
         out.open(Cbor.ARRAY, 2);
       }
       key.write(out, Objects.requireNonNull(entry.getKey(), "A stored map cannot have a null key"));
-      Object item = entry.getValue();
-      if (item == null) {
-        out.put(Cbor.NULL);
-      } else {
-        value.write(out, item);
-      }
+      Items.write(value, out, entry.getValue());
       if (!textKeys) {
         out.ascend();
       }
@@ -101,7 +96,7 @@ record MapBinding(Scalar key, Binding value, boolean textKeys, boolean isSorted)
     for (int left = in.length(); left > 0; left--) {
       if (!((textKeys || in.take(Cbor.ARRAY | 2))
           && key.skipIfExact(in)
-          && (in.peek() == Cbor.NULL ? value.skipNullableIfExact(in) : value.skipIfExact(in)))) {
+          && Items.skipIfExact(value, in))) {
         return false;
       }
     }

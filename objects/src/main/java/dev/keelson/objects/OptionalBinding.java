@@ -19,7 +19,7 @@ record OptionalBinding(Binding content) implements Binding {
       throw new IllegalArgumentException(
           "An Optional that holds an empty Optional cannot be stored: it would read as empty");
     }
-    content.writeNullable(out, held);
+    Items.write(content, out, held);
   }
 
   @Override

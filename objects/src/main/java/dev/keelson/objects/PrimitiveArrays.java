@@ -28,7 +28,7 @@ final class PrimitiveArrays {
       }
       default -> {
         for (int i = 0; i < size; i++) {
-          Array.set(array, i, element.readNullable(in));
+          Array.set(array, i, Items.read(element, in));
         }
       }
     }

@@ -271,10 +271,7 @@ final class RecordBinding implements Binding {
         nameIsDue = nameIsDue && !in.take(typeEntry);
         field = stored.readKey(in);
       }
-      if (field == null
-          || !(in.peek() == Cbor.NULL
-              ? field.binding().skipNullableIfExact(in)
-              : field.binding().skipIfExact(in))) {
+      if (field == null || !Items.skipIfExact(field.binding(), in)) {
         return false;
       }
     }

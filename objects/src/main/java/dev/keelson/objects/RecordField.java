@@ -50,7 +50,7 @@ record RecordField(
       return binding.whenMissing();
     }
     try {
-      return in.take(Cbor.NULL) ? binding.whenNull() : binding.read(in);
+      return Items.read(binding, in);
     } catch (WrongTypeException e) {
       throw here(e);
     }
@@ -104,11 +104,7 @@ record RecordField(
 
   void writeObject(Encoding out, @Nullable Object value, @Nullable Object again) {
     out.key(this);
-    if (value == null) {
-      out.put(Cbor.NULL);
-    } else {
-      binding.write(out, value);
-    }
+    Items.write(binding, out, value);
     if (!isSame(value, again)) {
       out.mayNotReadBack = true;
     }

@@ -157,7 +157,7 @@ final class Scalars {
     }
   }
 
-  private static final class Int extends Scalar {
+  static final class Int extends Scalar {
     Int(Class<?> type) {
       super(type, number(node -> Math.toIntExact(exactLong(node))), Scalars::wholeNode);
     }
@@ -228,7 +228,7 @@ final class Scalars {
     }
   }
 
-  private static final class Real extends Scalar {
+  static final class Real extends Scalar {
     Real(Class<?> type) {
       super(type, number(node -> inRange(node, node.doubleValue())), Scalars::realNode);
     }
@@ -270,7 +270,7 @@ final class Scalars {
 
     @Override
     public boolean skipIfExact(Decoding in) {
-      return skipIf(in.is(Cbor.TEXT), in);
+      return in.skipText();
     }
   }
 
@@ -347,7 +347,7 @@ final class Scalars {
     }
   }
 
-  private static final class Reference extends Scalar {
+  static final class Reference extends Scalar {
     private final LongFunction<Handle> handles;
 
     Reference(LongFunction<Handle> handles) {
