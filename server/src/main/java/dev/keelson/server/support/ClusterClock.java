@@ -21,6 +21,9 @@ public final class ClusterClock {
    */
   public static final long STEP_MILLIS = 4 * TOLERANCE_MILLIS;
 
+  /** A smaller leap of the monotonic clock is too small to make right clocks disagree. */
+  private static final long LEAP_MILLIS = TOLERANCE_MILLIS / 10;
+
   /** A clock that has been set is believed once it has stayed so for this long. */
   private static final long SETTLING_MILLIS = 30_000;
 
@@ -79,7 +82,7 @@ public final class ClusterClock {
     long wall = host.wallMillis();
     long passed = monotonic - lastMonotonicMillis;
     steadyMillis +=
-        passed <= TOLERANCE_MILLIS ? passed : Math.clamp(wall - lastWallMillis, 0, passed);
+        passed <= LEAP_MILLIS ? passed : Math.clamp(wall - lastWallMillis + 1, 0, passed);
     lastMonotonicMillis = monotonic;
     lastWallMillis = wall;
     return steadyMillis;
