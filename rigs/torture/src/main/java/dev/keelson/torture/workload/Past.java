@@ -40,7 +40,8 @@ final class Past {
           LongStream.concat(
                   Arrays.stream(written).filter(known::contains), Arrays.stream(data.hot()))
               .toArray();
-      past.prefetch(keys);
+      // Only the first read may find that the history does not reach so far. A hint need not read.
+var _ = past.getMany(keys);
       recorder.observe(
           attempt -> {
             record.add(new Event.ReadAsOf(attempt.id, number));
