@@ -16,6 +16,9 @@ final class Distance {
   /** What an answer may take beyond its round trips before that is a sign of a queue. */
   private static final long SLACK_NANOS = 5_000_000;
 
+  /** Answers count as queueing once this many more have been late than prompt. */
+  private static final int LATE_ANSWERS = 3;
+
   private static final int MIN_WINDOW_PAGES = 4;
   private static final int FIRST_WINDOW_PAGES = 32;
   private static final int MAX_WINDOW_PAGES = 512;
@@ -28,6 +31,9 @@ final class Distance {
   /** Without any queue, so that a busy cluster does not look far and draw more guesses. */
   private volatile long roundTripNanos;
 
+  /** From 0 to twice {@link #LATE_ANSWERS}. */
+  private volatile int lateAnswers;
+
   private double windowPages = FIRST_WINDOW_PAGES;
 
   /** Needs no lock. */
@@ -39,7 +45,13 @@ final class Distance {
     shortest = Math.min(shortest, nanos);
     if (samples >= FIRST_SAMPLES) {
       roundTripNanos = Math.min(shortest, shortestBefore);
+      lateAnswers = Math.clamp(lateAnswers + (nanos > promptNanos() ? 1 : -1), 0, 2 * LATE_ANSWERS);
     }
+  }
+
+  /** Whether the client's own calls wait behind others, so that a wasted guess delays everyone. */
+  boolean isQueueing() {
+    return lateAnswers >= LATE_ANSWERS;
   }
 
   /** The longest that an answer takes while nothing queues. */

@@ -109,8 +109,11 @@ final class Follower {
 
   final References references = new References();
 
-  /** The object that a read waited for, or with which it turned to a guessed page. */
-  private final Holder wanted;
+  /** The object that a read waited for. It may be a stray visit, which leads nowhere. */
+  private final Holder missed;
+
+  /** The object with which a read turned to a guessed page. */
+  private final Holder foreseen;
 
   /** Another object of that page. */
   private final Holder beside;
@@ -129,7 +132,8 @@ final class Follower {
   private final LongConsumer addNamed = named::add;
 
   Follower(Distance distance) {
-    wanted = new Holder(distance, true, SCATTERED_CHEAPNESS);
+    missed = new Holder(distance, true, SCATTERED_CHEAPNESS);
+    foreseen = new Holder(distance, true, SCATTERED_CHEAPNESS);
     beside = new Holder(distance, false, 1);
     referrer = new Holder(distance, true, SCATTERED_CHEAPNESS);
     imminent = new Holder(distance, true, 1);
@@ -138,7 +142,8 @@ final class Follower {
   }
 
   /** Follows slots that have come, of which a read wants one. */
-  void onWanted(Batch batch, Page page, long id, long slots) {
+  void onWanted(Batch batch, Page page, long id, long slots, boolean wasGuessed) {
+    Holder wanted = wasGuessed ? foreseen : missed;
     if (wanted.isWorthSearching()) {
       wanted.follow(batch, page, Ids.bit(id));
     }
@@ -155,18 +160,17 @@ final class Follower {
   }
 
   void onChanged(Batch batch, Version version) {
-    byte[] value = version.bytes();
-    if (changed.isWorthSearching()) {
-      references.find(value, 0, value.length, addNamed);
-      changed.fruitlessBytes += value.length;
-      changed.guessNamed(batch, Ids.page(version.id()));
+    if (version.bytes().length > 0
+        && changed.isWorthSearching()
+        && batch.cache.page(Ids.page(version.id())) instanceof Page page) {
+      changed.follow(batch, page, Ids.bit(version.id()));
     }
   }
 
   /** Finds the object that was lately read and names the missed one, and follows it. */
-  void onMiss(Batch batch, long missed, PageMasks latestFirst) {
+  void onMiss(Batch batch, long missedId, PageMasks latestFirst) {
     boolean[] found = {false};
-    LongConsumer check = id -> found[0] |= id == missed;
+    LongConsumer check = id -> found[0] |= id == missedId;
     int bytes = 0;
     for (int i = 0; i < latestFirst.pageCount(); i++) {
       if (!(batch.cache.page(latestFirst.page(i)) instanceof Page page)) {

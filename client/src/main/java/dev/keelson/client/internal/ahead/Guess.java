@@ -24,6 +24,9 @@ final class Guess {
   /** How many scattered pages were guessed along with it, or 1. */
   final int together;
 
+  /** The cache's clock when it was made. */
+  final long madeAt;
+
   /** All that have made this guess and are judged on it. */
   final List<Source> sources = new ArrayList<>(1);
 
@@ -66,7 +69,8 @@ final class Guess {
     return (slotsToFetch(cache, id, slots, together) & ~slots) == 0;
   }
 
-  Guess(long page, long slots, int together) {
+  Guess(long page, long slots, int together, long madeAt) {
+    this.madeAt = madeAt;
     this.together = together;
     this.page = page;
     this.slots = slots;

@@ -15,6 +15,12 @@ final class Guesses {
   private static final int MAX_NOTED_A_SOURCE = 256;
   private static final int MAX_PAID = 4096;
 
+  /**
+   * A guess that is read later than this was made too soon, and only gets its cost back. Otherwise
+   * each that came true would pay for several more, ever further ahead of the reader.
+   */
+  private static final int TIMELY_TRANSACTIONS = 32;
+
   private final Map<Long, Guess> byPage = new HashMap<>();
 
   // The oldest first. Each also holds guesses that have moved on.
@@ -59,7 +65,7 @@ final class Guesses {
         if (guess != null) {
           drop(guess);
         }
-        guess = new Guess(page, slots, together);
+        guess = new Guess(page, slots, together, cache.clock());
         byPage.put(page, guess);
       }
       if (guess.state == State.QUEUED) {
@@ -125,8 +131,9 @@ final class Guesses {
   }
 
   /** Rewards the sources of a guess that has come true. */
-  void confirm(Guess guess) {
-    guess.sources.forEach(Source::reward);
+  void confirm(Guess guess, Cache cache) {
+    boolean timely = cache.clock() - guess.madeAt <= TIMELY_TRANSACTIONS;
+    guess.sources.forEach(timely ? Source::reward : Source::refund);
     drop(guess);
   }
 

@@ -78,7 +78,7 @@ public final class ReadAhead implements Session.Tenant {
         batch -> {
           if (cache.page(Ids.page(id)) instanceof Page page && page.newest() > 0) {
             follower.references.learn(page.id);
-            follower.onWanted(batch, page, id, slots);
+            follower.onWanted(batch, page, id, slots, false);
           }
         });
   }
@@ -96,8 +96,8 @@ public final class ReadAhead implements Session.Tenant {
             cache.granularity.onMiss(
                 page.id, page.known() & ~guess.slots, Ids.bit(id), guess.together);
             follower.references.learn(page.id);
-            follower.onWanted(batch, page, id, guess.slots);
-            guesses.confirm(guess);
+            follower.onWanted(batch, page, id, guess.slots, true);
+            guesses.confirm(guess, cache);
             boolean late = session.platform.nanoTime() - guess.sinceNanos < distance.promptNanos();
             if (guess.run != null) {
               runs.advance(batch, guess.run, page.id, late);
@@ -174,7 +174,7 @@ public final class ReadAhead implements Session.Tenant {
     if (guess == null || guess.state == State.NOTED) {
       Batch batch = guesses.new Batch(cache);
       if (guess != null) {
-        guesses.confirm(guess);
+        guesses.confirm(guess, cache);
         batch.addSiblingsOf(guess);
       }
       follower.onMiss(batch, id, trail.recentReads(reads));

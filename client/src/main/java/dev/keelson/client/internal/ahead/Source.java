@@ -4,6 +4,9 @@ package dev.keelson.client.internal.ahead;
  * One reason for guessing, and its account. A guess costs one credit, and a guess that is read
  * earns what a wait is worth. A source in debt goes on guessing, but its guesses are only noted and
  * not fetched. So it is judged for free, and comes back once it would pay.
+ *
+ * <p>While answers queue, bytes are what is short. Only a source whose guesses are nearly all read
+ * goes on then, whatever it has saved.
  */
 final class Source {
   /** In waits saved. It bounds what is wasted when a source stops paying. */
@@ -15,10 +18,17 @@ final class Source {
   /** Far from the cluster, a source may guess this much for each step of worth before it earns. */
   private static final int ADVANCE = 20;
 
+  /** The share of its guesses that must be read for it to go on while answers queue. */
+  private static final double SURE_SHARE = 0.75;
+
+  /** The weight of one guess in that share. */
+  private static final double SHARE_STEP = 1.0 / 32;
+
   private final Distance distance;
   private final int cheapness;
   private final boolean imminent;
   private int credit;
+  private double readShare;
 
   Source(Distance distance) {
     this(distance, 1, false);
@@ -37,16 +47,25 @@ final class Source {
   }
 
   boolean canPay() {
-    return credit + advance() > 0;
+    return credit + advance() > 0 && (readShare >= SURE_SHARE || !distance.isQueueing());
   }
 
   void charge() {
+    readShare *= 1 - SHARE_STEP;
     credit = Math.max(credit - 1, -advance() - MAX_DEBT);
   }
 
   void reward() {
-    int worth = distance.worthOfAWait();
-    credit = Math.min(credit + worth * cheapness, MAX_SAVINGS * worth);
+    readShare += SHARE_STEP;
+    earn(distance.worthOfAWait());
+  }
+
+  void refund() {
+    earn(1);
+  }
+
+  private void earn(int guesses) {
+    credit = Math.min(credit + guesses * cheapness, MAX_SAVINGS * distance.worthOfAWait());
   }
 
   private int advance() {
