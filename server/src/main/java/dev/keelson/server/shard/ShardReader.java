@@ -200,8 +200,8 @@ public final class ShardReader {
 
     private long patienceMicros() {
       return transferMicros > LARGE_TRANSFER_MICROS
-          ? LONGEST_HEDGE_MICROS + 2 * transferMicros
-          : hedging.delayMicros() + transferMicros;
+          ? Math.max(LONGEST_HEDGE_MICROS, hedging.patientDelayMicros()) + 2 * transferMicros
+          : hedging.patientDelayMicros() + transferMicros;
     }
 
     void tick() {

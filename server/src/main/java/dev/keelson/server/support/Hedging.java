@@ -29,6 +29,14 @@ public final class Hedging {
     credit = Math.max(credit - ANSWERS_PER_HEDGE, 0);
   }
 
+  /**
+   * The delay for large answers, which is never less than a few usual waits. If the network is
+   * full, asking twice for them only makes it fuller.
+   */
+  public long patientDelayMicros() {
+    return Math.max(delayMicros(), USUAL_TIMES * usualMicros);
+  }
+
   public long delayMicros() {
     return credit < ANSWERS_PER_HEDGE
         ? longestMicros

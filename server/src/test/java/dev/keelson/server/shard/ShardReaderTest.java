@@ -61,6 +61,12 @@ class ShardReaderTest {
   }
 
   @Test
+  void readsAreNotSentTwiceOverANetworkThatIsFull() {
+    readRepeatedly(30, 300_000);
+    assertThat(readRepeatedly(20, 300_000)).isEqualTo(20);
+  }
+
+  @Test
   void anOutlierIsAskedLast() {
     context.avoid(Set.of(2));
     for (int i = 0; i < 3; i++) {
