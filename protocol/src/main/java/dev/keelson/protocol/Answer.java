@@ -14,7 +14,8 @@ public record Answer(long id, @Nullable Changes changes, Reply reply) {
   /**
    * Moves a cache forward. For each tracked object that changed after the previous answer's {@code
    * through} and up to this one's, it holds the newest version. So an older copy of such an object
-   * is known to be current up to the previous {@code through}, and no further.
+   * is known to be current up to the previous {@code through}, and no further. A version that came
+   * before its value was at hand may come again.
    *
    * @param epoch names the history in which {@code through} lies
    * @param hot those of the objects that others changed, or that a conflict names, which are hot

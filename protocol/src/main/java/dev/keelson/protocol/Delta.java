@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Delta {
   /** A run of changed bytes ends where this many agree again. */
-  private static final int AGREEMENT_BYTES = 8;
+  private static final int AGREEMENT_BYTES = 4;
 
   private Delta() {}
 
@@ -47,10 +47,19 @@ public final class Delta {
 
   /** The value that the delta makes of the older one. */
   public static byte[] apply(byte[] from, byte[] delta) {
+    return apply(from, delta, false);
+  }
+
+  /** The same, but it may change the older value's array and return that. */
+  static byte[] applyOver(byte[] from, byte[] delta) {
+    return apply(from, delta, true);
+  }
+
+  private static byte[] apply(byte[] from, byte[] delta, boolean mayReuse) {
     Input in = new Input(delta, 0, delta.length);
     int length = in.readBelow(Limits.OBJECT_BYTES + 1);
     int tail = in.readBelow(Math.min(length, from.length) + 1L);
-    byte[] to = Arrays.copyOf(from, length);
+    byte[] to = mayReuse && length == from.length ? from : Arrays.copyOf(from, length);
     System.arraycopy(from, from.length - tail, to, length - tail, tail);
     for (int at = 0; in.remaining() > 0; ) {
       at += in.readBelow(length - at + 1L);

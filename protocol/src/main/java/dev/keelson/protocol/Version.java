@@ -4,7 +4,7 @@ package dev.keelson.protocol;
  * An object as one commit left it.
  *
  * @param number that commit's number
- * @param bytes the value or the delta; otherwise empty
+ * @param bytes the value or the difference; otherwise empty
  */
 public record Version(long id, long number, Kind kind, byte[] bytes) {
   private static final byte[] NONE = {};
@@ -14,7 +14,9 @@ public record Version(long id, long number, Kind kind, byte[] bytes) {
     DELETED,
     /** It exists, and its value was not sent. */
     WITHHELD,
-    /** The value is a {@link Delta} from the version that the request said it holds. */
+    /**
+     * It exists, and the bytes are a {@link Difference}. One with no steps says that they follow.
+     */
     DELTA
   }
 

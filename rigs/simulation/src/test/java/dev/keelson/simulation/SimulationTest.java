@@ -26,6 +26,7 @@ class SimulationTest {
             "update returned",
             "update in_doubt",
             "runs with 50 changes a second",
+            "differences checked",
             "way BLIND",
             "index way SAVE",
             "sessions saved",

@@ -158,7 +158,7 @@ final class DeltaWrites {
     }
 
     private byte @Nullable [] valueOf(Request.Held version) {
-      return values.peek(version.id(), version.number(), Integer.MAX_VALUE);
+      return values.peek(version.id(), version.number());
     }
   }
 }

@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 final class Fetches {
   private static final int FROM_MEMORY_OBJECTS = 16;
 
-  /** One fetch reads this much on the gateway's thread. The core's readers do the rest. */
-  private static final int LOCAL_BYTES = 1 << 20;
-
   /** About what one answer to a scan holds. */
   private static final int SCAN_BYTES = 1 << 20;
 
@@ -110,6 +107,7 @@ final class Fetches {
 
   void onLent(LocalReplicas replicas) {
     localReplicas = replicas;
+    values.onLent(replicas);
   }
 
   void step() {
@@ -195,13 +193,14 @@ final class Fetches {
     }
 
     void begin() {
+      noteMisses();
       // One object that has changed lately may be hot, so everyone shares one read of it.
       if (queries.size() == 1
           && queries.getFirst().wantsOneSlot()
           && isWorthSharing(queries.getFirst())
           && changed(queries.getFirst()) instanceof List<Version> marks
           && !marks.isEmpty()
-          && values.filled(marks.getFirst(), Integer.MAX_VALUE).kind() == Version.Kind.WITHHELD) {
+          && shortest(marks.getFirst(), queries.getFirst()).kind() == Version.Kind.WITHHELD) {
         values.load(
             marks.getFirst().id(),
             marks.getFirst().number(),
@@ -212,11 +211,26 @@ final class Fetches {
       }
     }
 
+    /** A query that tracks nothing asks for values that came withheld. A hot one always does. */
+    private void noteMisses() {
+      for (PageQuery query : queries) {
+        if (!query.track() && !(query.wantsOneSlot() && isHot(query))) {
+          session.onMissedIn(Ids.shardOfPage(query.page()));
+        }
+      }
+    }
+
+    private boolean isHot(PageQuery query) {
+      return values.heatOf(Ids.of(query.page(), Long.numberOfTrailingZeros(query.mask()))) != null;
+    }
+
+    private Version shortest(Version mark, PageQuery query) {
+      return values.shortest(mark, query.wantsOneSlot() ? query.since() : 0, query.longestValue());
+    }
+
     /** An ordinary object of this node's replicas is read on the spot, unless a delta may pay. */
     private boolean isWorthSharing(PageQuery query) {
-      return query.since() > 0
-          || !localReplicas.holds(query.page())
-          || values.isHot(Ids.of(query.page(), Long.numberOfTrailingZeros(query.mask())));
+      return query.since() > 0 || !localReplicas.holds(query.page()) || isHot(query);
     }
 
     private void plan() {
@@ -265,7 +279,7 @@ final class Fetches {
         return marks;
       }
       for (int i = 0; i < marks.size(); i++) {
-        marks.set(i, values.filled(marks.get(i), query.longestValue()));
+        marks.set(i, shortest(marks.get(i), query));
         if (marks.get(i).kind() == Version.Kind.WITHHELD) {
           return null;
         }
@@ -307,24 +321,22 @@ final class Fetches {
           local.add(queries.get(place));
         }
       }
-      List<@Nullable List<Version>> answers = localReplicas.tryRead(local, snapshot, LOCAL_BYTES);
+      List<@Nullable List<Version>> answers = localReplicas.tryRead(local, snapshot);
       int answered = 0;
       for (int i = 0; i < local.size(); i++) {
         if (answers.get(i) instanceof List<Version> versions) {
           answered++;
           countIfHot(local.get(i), versions);
           results.set(places[i], versions);
-          if (queries.size() == 1 && queries.getFirst().wantsOneSlot()) {
-            versions.forEach(this::keepAsBase);
-          }
         }
       }
       context.count(Counter.PAGES_FROM_SHARDS, answered);
     }
 
-    /** The client will hold this version, so its next change may travel as a delta. */
+    /** The client will hold this version, and may well upload its change as a delta. */
     private void keepAsBase(Version version) {
-      if (version.bytes().length > Values.PUSHED_BYTES) {
+      if (version.kind() == Version.Kind.VALUE
+          && version.bytes().length > Limits.SMALL_OBJECT_BYTES) {
         values.offer(version.id(), version.number(), version.bytes());
       }
     }
@@ -356,7 +368,9 @@ final class Fetches {
     /** An object that a batch fetches for the first time is merely scattered. */
     private void countIfHot(PageQuery query, List<Version> read) {
       boolean scattered = queries.size() > 1 && query.since() == 0;
-      if (!scattered && read.size() == 1 && read.getFirst().bytes().length > Values.PUSHED_BYTES) {
+      if (!scattered
+          && read.size() == 1
+          && read.getFirst().bytes().length > Values.WORTH_A_DIFFERENCE_BYTES) {
         context.count(Counter.HOT_READS);
       }
     }
@@ -429,21 +443,21 @@ final class Fetches {
           context.count(Counter.PAGES_NOT_TRACKED);
         }
         List<Version> versions = Objects.requireNonNullElse(results.get(i), List.of());
-        images.add(new PageImage(query.page(), toSend(query, versions), tracked, later));
+        images.add(new PageImage(query.page(), toSend(versions), tracked, later));
       }
       return images;
     }
 
-    /** Withholds the values that do not fit, and shortens one that the client has a base for. */
-    private List<Version> toSend(PageQuery query, List<Version> versions) {
+    /** Withholds the values that do not fit. */
+    private List<Version> toSend(List<Version> versions) {
       List<Version> sent = versions;
       for (int at = 0; at < versions.size(); at++) {
         Version version = versions.get(at);
         boolean tooLarge = guess && version.bytes().length > Limits.SMALL_OBJECT_BYTES;
-        if ((tooLarge || sentBytes >= Limits.FETCH_BYTES) && version.kind() == Version.Kind.VALUE) {
+        if ((tooLarge || sentBytes >= Limits.FETCH_BYTES) && version.bytes().length > 0) {
           version = Version.withheld(version.id(), version.number());
-        } else if (query.wantsOneSlot()) {
-          version = values.shortened(version, query.since());
+        } else if (queries.size() == 1) {
+          keepAsBase(version);
         }
         if (version.kind() != versions.get(at).kind()) {
           sent = new ArrayList<>(sent);

@@ -2,70 +2,79 @@ package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Request;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which sessions track which objects. Those that track part of a page are in an {@link
- * ObjectInterest}. Whole pages are grouped 32 to an extent, which holds one long for each
- * interested session: its number and a mask of pages. That is 8 bytes a page at worst, and a
- * quarter of a byte for a well clustered cache. A closed session's entries are swept up later.
+ * Which sessions track which objects. Whole pages are grouped 64 to an extent, so a page costs a
+ * holder 16 bytes at worst, and a quarter of a byte in a well clustered cache. A session may also
+ * track some of a page's objects, or a cache of scattered objects would be told of every change.
+ *
+ * <p>A session goes by its <em>seat</em>, a small number that can index an array or a set of bits.
+ * A closed session's entries are swept up later, and only then is its seat given to another.
  */
 final class Interest {
-  private static final int EXTENT_BITS = 5;
+  private static final int SWEEP_WEIGHT = 20_000;
+  private static final long[] NO_KEYS = {};
 
-  /** An extent's own memory, in entries. */
-  private static final int EXTENT_WEIGHT = 12;
-
-  private static final int SWEEP_ENTRIES = 20_000;
-
-  private static final class Extent {
-    final long key;
-    long[] entries = new long[2];
-    int size;
-
-    /** Its index in the list of extents. */
-    int place;
-
-    Extent(long key) {
-      this.key = key;
-    }
-
-    int indexOf(Session session) {
-      for (int i = 0; i < size; i++) {
-        if ((int) (entries[i] >>> 32) == session.number) {
-          return i;
-        }
-      }
-      return -1;
-    }
-  }
-
-  private final IntFunction<@Nullable Session> sessions;
   private final long capacity;
-  private final Long2ObjectOpenHashMap<Extent> byKey = new Long2ObjectOpenHashMap<>();
-  private final List<Extent> extents = new ArrayList<>();
-  private final ObjectInterest parts = new ObjectInterest();
-  private long weight;
-  private int sweepCursor;
-  private long[] partsToSweep = {};
-  private int partsCursor;
-  private boolean needsSweep;
 
-  Interest(long capacity, IntFunction<@Nullable Session> sessions) {
+  /** By extent, the holders of its whole pages. */
+  private final Holders wholes = new Holders();
+
+  /** By page, the holders of some of its slots. */
+  private final Holders parts = new Holders();
+
+  private final List<@Nullable Session> bySeat = new ArrayList<>();
+  private final BitSet taken = new BitSet();
+
+  // The seats that were vacated since the sweep began, and before.
+  private final BitSet vacated = new BitSet();
+  private final BitSet sweeping = new BitSet();
+
+  // What the sweep goes through, extents first, and how many of those keys it has done.
+  private long[] extentsToSweep = NO_KEYS;
+  private long[] pagesToSweep = NO_KEYS;
+  private int swept;
+
+  @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from dropping the loads.
+  private long loaded;
+
+  /** A table of at most about this many longs. */
+  Interest(long capacity) {
     this.capacity = capacity;
-    this.sessions = sessions;
   }
 
   long bytes() {
-    return (weight + parts.weight()) * Long.BYTES;
+    return weight() * Long.BYTES;
+  }
+
+  void seat(Session session) {
+    session.seat = taken.nextClearBit(0);
+    taken.set(session.seat);
+    if (session.seat == bySeat.size()) {
+      bySeat.add(session);
+    } else {
+      bySeat.set(session.seat, session);
+    }
+  }
+
+  void vacate(Session session) {
+    bySeat.set(session.seat, null);
+    if (session.interestWeight > 0) {
+      vacated.set(session.seat);
+    } else {
+      taken.clear(session.seat);
+    }
+  }
+
+  /** Null if the session has closed. */
+  @Nullable Session sessionAt(int seat) {
+    return bySeat.get(seat);
   }
 
   /**
@@ -73,25 +82,41 @@ final class Interest {
    * entry is ever lost.
    */
   boolean track(Session session, long page, long slots) {
-    if (tracksWhole(session, page)) {
+    long pages = wholes.bits(session.seat, extent(page));
+    if ((pages & bit(page)) != 0) {
       return true;
     }
-    long before = parts.isEmpty() ? 0 : parts.slots(session.number, page);
+    long before = parts.bits(session.seat, page);
     long after = before | slots;
-    if (after == Ids.ALL_SLOTS && trackWhole(session, page)) {
+    if (after == Ids.ALL_SLOTS && (pages != 0 || !isFull(session))) {
+      set(wholes, session, extent(page), pages, pages | bit(page));
       after = 0;
     } else if (before == 0 && isFull(session)) {
       return false;
     }
-    setPart(session, page, before, after);
+    set(parts, session, page, before, after);
     return true;
   }
 
   /** Makes it quicker to track or forget these pages next. */
   void expect(int count, IntToLongFunction pages) {
-    if (count > 1 && !parts.isEmpty()) {
-      parts.load(count, pages);
+    long sum = 0;
+    for (int i = 0; i < count && count > 1 && parts.weight() > 0; i++) {
+      sum += parts.touchHolders(pages.applyAsLong(i), Ids.ALL_SLOTS);
     }
+    loaded = sum;
+  }
+
+  /** Makes it quicker to collect these objects' holders next, with cache misses that overlap. */
+  void expect(long[] ids) {
+    long sum = 0;
+    for (long id : ids) {
+      sum += wholes.touch(extent(Ids.page(id))) + parts.touch(Ids.page(id));
+    }
+    for (long id : ids) {
+      sum += wholes.touchHolders(extent(Ids.page(id)), bit(Ids.page(id)));
+    }
+    loaded = sum;
   }
 
   void forget(Session session, Request.Forget request) {
@@ -107,145 +132,74 @@ final class Interest {
 
   /** A whole page stays tracked if there is no room to note the part that is left. */
   void forget(Session session, long page, long slots) {
-    if (!tracksWhole(session, page)) {
-      long before = parts.slots(session.number, page);
-      setPart(session, page, before, before & ~slots);
+    if (!Ids.isValidPage(page)) {
+      return;
+    }
+    long pages = wholes.bits(session.seat, extent(page));
+    if ((pages & bit(page)) == 0) {
+      long before = parts.bits(session.seat, page);
+      set(parts, session, page, before, before & ~slots);
     } else if (slots == Ids.ALL_SLOTS || !isFull(session)) {
-      forgetWhole(session, page);
-      setPart(session, page, 0, ~slots);
+      set(wholes, session, extent(page), pages, pages & ~bit(page));
+      set(parts, session, page, 0, ~slots);
     }
   }
 
-  /** Visits the sessions that track an object. The visitor may close them. */
-  void forEachHolder(long id, Consumer<Session> visitor) {
-    long page = Ids.page(id);
-    Extent extent = byKey.get(page >>> EXTENT_BITS);
-    if (extent != null) {
-      long bit = bit(page);
-      for (int i = 0; i < extent.size; i++) {
-        if ((extent.entries[i] & bit) != 0) {
-          visitIfOpen((int) (extent.entries[i] >>> 32), visitor);
-        }
+  /** Fills the list with the seats that track an object. Some may have been vacated. */
+  void collectHolders(long id, IntArrayList seats) {
+    seats.clear();
+    wholes.collect(extent(Ids.page(id)), bit(Ids.page(id)), seats);
+    parts.collect(Ids.page(id), Ids.bit(id), seats);
+  }
+
+  /** Does a bounded part of a pass that frees closed sessions' entries, and then their seats. */
+  void sweep() {
+    if (sweeping.isEmpty()) {
+      if (vacated.isEmpty()) {
+        return;
       }
+      sweeping.or(vacated);
+      vacated.clear();
+      extentsToSweep = wholes.keys();
+      pagesToSweep = parts.keys();
+      swept = 0;
     }
-    if (!parts.isEmpty()) {
-      parts.forEachHolder(page, Ids.bit(id), number -> visitIfOpen(number, visitor));
+    int keys = extentsToSweep.length + pagesToSweep.length;
+    for (int work = 0; swept < keys && work < SWEEP_WEIGHT; swept++) {
+      work +=
+          swept < extentsToSweep.length
+              ? wholes.sweep(extentsToSweep[swept], sweeping::get)
+              : parts.sweep(pagesToSweep[swept - extentsToSweep.length], sweeping::get);
+    }
+    if (swept == keys) {
+      taken.andNot(sweeping);
+      sweeping.clear();
+      extentsToSweep = NO_KEYS;
+      pagesToSweep = NO_KEYS;
     }
   }
 
-  private void visitIfOpen(int number, Consumer<Session> visitor) {
-    if (sessions.apply(number) instanceof Session session) {
-      visitor.accept(session);
-    }
+  private long weight() {
+    return wholes.weight() + parts.weight();
   }
 
   private boolean isFull(Session session) {
-    return weight + parts.weight() >= capacity || session.interestWeight >= capacity / 16;
+    return weight() >= capacity || session.interestWeight >= capacity / 16;
   }
 
-  private void setPart(Session session, long page, long before, long after) {
+  private static void set(Holders table, Session session, long key, long before, long after) {
     if (after != before) {
-      parts.set(session.number, page, after);
+      table.set(session.seat, key, after);
       session.interestWeight +=
-          ObjectInterest.HOLDER_WEIGHT * ((after == 0 ? 0 : 1) - (before == 0 ? 0 : 1));
+          Holders.HOLDER_WEIGHT * ((after == 0 ? 0 : 1) - (before == 0 ? 0 : 1));
     }
   }
 
-  private boolean tracksWhole(Session session, long page) {
-    if (!(byKey.get(page >>> EXTENT_BITS) instanceof Extent extent)) {
-      return false;
-    }
-    int index = extent.indexOf(session);
-    return index >= 0 && (extent.entries[index] & bit(page)) != 0;
-  }
-
-  private boolean trackWhole(Session session, long page) {
-    Extent extent = byKey.get(page >>> EXTENT_BITS);
-    int index = extent == null ? -1 : extent.indexOf(session);
-    if (index < 0) {
-      if (isFull(session)) {
-        return false;
-      }
-      if (extent == null) {
-        extent = new Extent(page >>> EXTENT_BITS);
-        byKey.put(extent.key, extent);
-        extent.place = extents.size();
-        extents.add(extent);
-        weight += EXTENT_WEIGHT;
-      } else if (extent.size == extent.entries.length) {
-        extent.entries = Arrays.copyOf(extent.entries, extent.size + extent.size / 4 + 2);
-      }
-      index = extent.size++;
-      extent.entries[index] = (long) session.number << 32;
-      weight++;
-      session.interestWeight++;
-    }
-    Objects.requireNonNull(extent).entries[index] |= bit(page);
-    return true;
-  }
-
-  private void forgetWhole(Session session, long page) {
-    Extent extent = byKey.get(page >>> EXTENT_BITS);
-    int index = extent == null ? -1 : extent.indexOf(session);
-    if (index >= 0) {
-      extent.entries[index] &= ~bit(page);
-      if ((int) extent.entries[index] == 0) {
-        remove(extent, index);
-        session.interestWeight--;
-        dropIfEmpty(extent);
-      }
-    }
-  }
-
-  void onSessionClosed(Session session) {
-    needsSweep |= session.interestWeight > 0;
-  }
-
-  /** Does a bounded part of a pass that frees closed sessions' entries. */
-  void sweep() {
-    if (sweepCursor == 0 && partsCursor == 0 && needsSweep) {
-      needsSweep = false;
-      sweepCursor = extents.size();
-      partsToSweep = parts.pages();
-      partsCursor = partsToSweep.length;
-    }
-    for (int work = 0; partsCursor > 0 && work < SWEEP_ENTRIES; ) {
-      work += parts.sweep(partsToSweep[--partsCursor], number -> sessions.apply(number) == null);
-    }
-    if (partsCursor == 0 && partsToSweep.length > 0) {
-      partsToSweep = new long[0];
-    }
-    for (int work = 0; sweepCursor > 0 && work < SWEEP_ENTRIES; ) {
-      Extent extent = extents.get(--sweepCursor);
-      work += EXTENT_WEIGHT + extent.size;
-      for (int i = extent.size - 1; i >= 0; i--) {
-        if (sessions.apply((int) (extent.entries[i] >>> 32)) == null) {
-          remove(extent, i);
-        }
-      }
-      dropIfEmpty(extent);
-    }
-  }
-
-  /** The last extent takes its place, so a sweep may see that one twice but misses none. */
-  private void dropIfEmpty(Extent extent) {
-    if (extent.size == 0) {
-      byKey.remove(extent.key);
-      Extent last = extents.getLast();
-      last.place = extent.place;
-      extents.set(extent.place, last);
-      extents.removeLast();
-      sweepCursor = Math.min(sweepCursor, extents.size());
-      weight -= EXTENT_WEIGHT;
-    }
-  }
-
-  private void remove(Extent extent, int index) {
-    extent.entries[index] = extent.entries[--extent.size];
-    weight--;
+  private static long extent(long page) {
+    return page / Long.SIZE;
   }
 
   private static long bit(long page) {
-    return 1L << (page & ((1 << EXTENT_BITS) - 1));
+    return 1L << (page % Long.SIZE);
   }
 }

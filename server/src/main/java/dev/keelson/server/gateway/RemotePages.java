@@ -5,6 +5,7 @@ import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.ledger.ChangeLog;
 import dev.keelson.server.ledger.LedgerView;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,9 +15,13 @@ import org.jspecify.annotations.Nullable;
  * Whole pages lately read from other nodes. Without them, the pages that every workstation wants
  * would all come from one shard's replicas, however many nodes there are. A copy serves any
  * snapshot that the feed shows no change to the page between.
+ *
+ * <p>A page is kept only when it is read a second time. Most are wanted by one workstation, once.
  */
 final class RemotePages {
   private static final int OVERHEAD_BYTES = 64;
+
+  private static final int READ_ONCE_PAGES = 1 << 14;
 
   private record Copy(long snapshot, List<Version> versions, long bytes) {}
 
@@ -25,6 +30,10 @@ final class RemotePages {
   private final long capacityBytes;
   private final Long2ObjectLinkedOpenHashMap<Copy> leastRecentFirst =
       new Long2ObjectLinkedOpenHashMap<>();
+
+  /** The pages that were lately read and not kept, each in the cell that its hash picks. */
+  private final long[] readOnce = new long[READ_ONCE_PAGES];
+
   private long bytes;
 
   RemotePages(LedgerView feed, int node, long capacityBytes) {
@@ -61,6 +70,11 @@ final class RemotePages {
   void offer(PageQuery query, long snapshot, List<Version> versions) {
     if (!query.wantsWholePage()
         || feed.ledger().topology().places(Ids.shardOfPage(query.page()), node)) {
+      return;
+    }
+    int cell = (int) HashCommon.mix(query.page()) & (READ_ONCE_PAGES - 1);
+    if (readOnce[cell] != query.page()) {
+      readOnce[cell] = query.page();
       return;
     }
     long size = OVERHEAD_BYTES;

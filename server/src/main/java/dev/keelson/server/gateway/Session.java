@@ -3,7 +3,6 @@ package dev.keelson.server.gateway;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.host.ClientLink;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * along and sends on it.
  */
 final class Session {
+  static final Change[] NO_CHANGES = {};
+
   /** Never used again while the node runs. */
   final int number;
 
@@ -37,6 +38,10 @@ final class Session {
   long lastCallTicket;
 
   ReadCredits.@Nullable Account readCredit;
+
+  /** Its number in {@link Interest}, and what its entries there weigh. */
+  int seat;
+
   int interestWeight;
 
   /** Its place in the news of {@link Trends}. */
@@ -48,11 +53,17 @@ final class Session {
   /** When it may next be told that the gateway is crowded. */
   long remindMicros = Long.MIN_VALUE;
 
-  /** By object, the newest change that it has not been told of; null for none. */
-  @Nullable Long2ObjectOpenHashMap<Sessions.Change> pending;
+  /** Its own list of the changes that it has yet to be told of, and the size of their values. */
+  Change[] pending = NO_CHANGES;
 
-  /** The size of the values among those. */
+  int pendingCount;
   int pendingBytes;
+
+  /** How many of the {@link Backlogs}' shared changes it has been through. */
+  int sharedHeard;
+
+  /** Bit {@code shard % 64} is set if it has lately had to ask for a changed value there. */
+  long missedShards;
 
   /**
    * The shard that it seems to work in or -1, how strongly so, and whether it has been referred.
@@ -70,6 +81,10 @@ final class Session {
   boolean referred;
 
   ObjectSet watched = ObjectSet.EMPTY;
+
+  /** Whether its watched objects did not fit, so that it is pushed all of its changes instead. */
+  boolean watchesAll;
+
   boolean pushDue;
   long nextPushMicros = Long.MIN_VALUE;
 
@@ -85,5 +100,17 @@ final class Session {
     this.name = link.principal().name();
     this.heardMicros = now;
     this.renewedMicros = now;
+  }
+
+  boolean watches(long id) {
+    return watchesAll || (watched.pageCount() > 0 && watched.contains(id));
+  }
+
+  void onMissedIn(int shard) {
+    missedShards |= 1L << (shard % Long.SIZE);
+  }
+
+  boolean hasMissedIn(int shard) {
+    return (missedShards & 1L << (shard % Long.SIZE)) != 0;
   }
 }

@@ -1,18 +1,21 @@
 package dev.keelson.server.gateway;
 
-import dev.keelson.protocol.Delta;
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Difference;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.shard.LocalReplicas;
 import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.PeerMessage.Exactly;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,31 +23,45 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gateway's cache of the recent versions that many workstations may want: those of hot objects,
- * and those from other nodes' shards. It reads each from its shard once at most.
+ * The recent versions that several workstations may want, and the differences between them. Each
+ * difference is worked out once: here if both values are on this node, and otherwise by a replica,
+ * which then sends only the difference.
+ *
+ * <p>Everything here is a fact about an object and a commit number, so nothing can go stale. Little
+ * is kept, and briefly, since what outlives a collection is what makes the collector pause.
  */
 final class Values {
-  /**
-   * Up to this size even a hot object's value is sent unasked. Above it, a delta is worth trying.
-   */
-  static final int PUSHED_BYTES = 1024;
+  /** Sending this much costs about as much as reading a value's base and comparing the two. */
+  static final int WORTH_A_DIFFERENCE_BYTES = 1024;
+
+  /** An object whose versions come to more than this in a second is sent only when asked for. */
+  private static final int PUSHED_BYTES_A_SECOND = 32 << 10;
+
+  /** How long a small value's version is kept. A larger one's is kept in proportion. */
+  private static final long LIFE_MICROS = 2_000_000;
+
+  /** Of a large object's versions this many keep their values, and the rest only differences. */
+  private static final int LARGE_VALUES = 4;
 
   private static final int ENTRY_BYTES = 128;
   private static final int MAX_LOADING = 1 << 16;
   private static final int LOAD_IDS = 1024;
 
-  private static final byte[] NO_DELTA = {};
-
-  /** A value or, with a base, the delta to it from that version. */
-  private record Key(long id, long number, long base) {}
+  /** Asks for a version, as a difference from the one that was current at the base, if not 0. */
+  private record Load(long id, long number, long base) {}
 
   private final AgentContext context;
   private final LedgerView feed;
-  private final ShardReader reader;
-  private final LinkedHashMap<Key, byte[]> cache = new LinkedHashMap<>();
-  private final Map<Key, List<Runnable>> loading = new HashMap<>();
-  private final Map<Integer, List<Key>> unsent = new TreeMap<>();
   private final HotObjects hot;
+  private final ShardReader reader;
+
+  /** By object, its newest version that is kept, from which the older ones are linked. */
+  private final Long2ObjectOpenHashMap<Change> newest = new Long2ObjectOpenHashMap<>();
+
+  private final ArrayDeque<Change> firstDueFirst = new ArrayDeque<>();
+  private final Map<Load, List<Runnable>> loading = new HashMap<>();
+  private final Map<Integer, List<Load>> unsent = new TreeMap<>();
+  private LocalReplicas localReplicas = LocalReplicas.NONE;
   private long bytes;
 
   Values(AgentContext context, LedgerView feed, HotObjects hot, ShardReader reader) {
@@ -58,58 +75,105 @@ final class Values {
     return bytes;
   }
 
-  /** The version's value, if it is at hand and no longer than this. */
-  byte @Nullable [] peek(long id, long number, int longest) {
-    byte[] value = cache.get(new Key(id, number, 0));
-    return value != null && value.length <= longest ? value : null;
+  void onLent(LocalReplicas replicas) {
+    localReplicas = replicas;
   }
 
-  /** The marked version with its value, if that is at hand and no longer than this. */
-  Version filled(Version mark, int longest) {
-    byte[] value =
-        mark.kind() == Version.Kind.WITHHELD ? peek(mark.id(), mark.number(), longest) : null;
-    return value == null ? mark : Version.value(mark.id(), mark.number(), value);
+  /** What holders are told of an object that is hot, or null for any other. */
+  Answer.@Nullable Hot heatOf(long id) {
+    int rate = hot.changesPerSecond(id);
+    return rate == 0 ? null : new Answer.Hot(id, rate);
   }
 
   /**
-   * The length up to which a changed object's value is sent unasked. Most of a hot object's
-   * versions are replaced unread, while holding back another's value only costs its next reader a
-   * wait.
+   * Whether holders are sent a version unasked. Most of a hot object's versions are replaced
+   * unread, while holding back another's only costs its next reader a wait.
    */
-  static int longestPushed(boolean isHot) {
-    return isHot ? PUSHED_BYTES : Limits.SMALL_OBJECT_BYTES;
+  static boolean isPushed(Change change) {
+    return change.hot == null
+        || change.length <= WORTH_A_DIFFERENCE_BYTES
+        || (long) change.length * change.hot.changesPerSecond() <= PUSHED_BYTES_A_SECOND;
   }
 
-  boolean isHot(long id) {
-    return hot.isHot(id);
+  static boolean isPushedWhole(Change change) {
+    return isPushed(change) && !isLarge(change);
   }
 
-  /** See {@link HotObjects#changesPerSecond}. */
-  int changesPerSecond(long id) {
-    return hot.changesPerSecond(id);
-  }
-
-  /** The version as a delta from one that the client holds, if that is at hand and pays. */
-  Version shortened(Version version, long heldNumber) {
-    if (heldNumber == 0 || version.bytes().length <= PUSHED_BYTES) {
-      return version;
+  /**
+   * Takes in a write of the feed whose value is at hand.
+   *
+   * @param holders how many sessions will be told of it
+   */
+  Change onWrite(long id, long number, byte[] value, int holders) {
+    boolean pays = (long) holders * value.length > WORTH_A_DIFFERENCE_BYTES;
+    Answer.Hot heat = heatOf(id);
+    if (!pays && heat == null && value.length <= Limits.SMALL_OBJECT_BYTES) {
+      return alone(id, number, value);
     }
-    Key key = new Key(version.id(), version.number(), heldNumber);
-    byte[] delta = cache.get(key);
-    if (delta == null) {
-      byte[] base = peek(version.id(), heldNumber, Integer.MAX_VALUE);
-      delta =
-          Objects.requireNonNullElse(
-              base == null ? null : Delta.between(base, version.bytes()), NO_DELTA);
-      keep(key, delta);
-      offer(version.id(), version.number(), version.bytes()); // The next delta starts from it.
+    Change change = keep(id, number);
+    change.hot = heat;
+    Version base = pays ? predecessorOf(change) : null;
+    setValue(change, value);
+    if (base != null) {
+      setDifference(change, Difference.between(base.number(), base.bytes(), value));
+    } else if (pays && isLarge(change)) {
+      loadDifference(change);
     }
-    return delta.length == 0
-        ? version
-        : new Version(version.id(), version.number(), Version.Kind.DELTA, delta);
+    return change;
   }
 
-  /** The newer versions of objects that a client holds, as far as their values are at hand. */
+  /** Takes in a write of the feed whose value a replica must be asked for. */
+  Change onWriteElsewhere(long id, long number) {
+    Change change = keep(id, number);
+    change.hot = heatOf(id);
+    loadDifference(change);
+    return change;
+  }
+
+  /** A version that is not worth keeping for others, with its value if that is small. */
+  static Change alone(long id, long number, byte @Nullable [] value) {
+    Change change = new Change(id, number, false);
+    if (value != null && value.length <= Limits.SMALL_OBJECT_BYTES) {
+      change.value = value;
+      change.length = value.length;
+    }
+    return change;
+  }
+
+  /** Takes a committed version's value that has come unasked. */
+  void offer(long id, long number, byte[] value) {
+    setValue(keep(id, number), value);
+  }
+
+  /** The version's value, if it is at hand. */
+  byte @Nullable [] peek(long id, long number) {
+    return find(id, number) instanceof Change change ? valueOf(change) : null;
+  }
+
+  /**
+   * The shortest form of a marked version that is at hand, or else the mark.
+   *
+   * @param heldNumber the client has the version that was current at this number, unless it is 0
+   * @param longest the most bytes that may be sent
+   */
+  Version shortest(Version mark, long heldNumber, int longest) {
+    if (!(find(mark.id(), mark.number()) instanceof Change change)) {
+      return mark;
+    }
+    return needsShortcut(change, heldNumber) ? mark : shortest(change, heldNumber, longest);
+  }
+
+  Version shortest(Change change, long heldNumber, int longest) {
+    byte[] steps = heldNumber == 0 ? null : stepsOf(change, heldNumber);
+    if (steps != null && steps.length > 0 && steps.length <= longest) {
+      return new Version(change.id, change.number, Version.Kind.DELTA, steps);
+    }
+    return change.length <= longest && valueOf(change) instanceof byte[] value
+        ? Version.value(change.id, change.number, value)
+        : change.mark();
+  }
+
+  /** The newer versions of objects that a client holds, as far as they are at hand. */
   List<Version> newerThan(List<Request.Held> wanted) {
     if (wanted.isEmpty()) {
       return List.of();
@@ -117,17 +181,9 @@ final class Values {
     List<Version> found = new ArrayList<>();
     long bytes = 0;
     for (Request.Held held : wanted.subList(0, Math.min(wanted.size(), Request.Held.MAX_WANTED))) {
-      List<Version> newest = new ArrayList<>(1);
       if (bytes < Limits.FETCH_BYTES
-          && feed.changes()
-                  .newest(
-                      Ids.page(held.id()),
-                      Ids.bit(held.id()),
-                      held.number(),
-                      Long.MAX_VALUE,
-                      newest)
-              != 0) {
-        Version version = shortened(filled(newest.getFirst(), Integer.MAX_VALUE), held.number());
+          && newestChange(held.id(), held.number(), Long.MAX_VALUE) instanceof Version mark) {
+        Version version = shortest(mark, held.number(), Integer.MAX_VALUE);
         if (version.kind() != Version.Kind.WITHHELD) {
           found.add(version);
           bytes += version.bytes().length;
@@ -137,88 +193,250 @@ final class Values {
     return found;
   }
 
-  /** Starts to read a version from another node, since a workstation will soon want it. */
-  void prefetch(long id, long number) {
-    if (!isLocal(id) && loading.size() < MAX_LOADING) {
-      Key key = new Key(id, number, 0);
-      if (!cache.containsKey(key)) {
-        waitersFor(key);
+  /**
+   * Reads what {@link #shortest} lacks for a version, and runs the task when that has worked or
+   * failed. All who want the same share one read.
+   */
+  void load(long id, long number, long heldNumber, Runnable then) {
+    Change change = keep(id, number);
+    if (!change.loading) {
+      long base = needsShortcut(change, heldNumber) ? heldNumber : 0;
+      waitersFor(new Load(id, number, base)).add(then);
+      return;
+    }
+    waitersFor(new Load(id, number, number - 1))
+        .add(
+            () -> {
+              Version form = shortest(change.mark(), heldNumber, Integer.MAX_VALUE);
+              if (form.kind() == Version.Kind.WITHHELD) {
+                load(id, number, heldNumber, then);
+              } else {
+                then.run();
+              }
+            });
+  }
+
+  /** Sends the step's loads, together by shard, and lets go of what has had its time. */
+  void step() {
+    if (!unsent.isEmpty()) {
+      unsent.forEach(
+          (shard, loads) -> {
+            for (int from = 0; from < loads.size(); from += LOAD_IDS) {
+              send(shard, loads.subList(from, Math.min(loads.size(), from + LOAD_IDS)));
+            }
+          });
+      unsent.clear();
+    }
+    long now = context.now();
+    while (firstDueFirst.peek() instanceof Change first && first.dueMicros <= now) {
+      firstDueFirst.removeFirst();
+      if (now - first.keptMicros < LIFE_MICROS * first.length / Limits.SMALL_OBJECT_BYTES) {
+        first.dueMicros = now + LIFE_MICROS;
+        firstDueFirst.add(first);
+      } else {
+        drop(first);
       }
     }
   }
 
-  /** Takes a committed version's value that has come unasked. */
-  void offer(long id, long number, byte[] value) {
-    keep(new Key(id, number, 0), value);
+  private static boolean isLarge(Change change) {
+    return change.length > Limits.SMALL_OBJECT_BYTES;
   }
 
-  /**
-   * Reads a version into the cache, and runs the task when that has worked or failed.
-   *
-   * @param heldNumber the version that a delta would start from, or 0
-   */
-  void load(long id, long number, long heldNumber, Runnable then) {
-    Key base = new Key(id, heldNumber, 0);
-    if (heldNumber != 0 && isLocal(id) && !cache.containsKey(base)) {
-      waitersFor(base);
+  /** The newest change of an object after one number and up to another, if the feed has any. */
+  private @Nullable Version newestChange(long id, long after, long through) {
+    List<Version> found = new ArrayList<>(1);
+    feed.changes().newest(Ids.page(id), Ids.bit(id), after, through, found);
+    return found.isEmpty() ? null : found.getFirst();
+  }
+
+  private @Nullable Version predecessorOf(Change change) {
+    if (change.previous instanceof Change previous
+        && previous.number >= feed.changes().floor()
+        && newestChange(change.id, previous.number, change.number - 1) == null
+        && valueOf(previous) instanceof byte[] value) {
+      return Version.value(change.id, previous.number, value);
     }
-    waitersFor(new Key(id, number, 0)).add(then);
+    // The replica may not have applied the latest changes yet.
+    return localReplicas.tryReadAt(change.id, change.number - 1) instanceof Version stored
+            && stored.kind() == Version.Kind.VALUE
+            && newestChange(
+                    change.id, Math.max(stored.number(), localReplicas.number()), change.number - 1)
+                == null
+        ? stored
+        : null;
   }
 
-  /** Sends the step's loads, together by shard. */
-  void step() {
-    unsent.forEach(
-        (shard, keys) -> {
-          for (int from = 0; from < keys.size(); from += LOAD_IDS) {
-            send(shard, keys.subList(from, Math.min(keys.size(), from + LOAD_IDS)));
-          }
+  private static byte @Nullable [] stepsOf(Change change, long heldNumber) {
+    byte[] steps = change.stepsAfter(heldNumber);
+    return steps != null || change.shortcuts == null ? steps : change.shortcuts.get(heldNumber);
+  }
+
+  /** Whether a replica might well find a difference that spares sending a large value. */
+  private static boolean needsShortcut(Change change, long heldNumber) {
+    return heldNumber > 0
+        && (isLarge(change) || change.length == Change.UNKNOWN_LENGTH)
+        && stepsOf(change, heldNumber) == null;
+  }
+
+  /** The value, which is made from an older one and the steps since if need be. */
+  private byte @Nullable [] valueOf(Change change) {
+    Change step = change;
+    int size = 0;
+    while (step.value == null) {
+      if (step.difference == null || step.previous == null || step.previous.number != step.base) {
+        return null;
+      }
+      size += step.difference.length;
+      step = step.previous;
+    }
+    if (size == 0) {
+      return step.value;
+    }
+    byte[] value = Difference.apply(step.number, step.value, change.joinSteps(size));
+    if (value != null && change.isKept()) {
+      setValue(change, value);
+    }
+    return value;
+  }
+
+  private @Nullable Change find(long id, long number) {
+    Change change = newest.get(id);
+    while (change != null && change.number > number) {
+      change = change.previous;
+    }
+    return change != null && change.number == number && change.isKept() ? change : null;
+  }
+
+  /** Finds a version, or links it in. */
+  private Change keep(long id, long number) {
+    Change later = null;
+    Change earlier = newest.get(id);
+    while (earlier != null && earlier.isKept() && earlier.number > number) {
+      later = earlier;
+      earlier = earlier.previous;
+    }
+    if (earlier != null && earlier.isKept() && earlier.number == number) {
+      return earlier;
+    }
+    Change change = new Change(id, number, false);
+    change.previous = earlier != null && earlier.isKept() ? earlier : null;
+    if (later == null) {
+      newest.put(id, change);
+    } else {
+      later.previous = change;
+    }
+    change.keptMicros = context.now();
+    change.dueMicros = change.keptMicros + LIFE_MICROS;
+    change.keptBytes = ENTRY_BYTES;
+    bytes += ENTRY_BYTES;
+    firstDueFirst.add(change);
+    makeRoom();
+    return change;
+  }
+
+  /** Sessions may still point at it, so it keeps what they count: {@link Change#pendingBytes}. */
+  private void drop(Change change) {
+    newest.remove(change.id, change);
+    bytes -= change.keptBytes;
+    change.keptBytes = 0;
+    change.previous = null;
+    change.shortcuts = null;
+    if (!isPushedWhole(change) || (change.difference != null && change.difference.length > 0)) {
+      change.value = null;
+    }
+  }
+
+  private void charge(Change change, long more) {
+    if (change.isKept()) {
+      change.keptBytes += more;
+      bytes += more;
+    }
+  }
+
+  private void makeRoom() {
+    while (bytes > context.tuning().valueCacheBytes() && firstDueFirst.size() > 1) {
+      drop(firstDueFirst.removeFirst());
+    }
+  }
+
+  private void setValue(Change change, byte[] value) {
+    if (change.value != null) {
+      return;
+    }
+    change.value = value;
+    change.length = value.length;
+    charge(change, value.length);
+    int values = 1;
+    for (Change older = change.previous; isLarge(change) && older != null; older = older.previous) {
+      if (older.value != null && ++values > LARGE_VALUES) {
+        charge(older, -older.value.length);
+        older.value = null;
+        break;
+      }
+    }
+    makeRoom();
+  }
+
+  private void setDifference(Change change, byte[] step) {
+    if (change.difference == null) {
+      change.difference = step;
+      charge(change, step.length);
+      if (step.length > 0) {
+        change.base = Difference.baseOf(step);
+        change.length = Difference.lengthOf(step);
+      }
+    }
+  }
+
+  private void loadDifference(Change change) {
+    if (loading.size() < MAX_LOADING) {
+      change.loading = true;
+      waitersFor(new Load(change.id, change.number, change.number - 1))
+          .addFirst(() -> change.loading = false);
+    }
+  }
+
+  private List<Runnable> waitersFor(Load load) {
+    return loading.computeIfAbsent(
+        load,
+        _ -> {
+          unsent.computeIfAbsent(Ids.shard(load.id), _ -> new ArrayList<>()).add(load);
+          return new ArrayList<>(1);
         });
-    unsent.clear();
   }
 
-  private boolean isLocal(long id) {
-    return feed.ledger().topology().places(Ids.shard(id), context.node());
-  }
-
-  private void send(int shard, List<Key> keys) {
+  private void send(int shard, List<Load> loads) {
     reader.read(
         shard,
         new Exactly(
-            keys.stream().mapToLong(Key::id).toArray(),
-            keys.stream().mapToLong(Key::number).toArray()),
+            loads.stream().mapToLong(Load::id).toArray(),
+            loads.stream().mapToLong(Load::number).toArray(),
+            loads.stream().mapToLong(Load::base).toArray()),
         result -> {
-          for (int i = 0; i < keys.size(); i++) {
-            if (i < result.versions().size()
-                && result.versions().get(i).kind() == Version.Kind.VALUE) {
-              keepValue(keys.get(i), result.versions().get(i).bytes());
-            }
-            Objects.requireNonNull(loading.remove(keys.get(i))).forEach(Runnable::run);
+          for (int i = 0; i < loads.size(); i++) {
+            onLoaded(loads.get(i), i < result.versions().size() ? result.versions().get(i) : null);
+            Objects.requireNonNull(loading.remove(loads.get(i))).forEach(Runnable::run);
           }
         });
   }
 
-  private List<Runnable> waitersFor(Key key) {
-    return loading.computeIfAbsent(
-        key,
-        _ -> {
-          unsent.computeIfAbsent(Ids.shard(key.id), _ -> new ArrayList<>()).add(key);
-          return new ArrayList<>(0);
-        });
-  }
-
-  private void keepValue(Key key, byte[] value) {
-    if (value.length > PUSHED_BYTES) {
+  private void onLoaded(Load load, @Nullable Version version) {
+    Change change = keep(load.id, load.number);
+    Version.Kind kind = version == null ? Version.Kind.WITHHELD : version.kind();
+    byte[] step = version != null && kind == Version.Kind.DELTA ? version.bytes() : Difference.NONE;
+    if (version != null && kind == Version.Kind.VALUE) {
+      setValue(change, version.bytes());
+    }
+    if (load.base == load.number - 1) {
+      setDifference(change, step);
+    } else if (load.base > 0) {
+      change.shortcuts = Objects.requireNonNullElseGet(change.shortcuts, HashMap::new);
+      change.shortcuts.put(load.base, step);
+      charge(change, ENTRY_BYTES + step.length);
+    }
+    if (change.length > WORTH_A_DIFFERENCE_BYTES) {
       context.count(Counter.HOT_READS);
-    }
-    keep(key, value);
-  }
-
-  private void keep(Key key, byte[] value) {
-    if (cache.putIfAbsent(key, value) == null) {
-      bytes += ENTRY_BYTES + value.length;
-    }
-    while (bytes > context.tuning().valueCacheBytes() && cache.size() > 1) {
-      bytes -= ENTRY_BYTES + cache.pollFirstEntry().getValue().length;
     }
   }
 }

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class LocalReplicas {
   public static final LocalReplicas NONE = new LocalReplicas(null, new int[0], 0);
 
+  /** One fetch reads this much on the gateway's thread. The core's readers do the rest. */
+  private static final int QUICK_BYTES = 1 << 20;
+
   private final History.@Nullable ReadView newest;
 
   /** In ascending order, the shards that are whole and have applied this number. */
@@ -35,15 +38,33 @@ public final class LocalReplicas {
 
   /**
    * By query, what a replica would answer, or null. It is null if that would wait for the disk or
-   * pass this many bytes, and if one of the objects has changed since the snapshot.
+   * pass {@link #QUICK_BYTES}, and if one of the objects has changed since the snapshot.
    *
    * @param queries of pages that it {@link #holds}
    */
-  public List<@Nullable List<Version>> tryRead(
-      List<PageQuery> queries, long snapshot, long maxBytes) {
+  public List<@Nullable List<Version>> tryRead(List<PageQuery> queries, long snapshot) {
     return newest == null || snapshot > number
         ? Collections.<@Nullable List<Version>>nCopies(queries.size(), null)
-        : PageSource.tryRead(newest, queries, Long.MAX_VALUE, snapshot, maxBytes);
+        : PageSource.tryRead(newest, queries, Long.MAX_VALUE, snapshot, QUICK_BYTES);
+  }
+
+  /**
+   * An object's newest version up to a number, as far as the replica has applied. Null if it has
+   * none, or reading it would wait for the disk or take long.
+   */
+  public @Nullable Version tryReadAt(long id, long snapshot) {
+    if (newest == null || !holds(Ids.page(id))) {
+      return null;
+    }
+    List<PageQuery> query = List.of(new PageQuery(Ids.page(id), Ids.bit(id), 0, false));
+    List<Version> found =
+        PageSource.tryRead(newest, query, snapshot, snapshot, QUICK_BYTES).getFirst();
+    return found == null || found.isEmpty() ? null : found.getFirst();
+  }
+
+  /** The commit number that the replicas have applied at least. */
+  public long number() {
+    return number;
   }
 
   boolean shows(int[] otherShards, long otherNumber) {

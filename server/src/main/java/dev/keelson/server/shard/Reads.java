@@ -1,5 +1,6 @@
 package dev.keelson.server.shard;
 
+import dev.keelson.protocol.Difference;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.PageQuery;
@@ -21,10 +22,12 @@ import dev.keelson.server.wire.PeerMessage.Status;
 import dev.keelson.server.wire.Staged;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +55,9 @@ final class Reads {
   private static final int RANGE_BYTES = 1 << 20;
 
   private record Waiting(int from, Read read, long deadlineMicros) {}
+
+  /** An object's page at the number that was asked for, now, and at the base of a difference. */
+  private record Sources(PageSource then, PageSource now, @Nullable PageSource base) {}
 
   private final CoreContext context;
   private final Feed feed;
@@ -183,43 +189,46 @@ final class Reads {
   }
 
   private void readExactly(Waiting request, Exactly wanted) {
-    int shard = request.read.shard();
     History.ReadView newest = history.newest();
-    List<History.ReadView> views = new ArrayList<>(List.of(newest));
-    List<PageSource> thenSources = new ArrayList<>();
-    List<PageSource> nowSources = new ArrayList<>();
-    History.ReadView then = newest;
+    Map<Long, History.ReadView> views = new LinkedHashMap<>(Map.of(Long.MAX_VALUE, newest));
+    Function<Long, History.ReadView> open =
+        number ->
+            Objects.requireNonNullElseGet(
+                history.at(request.read.shard(), number), history::newest);
+    List<Sources> sources = new ArrayList<>();
     for (int i = 0; i < wanted.ids().length; i++) {
-      if (i == 0 || wanted.numbers()[i] != wanted.numbers()[i - 1]) {
-        then =
-            Objects.requireNonNullElseGet(history.at(shard, wanted.numbers()[i]), history::newest);
-        views.add(then);
-      }
-      thenSources.add(then.page(Ids.page(wanted.ids()[i])));
-      nowSources.add(newest.page(Ids.page(wanted.ids()[i])));
+      long page = Ids.page(wanted.ids()[i]);
+      long base = wanted.bases()[i];
+      sources.add(
+          new Sources(
+              views.computeIfAbsent(wanted.numbers()[i], open).page(page),
+              newest.page(page),
+              base == 0 ? null : views.computeIfAbsent(base, open).page(page)));
     }
     run(
         request,
-        1 + thenSources.size() / Ids.SLOTS,
-        views,
-        () -> gatherExactly(request.read, wanted, thenSources, nowSources));
+        1 + sources.size() / Ids.SLOTS,
+        List.copyOf(views.values()),
+        () -> gatherExactly(request.read, wanted, sources));
   }
 
-  private static ReadResult gatherExactly(
-      Read read, Exactly wanted, List<PageSource> then, List<PageSource> now) {
+  private static ReadResult gatherExactly(Read read, Exactly wanted, List<Sources> sources) {
     List<Version> versions = new ArrayList<>();
     long bytes = 0;
-    for (int i = 0; i < then.size() && bytes < RANGE_BYTES; i++) {
+    for (int i = 0; i < sources.size() && bytes < RANGE_BYTES; i++) {
       long id = wanted.ids()[i];
       long number = wanted.numbers()[i];
-      Version version = then.get(i).findExactly(id, number);
+      Version version = sources.get(i).then.findExactly(id, number);
       if (version == null) {
-        version = now.get(i).readOne(id, Long.MAX_VALUE);
+        version = sources.get(i).now.readOne(id, Long.MAX_VALUE);
         if (version == null || version.number() < number) {
           break;
         } else if (version.number() > number) {
           version = Version.withheld(id, version.number());
         }
+      }
+      if (sources.get(i).base instanceof PageSource source) {
+        version = shortened(version, source.readOne(id, wanted.bases()[i]));
       }
       if (!read.covers(version.bytes().length)) {
         return versions.isEmpty()
@@ -231,6 +240,16 @@ final class Reads {
     }
     return new ReadResult(
         read.call(), versions.isEmpty() ? Status.NOT_READY : Status.OK, versions, 0);
+  }
+
+  private static Version shortened(Version version, @Nullable Version base) {
+    byte[] step =
+        base != null && base.kind() == Version.Kind.VALUE && version.kind() == Version.Kind.VALUE
+            ? Difference.between(base.number(), base.bytes(), version.bytes())
+            : Difference.NONE;
+    return step.length == 0
+        ? version
+        : new Version(version.id(), version.number(), Version.Kind.DELTA, step);
   }
 
   private void run(

@@ -355,9 +355,16 @@ public sealed interface PeerMessage {
   /**
    * Exact versions, in order and as many as fit or are known. One that has been replaced and
    * collected is answered with the number of a later one, withheld.
+   *
+   * @param bases for each, 0 or an earlier number. The answer may then be a difference from the
+   *     version that was current at that number.
    */
   @Tag(3)
-  record Exactly(long[] ids, long[] numbers) implements Query {}
+  record Exactly(long[] ids, long[] numbers, long[] bases) implements Query {
+    public Exactly(long[] ids, long[] numbers) {
+      this(ids, numbers, new long[ids.length]);
+    }
+  }
 
   /** Asks about a shard's history, or about the commit log, which every node has. */
   sealed interface Past extends Query {

@@ -3,20 +3,23 @@ package dev.keelson.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Ids;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class InterestTest {
   private final Map<Integer, Session> sessions = new HashMap<>();
+  private Interest interest = new Interest(0);
 
   @Test
   void aFullTableRefusesNewPagesAndLosesNoHolder() {
-    Interest interest = new Interest(160, sessions::get);
+    interest = new Interest(160);
     Map<Long, List<Session>> tracked = new HashMap<>();
     int refused = 0;
     for (int number = 1; number <= 40; number++) {
@@ -30,23 +33,23 @@ class InterestTest {
       }
     }
     assertThat(refused).isPositive();
-    tracked.forEach((page, holders) -> assertThat(holders(interest, page)).isEqualTo(holders));
+    tracked.forEach((page, holders) -> assertThat(holders(Ids.of(page, 0))).isEqualTo(holders));
   }
 
   @Test
   void forgettingOnePageLeavesItsNeighbour() {
-    Interest interest = new Interest(1000, sessions::get);
+    interest = new Interest(1000);
     Session session = connect(1);
     interest.track(session, 64, Ids.ALL_SLOTS);
     interest.track(session, 95, Ids.ALL_SLOTS);
     interest.forget(session, 95, Ids.ALL_SLOTS);
-    assertThat(holders(interest, 64)).containsExactly(session);
-    assertThat(holders(interest, 95)).isEmpty();
+    assertThat(holders(Ids.of(64, 0))).containsExactly(session);
+    assertThat(holders(Ids.of(95, 0))).isEmpty();
   }
 
   @Test
   void memoryReturnsToNothingWhenEveryoneHasGone() {
-    Interest interest = new Interest(1 << 24, sessions::get);
+    interest = new Interest(1 << 24);
     SplittableRandom random = new SplittableRandom(5);
     for (int number = 1; number <= 50; number++) {
       Session session = connect(number);
@@ -55,7 +58,7 @@ class InterestTest {
           .forEach(page -> interest.track(session, page, page % 2 == 0 ? Ids.ALL_SLOTS : page));
     }
     assertThat(interest.bytes()).isPositive();
-    sessions.values().forEach(interest::onSessionClosed);
+    sessions.values().forEach(interest::vacate);
     sessions.clear();
     for (int pass = 0; pass < 100; pass++) {
       interest.sweep();
@@ -65,15 +68,15 @@ class InterestTest {
 
   @Test
   void pagesThatAreForgottenDuringASweepLeaveNothingUnswept() {
-    Interest interest = new Interest(1 << 24, sessions::get);
+    interest = new Interest(1 << 24);
     Session staying = connect(1);
     Session leaving = connect(2);
     for (long extent = 0; extent < 10_000; extent++) {
-      interest.track(extent % 2 == 0 ? staying : leaving, extent << 5, Ids.ALL_SLOTS);
+      interest.track(extent % 2 == 0 ? staying : leaving, extent << 6, Ids.ALL_SLOTS);
     }
-    interest.onSessionClosed(sessions.remove(2));
+    interest.vacate(sessions.remove(2));
     for (long extent = 0; extent < 10_000; extent += 2) {
-      interest.forget(staying, extent << 5, Ids.ALL_SLOTS);
+      interest.forget(staying, extent << 6, Ids.ALL_SLOTS);
       if (extent % 500 == 0) {
         interest.sweep();
       }
@@ -83,7 +86,7 @@ class InterestTest {
 
   @Test
   void eachSessionHoldsExactlyTheObjectsThatItTracks() {
-    Interest interest = new Interest(1 << 20, sessions::get);
+    interest = new Interest(1 << 20);
     SplittableRandom random = new SplittableRandom(2);
     long[][] expected = new long[20][3];
     for (int step = 0; step < 5000; step++) {
@@ -99,9 +102,7 @@ class InterestTest {
         expected[number][page] &= ~slots;
       }
       long id = Ids.of(page, random.nextInt(Ids.SLOTS));
-      List<Integer> holders = new ArrayList<>();
-      interest.forEachHolder(id, session -> holders.add(session.number));
-      assertThat(holders)
+      assertThat(holders(id).stream().map(session -> session.number))
           .containsExactlyInAnyOrderElementsOf(
               IntStream.range(0, expected.length)
                   .filter(other -> (expected[other][page] & Ids.bit(id)) != 0)
@@ -112,21 +113,60 @@ class InterestTest {
 
   @Test
   void aFullTableKeepsAWholePageOfWhichOnlyAPartIsForgotten() {
-    Interest interest = new Interest(16, sessions::get);
+    interest = new Interest(16);
     Session session = connect(1);
     interest.track(session, 7, Ids.ALL_SLOTS);
     assertThat(interest.track(session, 8, 1)).isFalse();
     interest.forget(session, 7, 2);
-    assertThat(holders(interest, 7)).containsExactly(session);
+    assertThat(holders(Ids.of(7, 0))).containsExactly(session);
   }
 
-  private static List<Session> holders(Interest interest, long page) {
-    List<Session> holders = new ArrayList<>();
-    interest.forEachHolder(Ids.of(page, 0), holders::add);
-    return holders;
+  @Test
+  void aSeatGoesToAnotherSessionOnlyOnceItsEntriesAreGone() {
+    interest = new Interest(1 << 20);
+    Session first = connect(1);
+    interest.track(first, 7, Ids.ALL_SLOTS);
+    interest.vacate(first);
+    assertThat(connect(2).seat).isNotEqualTo(first.seat);
+    interest.sweep();
+    assertThat(connect(3).seat).isEqualTo(first.seat);
+    assertThat(holders(Ids.of(7, 0))).isEmpty();
+  }
+
+  @Test
+  void noPageIsLostAsTheTableGrowsAndShrinks() {
+    interest = new Interest(1 << 24);
+    Session session = connect(1);
+    SplittableRandom random = new SplittableRandom(3);
+    boolean[] tracked = new boolean[3000];
+    for (int step = 0; step < 100_000; step++) {
+      int page = random.nextInt(tracked.length);
+      assertThat(holders(Ids.of(page, 0)).size()).isEqualTo(tracked[page] ? 1 : 0);
+      tracked[page] = random.nextInt(100) < (step / 20_000 % 2 == 0 ? 90 : 2);
+      if (tracked[page]) {
+        interest.track(session, page, 1);
+      } else {
+        interest.forget(session, page, 1);
+      }
+    }
+  }
+
+  private List<Session> holders(long id) {
+    IntArrayList seats = new IntArrayList();
+    interest.collectHolders(id, seats);
+    return seats
+        .intStream()
+        .mapToObj(seat -> Objects.requireNonNull(interest.sessionAt(seat)))
+        .toList();
   }
 
   private Session connect(int number) {
-    return sessions.computeIfAbsent(number, TestSessions::unheard);
+    return sessions.computeIfAbsent(
+        number,
+        _ -> {
+          Session session = TestSessions.unheard(number);
+          interest.seat(session);
+          return session;
+        });
   }
 }

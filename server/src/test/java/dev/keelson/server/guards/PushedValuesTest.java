@@ -25,9 +25,9 @@ class PushedValuesTest {
   }
 
   @Test
-  void aHotObjectsValueComesOnlyUpToAKilobyte() {
-    assertThat(toldAfter(5, 1025)).isEqualTo(Kind.WITHHELD);
-    assertThat(toldAfter(5, 1024)).isEqualTo(Kind.VALUE);
+  void theValueOfAnObjectThatKeepsChangingComesOnlyUpToAKilobyte() {
+    assertThat(toldAfter(40, 1025)).isEqualTo(Kind.WITHHELD);
+    assertThat(toldAfter(40, 1024)).isEqualTo(Kind.VALUE);
   }
 
   private Kind toldAfter(int changes, int length) {

@@ -43,8 +43,15 @@ import org.jspecify.annotations.Nullable;
  * and so does looking at a page's heads, unless an open view does it.
  */
 public final class Cache {
-  /** A page goes cold after this many changes, if this many transactions have not read it. */
+  /**
+   * A page goes cold after this many changes, if {@link #COLD_TRANSACTIONS} have not read it. One
+   * that many hold is likelier to be read again and cheaper to follow, so it goes cold only once
+   * its changes have cost as much as fetching it would.
+   */
   private static final int COLD_CHANGES = 8;
+
+  /** What any change costs, beside its value. */
+  private static final int CHANGE_BYTES = 32;
 
   private static final int COLD_TRANSACTIONS = 128;
   private static final int FAVOURITE_TRANSACTIONS = 16;
@@ -457,9 +464,11 @@ public final class Cache {
     for (Version version : changes.versions()) {
       Page page = pages.get(Ids.page(version.id()));
       if (page != null && page.isTracked() && (page.known() & Ids.bit(version.id())) != 0) {
-        supersede(page, version.id(), Copy.of(version, null), through);
+        supersede(page, version, through);
         changed.add(page);
-        if (version.kind() == Version.Kind.WITHHELD && !isLongUnread(page)) {
+        page.getsDifferences |= version.kind() == Version.Kind.DELTA;
+        page.changedBytes += page.getsDifferences ? CHANGE_BYTES + version.bytes().length : 0;
+        if (page.length(Ids.slot(version.id())) == Cursor.WITHHELD && !isLongUnread(page)) {
           toRefresh.addLast(page.id);
         }
       }
@@ -471,7 +480,8 @@ public final class Cache {
     through = changes.through();
     for (Page page : changed) {
       settle(page);
-      if (++page.changesSinceUse >= COLD_CHANGES
+      page.changedBytes += page.getsDifferences ? 0 : Math.ceilDiv(page.weight(), COLD_CHANGES);
+      if (page.changedBytes >= page.weight()
           && !followsAllPages
           && isLongUnread(page)
           && watchedSlots(page.id) == 0) {
@@ -689,7 +699,7 @@ public final class Cache {
     long before = page.verified();
     if (before < number) {
       for (Version version : versions) {
-        supersede(page, version.id(), Copy.of(version, null), before);
+        supersede(page, version, before);
       }
       page.setVerified(number);
     }
@@ -700,7 +710,11 @@ public final class Cache {
     long leftOut = slots;
     for (Version version : image.versions()) {
       if ((slots & Ids.bit(version.id())) != 0) {
-        offer(version.id(), Copy.of(version, ask.base()), snapshot);
+        Copy copy = Copy.of(version, ask.base());
+        offer(version.id(), copy, snapshot);
+        if (copy.isWithheld() && version.kind() == Version.Kind.DELTA && ask.base() != null) {
+          distrust(version.id());
+        }
         leftOut &= ~Ids.bit(version.id());
       }
     }
@@ -710,13 +724,31 @@ public final class Cache {
     }
   }
 
-  private void supersede(Page page, long id, Copy next, long oldUntil) {
+  /** Drops a value that a difference did not fit, so that it is next asked for whole. */
+  private void distrust(long id) {
+    if (pages.get(Ids.page(id)) instanceof Page page && (page.known() & Ids.bit(id)) != 0) {
+      Copy head = page.head(Ids.slot(id), false);
+      page.setHead(Ids.slot(id), Copy.of(head.number(), head.exists(), null));
+    }
+  }
+
+  private void supersede(Page page, Version version, long oldUntil) {
+    long id = version.id();
     int slot = Ids.slot(id);
-    if (next.number() > page.number(slot)) {
-      boolean mayBeBase = next.isWithheld() && page.length(slot) >= Copy.SMALLEST_BASE_BYTES;
+    if (version.number() == page.number(slot) && page.length(slot) == Cursor.WITHHELD) {
+      Copy head = page.head(slot);
+      if (Copy.of(version, head.base()).value() instanceof byte[] value) {
+        page.setHead(slot, head.filled(value, false));
+      }
+    } else if (version.number() > page.number(slot)) {
+      boolean isDifference = version.kind() == Version.Kind.DELTA;
+      boolean mayBeBase =
+          isDifference
+              || (version.kind() == Version.Kind.WITHHELD
+                  && page.length(slot) >= Copy.SMALLEST_BASE_BYTES);
       Copy old = page.head(slot, mayBeBase || keepsOldCopies());
       keepOld(id, old, oldUntil);
-      page.setHead(slot, next.after(old, clock));
+      page.setHead(slot, Copy.of(version, old.withValue()).after(old, clock, isDifference));
       if ((watchedSlots(page.id) & Ids.bit(id)) != 0) {
         watchedChanges = watchedChanges == null ? new PageMasks() : watchedChanges;
         watchedChanges.add(id);

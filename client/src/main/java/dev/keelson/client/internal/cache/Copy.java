@@ -1,7 +1,7 @@
 package dev.keelson.client.internal.cache;
 
 import dev.keelson.client.internal.heap.Layout;
-import dev.keelson.protocol.Delta;
+import dev.keelson.protocol.Difference;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Version;
 import org.jspecify.annotations.Nullable;
@@ -37,13 +37,15 @@ public record Copy(
     return new Copy(number, exists, value, null, 0, LONG_AGO);
   }
 
-  /** A delta counts as withheld if its base is not given. */
+  /** A difference counts as withheld unless it leads from the base that is given. */
   public static Copy of(Version version, @Nullable Copy base) {
     byte[] value =
         switch (version.kind()) {
           case VALUE -> version.bytes();
           case DELTA ->
-              base == null || base.value == null ? null : Delta.apply(base.value, version.bytes());
+              base == null || base.value == null
+                  ? null
+                  : Difference.apply(base.number, base.value, version.bytes());
           case DELETED, WITHHELD -> null;
         };
     return of(version.number(), version.kind() != Version.Kind.DELETED, value);
@@ -69,13 +71,27 @@ public record Copy(
 
   /** The newest copy with a value that is worth a delta, if any. */
   public @Nullable Copy deltaBase() {
-    return value != null && value.length >= SMALLEST_BASE_BYTES ? this : base;
+    return withValue() instanceof Copy copy
+            && copy.value != null
+            && copy.value.length >= SMALLEST_BASE_BYTES
+        ? copy
+        : null;
   }
 
-  /** This copy as the successor of another. */
-  Copy after(Copy previous, long clock) {
+  /** This copy, or its base if its value was withheld. */
+  @Nullable Copy withValue() {
+    return value != null ? this : base;
+  }
+
+  /**
+   * This copy as the successor of another.
+   *
+   * @param awaitsDifference whether even a small older value is to be kept, if this has none
+   */
+  Copy after(Copy previous, long clock, boolean awaitsDifference) {
     int next = previous.isRecent(clock) ? Math.min(previous.streak + 1, LONGEST_STREAK) : 0;
-    Copy kept = isWithheld() ? previous.deltaBase() : null;
+    Copy kept =
+        !isWithheld() ? null : awaitsDifference ? previous.withValue() : previous.deltaBase();
     return new Copy(number, exists, value, kept, next, clock);
   }
 

@@ -71,7 +71,11 @@ public final class Page {
   /** The slots that came as a guess and have not been read. */
   public long guessedSlots;
 
-  int changesSinceUse;
+  /** What its changes since its last use count for, against its weight. */
+  long changedBytes;
+
+  /** Whether a change has come as a difference, which shows that many hold the page. */
+  boolean getsDifferences;
 
   // The periods of {@link DecodedShare} in which it was last read and last decoded from, and
   // whether
@@ -164,7 +168,7 @@ public final class Page {
     if (lastUsed < clock || (uses == 0 && lastUsed != clock)) {
       lastUsed = clock;
       uses = Math.min(uses + 1, MAX_USES);
-      changesSinceUse = 0;
+      changedBytes = 0;
     }
     if (readIn != period) {
       readIn = period;

@@ -120,6 +120,7 @@ class CacheModelTest {
 
   private static final class Trial {
     final SplittableRandom random;
+    final SplittableRandom forms;
     final ModelDatabase model = new ModelDatabase(1);
     final Cache cache;
     final List<OpenView> views = new ArrayList<>();
@@ -129,12 +130,15 @@ class CacheModelTest {
 
     Trial(int seed) {
       random = new SplittableRandom(seed);
+      forms = new SplittableRandom(~seed);
       cache = new Cache(new long[] {0, 4000, 15_000, 40_000, 150_000, 10_000_000}[seed % 6]);
       cache.setWatched(2, 1);
     }
 
     void step() {
       model.pushesValues = random.nextInt(4) > 0;
+      model.pushesDifferences = forms.nextBoolean();
+      model.differencesAreLate = forms.nextInt(4) == 0;
       model.tracks = random.nextInt(8) > 0;
       switch (random.nextInt(12)) {
         case 0, 1, 2 -> model.commit(someValues(), null);

@@ -1,13 +1,14 @@
 package dev.keelson.client.internal.cache;
 
 import dev.keelson.protocol.Answer;
-import dev.keelson.protocol.Delta;
+import dev.keelson.protocol.Difference;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.PageImage;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Version;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -30,6 +31,8 @@ public final class ModelDatabase {
   public volatile List<Answer.Hot> hot = List.of();
 
   public boolean tracks = true;
+  public boolean pushesDifferences;
+  public boolean differencesAreLate;
   public boolean pushesValues = true;
 
   public ModelDatabase(long identity) {
@@ -93,9 +96,36 @@ public final class ModelDatabase {
     }
 
     public Answer.Changes takeChanges() {
-      Answer.Changes changes = new Answer.Changes(1, number, List.copyOf(pending.values()), hot);
-      pending.clear();
-      return changes;
+      List<Version> versions = new ArrayList<>();
+      for (Version version : List.copyOf(pending.values())) {
+        if (!pushesDifferences || version.kind() != Version.Kind.VALUE) {
+          versions.add(pending.remove(version.id()));
+        } else if (differencesAreLate) {
+          versions.add(
+              new Version(version.id(), version.number(), Version.Kind.DELTA, Difference.NONE));
+        } else {
+          versions.add(lastSteps(pending.remove(version.id())));
+        }
+      }
+      return new Answer.Changes(1, number, versions, hot);
+    }
+
+    /** The version as its last few steps, which need not reach back to what the client holds. */
+    private Version lastSteps(Version version) {
+      ByteArrayOutputStream steps = new ByteArrayOutputStream();
+      List<Version> all =
+          List.copyOf(objects.get(version.id()).headMap(version.number(), true).values());
+      for (int i = Math.max(1, all.size() - 3); i < all.size(); i++) {
+        Version base = all.get(i - 1);
+        byte[] step = Difference.between(base.number(), base.bytes(), all.get(i).bytes());
+        if (step.length == 0) {
+          steps.reset();
+        }
+        steps.writeBytes(step);
+      }
+      return steps.size() == 0
+          ? version
+          : new Version(version.id(), version.number(), Version.Kind.DELTA, steps.toByteArray());
     }
 
     public PageImage fetch(long snapshot, PageQuery query) {
@@ -124,9 +154,9 @@ public final class ModelDatabase {
       Version base = at(version.id(), held);
       byte[] delta =
           base.number() == held && base.bytes().length > 0 && version.bytes().length > 1024
-              ? Delta.between(base.bytes(), version.bytes())
-              : null;
-      return delta == null
+              ? Difference.between(held, base.bytes(), version.bytes())
+              : Difference.NONE;
+      return delta.length == 0
           ? version
           : new Version(version.id(), version.number(), Version.Kind.DELTA, delta);
     }

@@ -42,6 +42,7 @@ public final class Oracle implements Tap {
   private final World world;
   private final History history = new History();
   private final Fates fates = new Fates();
+  private final Differences differences = new Differences();
   private final List<Run> runs = new ArrayList<>();
   private final List<Operation> operations = new ArrayList<>();
   private final List<Holding> holdings = new ArrayList<>();
@@ -134,6 +135,7 @@ public final class Oracle implements Tap {
   @Override
   public void onAnswer(Connection connection, Request request, Answer answer) {
     fates.answered(request, answer.reply(), world.nowMicros());
+    differences.onAnswer(answer);
   }
 
   /** The commit requests that must be resolved before {@link #check}. */
@@ -200,6 +202,7 @@ public final class Oracle implements Tap {
   /** Checks everything so far. No commit may be under way. */
   public void check() {
     replayCommits();
+    world.trace().count("differences checked", differences.check(history));
     Map<Operation, List<Fate>> committed =
         commits.stream().collect(Collectors.groupingBy(fate -> fate.run.operation));
     operations.sort(Comparator.comparingLong(operation -> operation.endedAt));
@@ -230,6 +233,7 @@ public final class Oracle implements Tap {
     history.truncate(number);
     commits.subList((int) number, commits.size()).clear();
     fates.onHistoryLost();
+    differences.onHistoryLost();
     floors.clear();
     floors.put(0L, 0L);
     floors.put(tick(), number);

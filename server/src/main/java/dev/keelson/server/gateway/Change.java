@@ -1,0 +1,107 @@
+package dev.keelson.server.gateway;
+
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Difference;
+import dev.keelson.protocol.Version;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of an object, as far as a gateway knows it: its value, its difference from the
+ * version before, both or neither. All the sessions that have yet to hear of it share it. Only
+ * {@link Values} fills it in.
+ */
+final class Change {
+  static final int UNKNOWN_LENGTH = -1;
+
+  final long id;
+  final long number;
+  final boolean deleted;
+
+  /** What its holders are told if the object was hot when it changed. */
+  Answer.@Nullable Hot hot;
+
+  int length = UNKNOWN_LENGTH;
+  byte @Nullable [] value;
+
+  /** One step from {@link #base}, {@link Difference#NONE} if that saves little, or not known. */
+  byte @Nullable [] difference;
+
+  long base;
+
+  /** Whether a replica has been asked for that difference, and has yet to answer. */
+  boolean loading;
+
+  /** The differences from still older versions that were asked for, by those versions' numbers. */
+  @Nullable Map<Long, byte[]> shortcuts;
+
+  /** The next older version that is kept. It need not be the base. */
+  @Nullable Change previous;
+
+  // While Values keeps it: since when, when it is next looked at, and the memory that it counts.
+  long keptMicros;
+  long dueMicros;
+  long keptBytes;
+
+  Change(long id, long number, boolean deleted) {
+    this.id = id;
+    this.number = number;
+    this.deleted = deleted;
+  }
+
+  boolean isKept() {
+    return keptBytes > 0;
+  }
+
+  /** The version without its value. */
+  Version mark() {
+    return Version.mark(id, number, deleted);
+  }
+
+  /** The same version, with nothing that takes memory. */
+  Change bare() {
+    Change bare = new Change(id, number, deleted);
+    bare.hot = hot;
+    return bare;
+  }
+
+  /** The size of what it keeps alive for as long as a session points at it. */
+  int pendingBytes() {
+    if (difference != null && difference.length > 0) {
+      return difference.length;
+    }
+    return value != null && Values.isPushedWhole(this) ? value.length : 0;
+  }
+
+  /**
+   * The steps from the version that was current at a commit number to this one. They are {@link
+   * Difference#NONE} if they are no shorter than the value, and null if one of them is not known.
+   */
+  byte @Nullable [] stepsAfter(long heldNumber) {
+    int size = 0;
+    for (Change step = this; ; step = step.previous) {
+      if (step.difference == null) {
+        return null;
+      }
+      size += step.difference.length;
+      if (step.difference.length == 0 || size >= length) {
+        return Difference.NONE;
+      } else if (step.base <= heldNumber) {
+        return size == step.difference.length ? step.difference : joinSteps(size);
+      } else if (step.previous == null || step.previous.number != step.base) {
+        return null;
+      }
+    }
+  }
+
+  /** Its last steps, which have this size together. */
+  byte[] joinSteps(int size) {
+    byte[] steps = new byte[size];
+    for (Change step = this; size > 0 && step != null && step.difference != null; ) {
+      size -= step.difference.length;
+      System.arraycopy(step.difference, 0, steps, size, step.difference.length);
+      step = step.previous;
+    }
+    return steps;
+  }
+}
