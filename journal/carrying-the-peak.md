@@ -64,6 +64,19 @@ Its chance of losing grows by about a quarter of a percent with each millisecond
 
 Admission does not end it. It sees the lag of threads and not of the network, and it costs a refresh for each update, which adds half as many requests again.
 
+## `peak-a`, and the collector
+
+All of 40,000 were carried. Each Keelson row is slots of 15 s in one run.
+
+| | server µs a transaction | read | update | plan | a node's pauses |
+|---|---|---|---|---|---|
+| 0.2.0, on other hosts, whose floor took 86 µs and read in 15/52 | 179 | 16/99 | 31/166 | 49/140 | |
+| the floor | 88 | 8.4/30 | 19/48 | 15/41 | |
+| `a81922c` | 161, 158, 160 | 13/47, 15/47, 15/50 | 24/88, 27/97, 31/107 | 38/100, 42/100, 55/117 | 24 to 50, every 3.5 s |
+| with generational Shenandoah | 206, 188 | 13/65, 14/92 | 25/100, 25/130 | 52/167, 57/180 | p99 0.8 to 2.6 |
+
+Shenandoah shortened the tail at the nodes, where a read index's p99 went from 25 to 19, but not at the workstations. It touched all of its heap, the loading took 60 s instead of 39, and the leader changed twice during that. G1 stays.
+
 ## Not tried
 
 - Admission that paces a client's starts, with no extra request, by the rise in round trips. On noisy hosts it must tell its own queues from the neighbours'.
