@@ -28,8 +28,8 @@ final class PageLog implements AutoCloseable {
 
   private static final long SLACK_BYTES = 16 << 20;
 
-  /** The heap that a page takes here, with its share of an index record that is being made. */
-  private static final int ENTRY_BYTES = 192;
+  /** The heap that a page takes here, with its share of a directory that is being encoded. */
+  private static final int ENTRY_BYTES = 320;
 
   /** Where the cache stood when a record was written. */
   record Stamp(long identity, long epoch, long through) {}
