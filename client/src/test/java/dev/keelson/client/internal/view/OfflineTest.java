@@ -83,6 +83,8 @@ class OfflineTest extends ScriptedTest {
       read(db, ids[0]);
       assertThat(value(db.offline(), ids[0])).isEqualTo(ids[0]);
     }
+    int heartbeats = cluster.heartbeats.size();
+    ScriptedCluster.awaitTrue(() -> cluster.heartbeats.size() > heartbeats); // It has tidied up.
     assertThat(Arrays.stream(ids).map(id -> value(oldest, id)).toArray()).isEqualTo(ids);
   }
 
