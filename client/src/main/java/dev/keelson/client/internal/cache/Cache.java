@@ -326,7 +326,11 @@ public final class Cache {
     while (isOverfull() && eviction.dropColdDecoded(decodedShare::isCold)) {}
     decodedShare.hasRoom = !isOverfull();
     while (isOverfull() && decodedShare.mayDisplacePages(page)) {
-      decodedShare.hasColdPages = remove(eviction.evictCold(decodedShare::isCold));
+      Eviction.Victim cold = eviction.evictCold(decodedShare::isCold);
+      if (cold != null) {
+        granularity.onDisplaced(cold.page());
+      }
+      decodedShare.hasColdPages = remove(cold);
     }
     trim();
   }

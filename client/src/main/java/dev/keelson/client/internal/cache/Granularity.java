@@ -108,6 +108,9 @@ public final class Granularity {
   /** A view goes on reading a page that a tiny cache has evicted at once. Those reads count. */
   private @Nullable Page lastArrived;
 
+  /** What made room for decoded values. It did fit, so it comes back a page at a time. */
+  private PageMasks displaced = new PageMasks();
+
   private boolean roomy = true;
   private long misses;
 
@@ -149,7 +152,7 @@ public final class Granularity {
             || samples.pays
             || id == Ids.ROOT_PAGE
             || (roomy && (batchPages <= FEW_PAGES || Long.bitCount(known) >= ROOMY_SLOTS));
-    return whole ? ~known : wanted;
+    return whole ? ~known : wanted | (displaced.maskOf(id) & ~known);
   }
 
   /** Has the next miss on this page fetch all of it. */
@@ -157,7 +160,15 @@ public final class Granularity {
     noteMissed(id, Ids.ALL_SLOTS);
   }
 
+  void onDisplaced(Page page) {
+    displaced = displaced.pageCount() > table.size() ? new PageMasks() : displaced;
+    displaced.addAt(displaced.indexOf(page.id), page.known());
+  }
+
   void onArrival(Page page) {
+    if (displaced.maskOf(page.id) != 0) {
+      displaced.setAt(displaced.indexOf(page.id), 0);
+    }
     lastArrived = page;
   }
 

@@ -60,6 +60,7 @@ class DecodedValuesTest extends ScriptedTest {
     readAtRandom(db, Arrays.copyOf(ids, 6000), 100_000);
     readAtRandom(db, ids, 50_000);
     assertThat(db.stats().bytesReceived()).isLessThan(400L * (ids.length + 3 * 6000));
+    assertThat(db.stats().misses() - ids.length).isLessThan(PAGES);
   }
 
   @Test
