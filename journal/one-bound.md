@@ -9,7 +9,7 @@ In 0.2.0 the cache's bound covered pages, and a guess for decoded values. Five o
 | Evicted pages | The pool counted a page's array, and kept the page with its large values until every older view had closed | They count with all that they hold, or are emptied |
 | Pages that a view had waited for | Weighed when they arrived, and other threads then filled them | Weighed when evicted, after which they cannot grow |
 | Arrays of half a G1 region or more | They take whole regions, so an object of 1 MiB takes two on a small heap | Counted so |
-| Views of the past | A quarter of the cache for each | An eighth for all |
+| Views of the past | A quarter of the cache for each | Half for all |
 | A listener's backlog | All values in one list | In parts, from one account for all watches |
 | The cache file's index | Bounded by the file's bytes, and an emptied page has 40 there and 190 on the heap | Bounded by its heap |
 | Edits | Only each object's last value counted | All count, and one past the limit is refused |
