@@ -190,7 +190,7 @@ final class Follower {
 
   /** Tells of the references in an object's newest value, and returns how many bytes it saw. */
   private int search(Page page, int slot, LongConsumer found) {
-    page.peek(slot, 0, at);
+    page.peek(slot, at);
     int length = Math.clamp(at.length, 0, SEARCHED_BYTES);
     references.find(at.bytes, at.offset, at.offset + length, found);
     return length;

@@ -539,7 +539,7 @@ public final class Cache {
     byte[] value = copy.value();
     boolean isHead = page != null && page.number(slot) == copy.number();
     if (page != null && isHead && value != null && page.length(slot) == Cursor.WITHHELD) {
-      page.setHead(slot, page.head(slot).filled(value, false));
+      page.setHead(slot, page.head(slot).filled(value));
       eviction.charge(page);
     }
     if (page == null || !isHead || page.verified() < currentAt) {
@@ -742,7 +742,7 @@ public final class Cache {
     if (version.number() == page.number(slot) && page.length(slot) == Cursor.WITHHELD) {
       Copy head = page.head(slot);
       if (Copy.of(version, head.base()).value() instanceof byte[] value) {
-        page.setHead(slot, head.filled(value, false));
+        page.setHead(slot, head.filled(value));
       }
     } else if (version.number() > page.number(slot)) {
       boolean isDifference = version.kind() == Version.Kind.DELTA;
@@ -764,7 +764,7 @@ public final class Cache {
     for (Write write : writes) {
       int slot = Ids.slot(write.id());
       if (page.number(slot) == number && page.length(slot) == Cursor.WITHHELD) {
-        page.setHead(slot, page.head(slot).filled(write.value(), true));
+        page.setHead(slot, page.head(slot).filled(write.value()));
       }
     }
     settle(page);

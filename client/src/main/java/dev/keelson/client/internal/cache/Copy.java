@@ -12,29 +12,21 @@ import org.jspecify.annotations.Nullable;
  * @param number the commit that made it, or 0 for a slot that was never used
  * @param value null if the object does not exist, or its value was withheld
  * @param base for a withheld value, an older copy that a delta can start from
- * @param streak how many changes by other clients came in quick succession before this one
  * @param changedAt the cache's clock when the change arrived
  */
 public record Copy(
-    long number,
-    boolean exists,
-    byte @Nullable [] value,
-    @Nullable Copy base,
-    int streak,
-    long changedAt) {
+    long number, boolean exists, byte @Nullable [] value, @Nullable Copy base, long changedAt) {
   static final long LONG_AGO = Long.MIN_VALUE / 2;
   static final int SMALLEST_BASE_BYTES = 1024;
   public static final Copy NEVER_USED = of(0, false, null);
 
-  /** Changes are in quick succession if at most this many transactions began between them. */
+  /** A change is recent until this many transactions have begun. */
   private static final int QUICK_TRANSACTIONS = 4;
 
-  private static final int HOT_STREAK = 2;
-  private static final int LONGEST_STREAK = 8;
   private static final int OVERHEAD_BYTES = 48;
 
   public static Copy of(long number, boolean exists, byte @Nullable [] value) {
-    return new Copy(number, exists, value, null, 0, LONG_AGO);
+    return new Copy(number, exists, value, null, LONG_AGO);
   }
 
   /** A difference counts as withheld unless it leads from the base that is given. */
@@ -55,14 +47,9 @@ public record Copy(
     return exists && value == null;
   }
 
-  /** Whether it has probably changed again since the cache last moved. */
-  boolean isHot(long clock) {
-    return streak >= HOT_STREAK && isRecent(clock);
-  }
-
   /** Whether a page can hold this in its one array without losing anything of use. */
-  boolean isPackable(long clock) {
-    return base == null && !isLarge() && !(streak > 0 && isRecent(clock));
+  boolean isPackable() {
+    return base == null && !isLarge();
   }
 
   public boolean isLarge() {
@@ -89,15 +76,15 @@ public record Copy(
    * @param awaitsDifference whether even a small older value is to be kept, if this has none
    */
   Copy after(Copy previous, long clock, boolean awaitsDifference) {
-    int next = previous.isRecent(clock) ? Math.min(previous.streak + 1, LONGEST_STREAK) : 0;
+
     Copy kept =
         !isWithheld() ? null : awaitsDifference ? previous.withValue() : previous.deltaBase();
-    return new Copy(number, exists, value, kept, next, clock);
+    return new Copy(number, exists, value, kept, clock);
   }
 
-  /** This copy with its value. A client's own write says nothing about how hot the object is. */
-  Copy filled(byte[] bytes, boolean own) {
-    return new Copy(number, true, bytes, null, own ? Math.max(0, streak - 1) : streak, changedAt);
+  /** This copy with its value. */
+  Copy filled(byte[] bytes) {
+    return new Copy(number, true, bytes, null, changedAt);
   }
 
   public long weight() {
@@ -111,10 +98,7 @@ public record Copy(
   }
 
   boolean isRecent(long clock) {
-    return isRecent(changedAt, clock);
-  }
 
-  static boolean isRecent(long changedAt, long clock) {
     return clock - changedAt <= QUICK_TRANSACTIONS;
   }
 }

@@ -15,8 +15,6 @@ public final class Cursor {
   /** The value's length, {@link #ABSENT} or {@link #WITHHELD}. */
   public int length;
 
-  public boolean hot;
-
   private boolean numbered;
   private long number;
 
@@ -36,7 +34,6 @@ public final class Cursor {
     this.length = length;
     this.number = number;
     numbered = true;
-    hot = false;
   }
 
   /** Points at an uncommitted or deferred value, or given null at such a deletion. */
@@ -45,7 +42,6 @@ public final class Cursor {
     offset = 0;
     length = value == null ? ABSENT : value.length;
     numbered = false;
-    hot = false;
   }
 
   public boolean isNumbered() {

@@ -13,10 +13,11 @@ import org.jspecify.annotations.Nullable;
  * that range. Any other slot shows a number that is too new for every snapshot.
  *
  * <p>Heads lie {@link Packed}. A change is first a loose patch over its slot, and is packed once it
- * has proved not to be hot. One writer at a time, under the client's lock, publishes heads before
- * the number that covers them, a patch before it marks the slot loose, and a packed head before it
- * drops the patch. Readers take no lock and look in the opposite order. Heads only move forward, so
- * a reader that races with the writer sees its own version or one that is plainly too new.
+ * fits in its place, or is no longer recent. One writer at a time, under the client's lock,
+ * publishes heads before the number that covers them, a patch before it marks the slot loose, and a
+ * packed head before it drops the patch. Readers take no lock and look in the opposite order. Heads
+ * only move forward, so a reader that races with the writer sees its own version or one that is
+ * plainly too new.
  *
  * <p>Only an open view may read without the lock. While there is none, a change is written over the
  * head that it replaces, and the page makes no garbage.
@@ -58,11 +59,6 @@ public final class Page {
 
   private long looseBytes;
   private long decodedBytes;
-
-  /** Slots that were packed soon after a change at about this time, which may yet prove hot. */
-  private long freshSlots;
-
-  private long freshAt = Copy.LONG_AGO;
 
   // Hints, which readers write without the lock. A lost update costs nothing that matters.
   public long lastUsed;
@@ -128,9 +124,9 @@ public final class Page {
   }
 
   /** Points at the slot's head, and tells whether that is the version at the snapshot. */
-  public boolean find(int slot, long snapshot, long clock, Cursor at) {
+  public boolean find(int slot, long snapshot, Cursor at) {
     noteRead(slot);
-    return snapshot <= verified && peek(slot, clock, at) <= snapshot;
+    return snapshot <= verified && peek(slot, at) <= snapshot;
   }
 
   public void noteRead(int slot) {
@@ -140,7 +136,7 @@ public final class Page {
   }
 
   /** Points at the slot's head and returns its number. */
-  public long peek(int slot, long clock, Cursor at) {
+  public long peek(int slot, Cursor at) {
     while (true) {
       Packed current = packed;
       long entry = current.entry(slot);
@@ -151,7 +147,7 @@ public final class Page {
       Copy patch = patch(slot);
       if (patch != null) { // Otherwise it has been packed since the first look.
         at.pointAt(patch);
-        at.hot = patch.isHot(clock);
+
         return at.number();
       }
     }
@@ -178,7 +174,7 @@ public final class Page {
   /** What a decoder made of the version with this number, if that is the head. As {@link #peek}. */
   public @Nullable Object decoded(int slot, long number, Object decoder) {
     Object value = DecodedSlots.find(decoded, slot, decoder);
-    return value != null && peek(slot, 0, new Cursor()) == number ? value : null;
+    return value != null && peek(slot, new Cursor()) == number ? value : null;
   }
 
   /**
@@ -208,10 +204,9 @@ public final class Page {
       return patch;
     }
     Cursor at = new Cursor();
-    peek(slot, 0, at);
+    peek(slot, at);
     byte[] value = withValue && at.length >= 0 ? at.copyOfValue() : null;
-    long changedAt = (freshSlots & 1L << slot) == 0 ? Copy.LONG_AGO : freshAt;
-    return new Copy(at.number(), at.exists(), value, null, 0, changedAt);
+    return Copy.of(at.number(), at.exists(), value);
   }
 
   public long number(int slot) {
@@ -266,7 +261,7 @@ public final class Page {
     }
     withheldSlots &= slots;
     lostSlots &= slots;
-    freshSlots &= slots;
+
     saved = false;
   }
 
@@ -316,18 +311,18 @@ public final class Page {
     for (long rest = patchedSlots; rest != 0; rest &= rest - 1) {
       int slot = Long.numberOfTrailingZeros(rest);
       Copy patch = Objects.requireNonNull(patch(slot));
-      if (!patch.isPackable(clock)) {
+      if (!patch.isPackable()) {
         continue;
       }
       // The mark of a value that is still to come would take the place that the value needs.
       if (unread && !patch.isWithheld() && packed.overwrite(slot, patch)) {
-        dropPatch(slot, patch, clock);
+        setPatch(slot, null);
       } else if (crowded || (!patch.isRecent(clock) && !patch.isWithheld() && unread)) {
         if (packed.room() < Packed.sizeOf(patch)) {
           replace(packed.copy(known(), Packed.sizeOf(patch), SPARE_PERCENT, pool));
         }
         packed.append(slot, patch);
-        dropPatch(slot, patch, clock);
+        setPatch(slot, null);
       }
     }
     if (patchedSlots == 0) {
@@ -386,17 +381,6 @@ public final class Page {
     return all == null ? null : (Copy) PATCH.getAcquire(all, slot);
   }
 
-  private void dropPatch(int slot, Copy patch, long clock) {
-    setPatch(slot, null);
-    if (patch.isRecent(clock)) {
-      if (!Copy.isRecent(freshAt, clock)) {
-        freshSlots = 0;
-        freshAt = patch.changedAt();
-      }
-      freshSlots |= 1L << slot;
-    }
-  }
-
   private void setPatch(int slot, @Nullable Copy patch) {
     @Nullable Copy[] all = patches;
     if (all == null) {
@@ -426,14 +410,14 @@ public final class Page {
   private Packed pack(Packed others, long slots, Copy[] heads) {
     int size = 0;
     for (Copy head : heads) {
-      size += head.isPackable(0) ? Packed.sizeOf(head) : 0;
+      size += head.isPackable() ? Packed.sizeOf(head) : 0;
     }
     Packed fresh = others.copy(others.known() | slots, size, 0, pool);
     for (Copy head : heads) {
       int slot = Long.numberOfTrailingZeros(slots);
       slots &= slots - 1;
       noteWithheld(slot, head);
-      if (head.isPackable(0)) {
+      if (head.isPackable()) {
         fresh.append(slot, head);
       } else {
         setPatch(slot, head);

@@ -353,7 +353,7 @@ class Attempt extends OnlineView {
     Page cached = cache.page(Ids.page(id));
     boolean newer =
         cached != null
-            && cached.peek(Ids.slot(id), clock, at) > snapshot()
+            && cached.peek(Ids.slot(id), at) > snapshot()
             && at.number() != Page.UNKNOWN_NUMBER;
     boolean hot = first && (hotSlots & Ids.bit(id)) != 0;
     if (hot) {

@@ -117,7 +117,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     return writes.get(id) == null
         && deferred == null
         && !holder.isPatched(Ids.slot(id))
-        && (seen == null || reads.contains(id) || holder.find(Ids.slot(id), snapshot(), clock, at))
+        && (seen == null || reads.contains(id) || holder.find(Ids.slot(id), snapshot(), at))
         && super.tryToNoteRead(id, holder);
   }
 

@@ -110,7 +110,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   public final boolean isCached(long id, Need need) {
     Page current = page;
     return current != null
-        && current.find(Ids.slot(id), snapshot, clock, at)
+        && current.find(Ids.slot(id), snapshot, at)
         && (at.length != Cursor.WITHHELD || need != Need.VALUE);
   }
 
@@ -134,7 +134,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
 
   @Override
   final boolean isHead(Page holder, long id, long number) {
-    return holder.peek(Ids.slot(id), 0, head) == number;
+    return holder.peek(Ids.slot(id), head) == number;
   }
 
   @Override

@@ -289,7 +289,7 @@ class CacheModelTest {
         requireTrueAt(id, Copy.of(at.number(), true, at.copyOfValue()), view.snapshot, when);
       } else if (page != null) {
         at = new Cursor();
-        if (page.find(Ids.slot(id), view.snapshot, 0, at) && at.length >= 0) {
+        if (page.find(Ids.slot(id), view.snapshot, at) && at.length >= 0) {
           view.cursors.put(id, at);
         }
       }

@@ -41,7 +41,7 @@ final class Past {
                   Arrays.stream(written).filter(known::contains), Arrays.stream(data.hot()))
               .toArray();
       // Only the first read may find that the history does not reach so far. A hint need not read.
-var _ = past.getMany(keys);
+      var _ = past.getMany(keys);
       recorder.observe(
           attempt -> {
             record.add(new Event.ReadAsOf(attempt.id, number));
