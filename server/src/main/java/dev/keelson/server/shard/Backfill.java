@@ -46,7 +46,17 @@ final class Backfill {
     GONE
   }
 
-  private record Attempt(State state, long retryMicros) {}
+  /**
+   * How the last fetch of a want ended.
+   *
+   * @param filledDisk whether it did not fit. The next try then holds up nothing, or a small disk
+   *     would keep the cluster degraded, and its moves unfinished, for good.
+   */
+  private record Attempt(State state, long retryMicros, boolean filledDisk) {
+    Attempt(State state, long retryMicros) {
+      this(state, retryMicros, false);
+    }
+  }
 
   private static final Attempt UNTRIED = new Attempt(State.NEEDED, Long.MIN_VALUE);
 
@@ -163,7 +173,10 @@ final class Backfill {
   }
 
   private State stateOf(Want want) {
-    return fetch != null && fetch.want().equals(want) && fetch.wasOffered()
+    return fetch != null
+            && fetch.want().equals(want)
+            && fetch.wasOffered()
+            && !attempt(want).filledDisk
         ? State.NEEDED
         : attempt(want).state;
   }
@@ -227,6 +240,8 @@ final class Backfill {
         attempts.remove(want);
       }
       case GONE -> attempts.put(want, new Attempt(State.GONE, context.now() + RECHECK_MICROS));
+      case NO_ROOM ->
+          attempts.put(want, new Attempt(State.GONE, context.now() + RECHECK_MICROS, true));
       case FAILED -> attempts.put(want, new Attempt(State.NEEDED, soon));
       case UNANSWERED ->
           attempts.put(

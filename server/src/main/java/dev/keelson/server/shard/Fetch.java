@@ -31,6 +31,8 @@ final class Fetch {
     FILLED,
     /** No peer has it, or this node may not keep it. */
     GONE,
+    /** Part of it has filled the disk. */
+    NO_ROOM,
     /** No peer offered it, and some did not answer. */
     UNANSWERED,
     /** It is still to be had, as far as is known. */
@@ -97,7 +99,9 @@ final class Fetch {
 
   private void askNext() {
     retryMicros = Long.MAX_VALUE;
-    if (!isWanted()) {
+    if (wasOffered() && !retention.hasRoom(want instanceof Pinned)) {
+      abandon(End.NO_ROOM);
+    } else if (!isWanted()) {
       abandon(want instanceof Pinned ? End.FAILED : End.GONE);
     } else if (want instanceof Pinned) {
       ask(new PeerMessage.RangeAt(want.number(), nextId, 0), this::onRange);
@@ -113,9 +117,7 @@ final class Fetch {
   private boolean isWanted() {
     return history.shards().contains(shard)
         && switch (want) {
-          case Pinned _ ->
-              pins.lasting().contains(want.number())
-                  && (stretch == null || retention.hasRoomForPins());
+          case Pinned _ -> pins.lasting().contains(want.number());
           case Hole _ ->
               want.number() > shard.forgotten
                   && retention.wants(stretch == null ? Long.MAX_VALUE : stretch.closedMillis());

@@ -83,14 +83,14 @@ final class Retention {
    */
   boolean wants(long closedMillis) {
     HistoryStore.Budget budget = context.host().history().budget();
-    return budget.spareBytes() >= 0
+    return hasRoom(false)
         && budget.shareBytes() > 0
-        && hasRoomForPins()
         && closedMillis > history.nowMillis() - budget.keepMillis();
   }
 
-  boolean hasRoomForPins() {
-    return !context.host().diskSpace().isShort();
+  boolean hasRoom(boolean forPin) {
+    return !context.host().diskSpace().isShort()
+        && (forPin || context.host().history().budget().spareBytes() >= 0);
   }
 
   private boolean isOver(HistoryStore.Budget budget) {
