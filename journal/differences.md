@@ -71,4 +71,5 @@ Both stay. The other kinds and the cache's rules were not tried in turn. The col
 ## Not done
 
 - A large value is still staged, logged and stored whole, so a hot 1 MB plan costs each replica 50 MB a second.
+- A node whose own traffic fills a link of under a gigabit can still be judged slow, and then sends its workstations away.
 - Nothing is compressed. The benchmark's values are incompressible, and the client may need only the JDK, whose one compressor is Deflate. It was not measured on typed records.
