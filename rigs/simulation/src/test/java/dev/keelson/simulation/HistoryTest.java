@@ -126,6 +126,41 @@ class HistoryTest {
   }
 
   @Test
+  void aNodeWithNoRoomForAPinStopsWaitingForIt() {
+    user.call(
+        db ->
+            db.write(
+                tx -> {
+                  for (int i = 0; i < 6000; i++) {
+                    tx.create(new byte[400]);
+                  }
+                }));
+    states.add(states.getLast());
+    Snapshot snapshot = pinAndOutlive();
+    Machine small = scene.followers().getFirst();
+    int[] ranges = {0};
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            if (message instanceof PeerMessage.Read read
+                && read.query() instanceof PeerMessage.RangeAt range
+                && range.snapshot() == snapshot.commitNumber()
+                && ranges[0]++ == 0) {
+              small.setDiskFull(true);
+            }
+            return true;
+          }
+        });
+    small.replaceDisk(new Disk());
+    small.start();
+    scene.await("a copy for the pin", () -> ranges[0] > 0);
+    scene.world.run(15 * SECONDS);
+    assertThat(small.measure("history_fetching")).isZero();
+    assertThat(scan(snapshot)).hasSize(6003);
+  }
+
+  @Test
   void aPinOlderThanTheHistorySurvivesMovingEverythingToNewNodes() {
     Snapshot snapshot = pinAndOutlive();
     for (Machine old : founders) {
