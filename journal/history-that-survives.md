@@ -98,3 +98,7 @@ So a cluster that is mostly switched off keeps more than `history_days`, within 
 - **One candidate was not enough.** In a torture run the clocks were 3 s fast, then right, then slow. A time that only the fast ones had shown led to their commit. It is now refused if a later epoch began before it.
 - **Every pin got a copy.** In a torture run with unequal disks, short reads of old commits kept two nodes fetching, and a move unfinished, for over a minute. Only a pin that is held for 3.5 s now gets one.
 - **While all clocks were ahead, tomorrow had an answer,** which changed later. For 30 s after a jump forward, the times since are now refused.
+- **That doubt does not outlast a restart.** With longer objects, one simulated run in 2,400 set every clock 3 s ahead and then restarted every node. A time half a second in the true future led to commit 78, and to 82 after the clocks were mended.
+  No node could have told that from an outage, so it is a stated limit. The simulation's check does not excuse it yet, and its objects were left as they were. One other such run, on an earlier build, lost old history, and was not kept or explained.
+- **A leap of the monotonic clock under half a second was believed,** and dated a commit 435 ms ahead. The limit is now 50 ms.
+- **History that did not fit a small disk was fetched for ever,** and the moves that waited for it never ended. Two torture runs found it. A fetch that has filled the disk now holds up nothing.

@@ -193,3 +193,24 @@ catalogue. An attempt on 21 servers stopped at 95 GB, because a full merge did n
   then admission control, which had been tuned on one machine.
 - One trial seemed to show that sending learners only committed entries gained 50%. Its slots always followed those with the high floor, and
   the limit takes seconds to fall. With a fixed floor, that change alone gained nothing.
+
+## The figures at 0.2.0
+
+**The present admission control and deferred numbers have not run on separate machines.** These single runs are of earlier builds, with TLS and 3,000 workstations, on virtual machines joined by tunnels with a
+least round trip of 3 ms. Every run **missed** the limits. Latencies are p50 and p99. The journal has [more](agents.md#on-separate-machines), and [those of 0.1.0](release-figures.md#larger-clusters).
+
+| run | servers | build | tx/s | per server core | read | update | deck plan |
+|---|---|---|---|---|---|---|---|
+| `peak-a` at 40,000 | 6 of 8 cores | `154b83b` | 39,912 | 6,299 | 15, 59 | 27, 1,245 | 51 a second, p99 7.8 s, none starved |
+| the same | 6 of 8 | 0.1.0 | 39,944 | 7,431 | 13, 71 | 24, 1,516 | 39 a second, p99 16 s, 357 starved |
+| `peak-b` at 25,000 | 12 of 4 | `e6df964` | 15,508, in a backlog | 1,572 | | | 16 a second |
+| `peak-b --hot-rate 0` at 40,000 | 12 of 4 | `e6df964` | 29,807, in a backlog | 2,035 | | | |
+| the same | 3 of 8 | `a0f1930` | 28,498, in a backlog | 4,040 | | | |
+| the same at 24,000 | 3 of 8 | `a0f1930` | 24,000 | 4,273 | | 15, 365 | |
+
+In their place, six nodes with TLS ran on 14 cores of one machine, joined by a delay line that adds 0.5 to 1 ms each way. One run each of `peak-b` at 3,900 a second:
+
+| | attempts | update p50, p99 | deck plan p50, p99 | starved |
+|---|---|---|---|---|
+| `4009caa` | 1.29 | 19, 71 | 25, 65 | 0 |
+| 0.1.0 | 1.74 | 19, 2,056 | 6,029, 11,010 | 62 |
