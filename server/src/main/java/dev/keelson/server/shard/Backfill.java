@@ -230,7 +230,8 @@ final class Backfill {
     State before = stateOf(want);
     fetchedVersions = fetchedVersions();
     fetch = null;
-    if (want instanceof Hole && before != State.GONE) {
+    // Asking again for what was gone is no catching up, and must not start the wait for pins anew.
+    if (want instanceof Hole && attempt(want).state != State.GONE) {
       caughtUpMicros.put(want.shard(), context.now());
     }
     long soon = context.now() + Fetch.RETRY_MICROS;
