@@ -102,3 +102,4 @@ So a cluster that is mostly switched off keeps more than `history_days`, within 
   No node could have told that from an outage, so it is a stated limit. The simulation's check does not excuse it yet, and its objects were left as they were. One other such run, on an earlier build, lost old history, and was not kept or explained.
 - **A leap of the monotonic clock under half a second was believed,** and dated a commit 435 ms ahead. The limit is now 50 ms.
 - **History that did not fit a small disk was fetched for ever,** and the moves that waited for it never ended. Two torture runs found it. A fetch that has filled the disk now holds up nothing.
+  That was half of it: each later check of such history also began a new wait of 13 s for young pins, and these added up to over a minute.
