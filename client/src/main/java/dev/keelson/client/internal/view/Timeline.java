@@ -37,7 +37,12 @@ public record Timeline(PastReads reads) {
   public long commitAt(Instant asked) {
     Instant time = asked.truncatedTo(ChronoUnit.MILLIS);
     Reply.Earliest earliest = new CommitLog(reads).earliest(reads.newest());
-    List<Run> runs = runs(earliest, awaitEndOf(time, earliest.number()));
+    Reply.Now now = awaitEndOf(time, earliest.number());
+    List<Run> runs = runs(earliest, now);
+    // Clocks that were behind leave a gap which may hold the times of commits that were dropped.
+    boolean mayBeDropped =
+        earliest.number() > 0
+            && time.plus(SKEW).isBefore(Instant.ofEpochMilli(now.millis() - earliest.ageMillis()));
     TreeSet<Long> found = new TreeSet<>();
     int foundIn = 0;
     for (int i = 0; i < runs.size(); i++) {
@@ -46,7 +51,10 @@ public record Timeline(PastReads reads) {
       if (hasBegun && !time.isAfter(run.to)) {
         found.add(search(run, time));
         foundIn = i;
-      } else if (hasBegun && time.isBefore(runs.get(i + 1).from) && !isSkipped(runs, i)) {
+      } else if (hasBegun
+          && time.isBefore(runs.get(i + 1).from)
+          && !isSkipped(runs, i)
+          && !(mayBeDropped && time.isAfter(run.to.plus(SKEW)))) {
         found.add(run.last);
         foundIn = i;
       }
