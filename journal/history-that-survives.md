@@ -99,7 +99,9 @@ So a cluster that is mostly switched off keeps more than `history_days`, within 
 - **Every pin got a copy.** In a torture run with unequal disks, short reads of old commits kept two nodes fetching, and a move unfinished, for over a minute. Only a pin that is held for 3.5 s now gets one.
 - **While all clocks were ahead, tomorrow had an answer,** which changed later. For 30 s after a jump forward, the times since are now refused.
 - **That doubt does not outlast a restart.** With longer objects, one simulated run in 2,400 set every clock 3 s ahead and then restarted every node. A time half a second in the true future led to commit 78, and to 82 after the clocks were mended.
-  No node could have told that from an outage, so it is a stated limit. The simulation's check does not excuse it yet, and its objects were left as they were. One other such run, on an earlier build, lost old history, and was not kept or explained.
+  No node could have told that from an outage, so it is a stated limit. The simulation's check does not excuse it yet, and its objects were left as they were. One other such run, on an earlier build, lost old history, and was not kept or explained. 7,000 later ones lost none.
 - **A leap of the monotonic clock under half a second was believed,** and dated a commit 435 ms ahead. The limit is now 50 ms.
 - **History that did not fit a small disk was fetched for ever,** and the moves that waited for it never ended. Two torture runs found it. A fetch that has filled the disk now holds up nothing.
   That was half of it: each later check of such history also began a new wait of 13 s for young pins, and these added up to over a minute.
+- **Those 7,000 found two more.** The history was cut at a commit dated days behind, and a time among the dropped commits then led to that one. A gap that is older than the history's age is now refused.
+  The other was a leader outvoted by readings that took 300 ms, which dated a commit 376 ms early. That is within the stated half second, and was left.

@@ -237,3 +237,42 @@ On `aged` PostgreSQL is ahead: by a tenth per core, and twofold in rate with 16 
     ./keelson bench --workload drift --workstations 300 --store postgres --server-cores 4 --seconds 10    # and with --rate saturate
     ./keelson bench --workload aged --workstations 40 --rate saturate --concurrency 16 --server-cores 4 --seconds 10 --prefetch --server-heap-mb 2048 --warm-up-seconds 14
     ./keelson bench --workload aged --workstations 40 --rate saturate --concurrency 16 --server-cores 4 --seconds 10 --store postgres
+
+## 0.2.0 against 0.1.0
+
+Three alternating rounds on a virtual machine that ran nothing else. Its host was noisy: the vCPUs waited for it 52 to 105 s in all during each turn of 4 to 8 minutes.
+Keelson is `9b5a8b0`, and 0.1.0 is `081af8e`, which adds the newer workloads to it. The rates are fixed, and the highest rate within the limits was not searched for. Medians are bold.
+
+| `peak-a` at 32,000 | per server core | read p50, p99 | update p50, p99 | deck plan | limits |
+|---|---|---|---|---|---|
+| Keelson | **12,009** | 3.4, 14 | 6.3, 23 | 42 | missed |
+| | 9,718 | 103, 3,899 | 113, 3,850 | 8,651 | missed, in a backlog |
+| | 12,286 | 3.2, 14 | 6.1, 20 | 42 | missed |
+| 0.1.0 | 11,666 | 2.8, 7.4 | 8.1, 24 | 23 | held |
+| | **12,161** | 2.8, 7.9 | 7.8, 24 | 30 | held |
+| | 13,817 | 2.5, 8.6 | 7.1, 22 | 21 | held |
+| PostgreSQL 18.6, saturated at 13,928 | 3,631 | 1.1, 4.5 | 14, 132 | 95 | missed |
+| at 16,691 | **4,344** | 1.0, 3.9 | 12, 105 | 69 | missed |
+| at 16,750 | 4,349 | 1.0, 4.2 | 12, 97 | 71 | missed |
+
+| `peak-b` at 14,000 | per server core | attempts | update p50, p99 | deck plan | limits |
+|---|---|---|---|---|---|
+| Keelson | **4,953** | 1.24 | 7.1, 21 | 38 | held |
+| | 4,609 | 1.25 | 7.4, 51 | 100 | missed |
+| | 5,141 | 1.24 | 6.9, 22 | 39 | held |
+| 0.1.0 | **4,813** | 1.38 | 8.5, 34 | 38 | held |
+| | 4,020 | 1.62 | 21, 2,023 | 807 | missed, in a backlog |
+| | 5,523 | 1.37 | 8.3, 24 | 25 | held |
+| PostgreSQL 18.6, saturated at 3,161 | 919 | 1.13 | 8.1, 52 | 74 | not judged |
+| at 3,626 | 1,027 | 1.12 | 7.4, 44 | 40 | not judged |
+| at 3,378 | **991** | 1.13 | 7.8, 47 | 39 | not judged |
+
+    ./keelson bench --workload peak-a --workstations 1000 --rate 32000 --warm-up-seconds 20 --seconds 10    # and peak-b at 14000
+    ./keelson bench --workload peak-a --store postgres --workstations 400 --rate saturate --server-cores 4 --seconds 10
+
+- The workstations' processes used more CPU than with 0.1.0: at the median 564 against 461 µs a transaction in `peak-a`, and 930 against 648 in `peak-b`.
+  Their collector is [the likely cause](server-cpu.md#the-read-tail-against-the-release), of this and of the longer read tail.
+- PostgreSQL has the number of cores at which it does best per core. A saturated run is a closed loop, so its latencies leave out queueing.
+- Keelson has more workstations than PostgreSQL, since it carries more load, and fewer would conflict more.
+- Keelson's figure per core rises with load, because part of its CPU is a fixed cost.
+- Ignite did 501 to 589 per core on `peak-a` and 196 on `peak-b`, in [separate runs](peers.md).
