@@ -223,3 +223,31 @@ checks, and 240 s of torture. No commit was lost and no read was wrong. Its back
   lapsed lock can show as a conflict, and that a revoked client's locks take their usual time to lapse.
 - **Not explained:** the 2.84 s with two of five nodes frozen, and pauses of up to 1.85 s (three nodes) and 2.57 s (five) around
   a rollback in the first run, at a load average of about 75. The rollback's pauses were under 0.4 s in the later runs.
+
+## The audit of 0.3.0
+
+A model that wrote none of the code checked `8055388`, `a0bb6fe`, `f7e3ab1` and `bf8fb30` on five nodes of one busy machine. **No commit was lost and no answer was wrong. Recovery after full disks was too slow.**
+Its own program ran once on each. Sixteen clients, with caches of 200 kB to 64 MB and half with cache files, made small edits to shared objects of 64 bytes to 1 MB, each with a checksum and a counter.
+Nodes were killed, frozen and restarted 64 times, leaders and all at once included. It checked 204,403 commits (19,526 of them saves of hot counters, 48 calls in doubt) and 5,806,589 values, 961,612 of them typed. The checker caught four doctored records each time.
+
+| promise | its own check | the torture run's |
+|---|---|---|
+| Durability | After kill -9 of all nodes, each counter equals its commits | `LOST_COMMIT`, `TORN_COMMIT`, `CORRUPT_READ` |
+| Strict serializability | Each read is committed, unmixed and no older than the last acknowledgement. An update's reads are current | `CYCLE`, `LOST_UPDATE`, `STALE_READ`, `INCONSISTENT_VIEW`, and those of watches and the past |
+| No effects without a commit | No discarded value is read, and resolutions fit the data | `ABORTED_READ`, `WRONG_NUMBER` |
+| Cut-off clients, locks and claims | None | `CUT_OFF_COMMIT`, `LOCK_*`, `CLAIM_*` |
+| Overload, and recovery unaided | Recovery only | Full disks, `CALLER_ERROR`, `INCIDENT`. No flood |
+
+| `torture --faults all --nodes 5` | threading | transactions | faults | longest pause | outcome |
+|---|---|---|---|---|---|
+| Seed 150932661, `8055388` | restless | 304,528 | 9 | 2.3 s | **Not whole 60 s after `small-disks`** |
+| The same, `a0bb6fe` | restless | 238,749 | 9 | 0.5 s | **The same** |
+| The same for 150 s, not 240, `f7e3ab1` with tracing | restless | 315,847 | 9 | 2.3 s | Passed, whole after 43 s |
+| The same for 150 s, `bf8fb30` | restless | 371,313 | 9 | 0.6 s | Passed |
+| Seed 1955131671, `f7e3ab1` | default | 457,309 | 26 | 0.8 s | Passed |
+
+- **The slow recovery.** History that had no room is asked for again after 30 s, and that began a 13.5 s wait for pins anew. `be2c737` changes this, with no test. The seed also passed once without it, so one pass proves little.
+- **Not explained:** the two pauses of 2.3 s, when the leader dropped its replies (the goal is 1.5 s), and three `UnavailableException`s at the default timeout, in one run that killed all nodes and kept no messages.
+- **Changed tests.** `29a1526` weakened a check after it failed: it excuses every cut history from answering for the present, not only one dated by wrong clocks. `CommitGuardsTest` follows `23fe295`, since which
+  a commit in another client's name is staged before it is refused. The others that were read are as strict, or follow an intended change.
+- **Not checked:** fsync and power cuts, separate machines, floods, upgrades, older tools' records, and commits after `bf8fb30`.
