@@ -199,7 +199,7 @@ Each of these 233 mutants now fails a direct test. The table names one such test
 | | Writes ascend | `CommitGuardsTest.malformedCommitIsRefusedBeforeItIsStaged` |
 | | Pages were handed out | `CommitGuardsTest.malformedCommitIsRefusedBeforeItIsStaged` |
 | | What is written was read | `CommitGuardsTest.malformedCommitIsRefusedBeforeItIsStaged` |
-| | The client is the caller's | `CommitGuardsTest.commitInAnotherClientsNameIsRefusedBeforeItIsStaged` |
+| | The client is the caller's | `CommitGuardsTest.commitInAnotherClientsNameIsRefusedAndLeavesNothingStaged` |
 | `Stager` | **One fsync is no majority** | `CommitGuardsTest.oneFsyncIsNoMajority` |
 | | Only a replica's answer counts | `CommitGuardsTest.onlyAReplicasYesCounts` |
 | | Only a yes counts | `CommitGuardsTest.onlyAReplicasYesCounts` |
