@@ -54,7 +54,7 @@ What these runs showed:
 - **Reading its sockets was a fifth of the leader's thread.** Moving that away left the thread as full, since the freed time went to those reservations.
 - **Referrals went to the replicas that had answered first,** so one node took 29% of the commits and its twin 19%.
 - **BBR against Reno** is one pair of runs: 35/369 against 26/127 at 26,000, and a backlog against 48/377 at 33,000. Reno waits 200 ms when a burst's last packet is lost, which showed as stalls of single links.
-- **Loading and logins convicted nodes,** and their workstations then sat on the wrong servers. Since a burst of a node's own traffic excuses it for 3 s (`7778a94`), none of the four runs whose logs were read had a conviction.
+- **Loading and logins convicted nodes,** and their workstations then sat on the wrong servers. Since a burst of a node's own traffic excuses it for 3 s (`7778a94`), none of the five runs whose logs were read had a conviction.
   In two of them the leader still changed during the loading, and we did not find why. A link that is full below 100 MB a second still convicts its node.
 
 ## Where the limit is
@@ -64,6 +64,8 @@ Its chance of losing grows by about a quarter of a percent with each millisecond
 40,000 decisions a second yield 30,000 commits.
 
 Admission does not end it. It sees the lag of threads and not of the network, and it costs a refresh for each update, which adds half as many requests again.
+
+A last run, of `a0bb6fe` with [differences](differences.md), was in a backlog from 26,000 on, and carried 27,652 of 40,000. The floor was not carried just before it, so it says nothing of that build. It should be repeated.
 
 ## `peak-a`, and the collector
 
