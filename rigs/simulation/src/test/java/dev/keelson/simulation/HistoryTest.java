@@ -257,11 +257,7 @@ class HistoryTest {
     four.cluster.limitHistory(Long.MAX_VALUE, 400_000);
     User writer = four.connect(four.leader());
     long id = writer.create(1)[0];
-    for (int i = 0; i < 60; i++) {
-      writer.call(db -> db.write(tx -> tx.overwrite(id, new byte[20_000])));
-      four.world.run(SECONDS / 2);
-    }
-    four.world.run(15 * SECONDS);
+    outgrowHistory(four, writer, id);
     List<Consumer<Snapshot>> reads = List.of(past -> past.get(id), past -> past.scan((_, _) -> {}));
     for (Machine dead : four.followers()) {
       dead.crash();
@@ -288,11 +284,7 @@ class HistoryTest {
     four.cluster.limitHistory(Long.MAX_VALUE, 400_000);
     User writer = four.connect(four.leader());
     long id = writer.create(1)[0];
-    for (int i = 0; i < 60; i++) {
-      writer.call(db -> db.write(tx -> tx.overwrite(id, new byte[20_000])));
-      four.world.run(SECONDS / 2);
-    }
-    four.world.run(15 * SECONDS);
+    outgrowHistory(four, writer, id);
     writer.call(
         db -> {
           History history = db.history();
@@ -386,6 +378,14 @@ class HistoryTest {
                 && now < firstAsked.computeIfAbsent(read.call(), _ -> now) + 2 * SECONDS);
           }
         });
+  }
+
+  private static void outgrowHistory(Scene on, User writer, long id) {
+    for (int i = 0; i < 60; i++) {
+      writer.call(db -> db.write(tx -> tx.overwrite(id, new byte[20_000])));
+      on.world.run(SECONDS / 2);
+    }
+    on.world.run(15 * SECONDS);
   }
 
   private Snapshot pinAndOutlive() {

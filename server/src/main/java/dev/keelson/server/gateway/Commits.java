@@ -25,7 +25,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -54,8 +53,6 @@ final class Commits {
   private static final int MAX_LOOKED_AT = 64;
 
   private static final int MAX_REPORTED_CONFLICTS = 1 << 12;
-
-  private static final long[] NO_IDS = {};
 
   private enum Phase {
     QUEUED,
@@ -225,15 +222,13 @@ final class Commits {
   }
 
   private static long[] ids(Request.Commit request, Write.Kind kind, Write.Kind otherKind) {
-    long[] ids = NO_IDS;
-    int count = 0;
+    LongArrayList ids = new LongArrayList();
     for (Write write : request.writes()) {
       if (write.kind() == kind || write.kind() == otherKind) {
-        ids = count == 0 ? new long[request.writes().size()] : ids;
-        ids[count++] = write.id();
+        ids.add(write.id());
       }
     }
-    return count == ids.length ? ids : Arrays.copyOf(ids, count);
+    return ids.toLongArray();
   }
 
   private final class Commit {

@@ -127,7 +127,7 @@ final class Stager {
     }
 
     void onResult(int from, Status status) {
-      int place = placeOf(from);
+      int place = placement.replicas().indexOf(from);
       if (place >= 0 && statuses[place] != Status.OK) {
         statuses[place] = status;
         sent[place] = status == Status.OK;
@@ -136,7 +136,7 @@ final class Stager {
 
     /** Forgets the node's acknowledgement, since it may come back without its disk. */
     void onLinkDown(int node) {
-      int place = placeOf(node);
+      int place = placement.replicas().indexOf(node);
       if (place >= 0) {
         statuses[place] = null;
         sent[place] = false;
@@ -149,14 +149,6 @@ final class Stager {
             node,
             new PeerMessage.Unstage(message.identity(), message.staged().key(), shard(), bulk));
       }
-    }
-
-    private int placeOf(int node) {
-      int place = replicas.length - 1;
-      while (place >= 0 && replicas[place] != node) {
-        place--;
-      }
-      return place;
     }
 
     private void offer(int place) {
