@@ -1,7 +1,7 @@
 package dev.keelson.client.internal.txn;
 
-import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.platform.Platform;
+import dev.keelson.protocol.ObjectSet;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -17,11 +17,11 @@ final class CommitsUnderWay {
   private static final int PATIENCE = 4;
 
   private static final class Flight {
-    final PageMasks written;
+    final ObjectSet written;
     final Queue<Platform.Signal> waiters = new ConcurrentLinkedQueue<>();
     volatile boolean ended;
 
-    Flight(PageMasks written) {
+    Flight(ObjectSet written) {
       this.written = written;
     }
   }
@@ -47,7 +47,7 @@ final class CommitsUnderWay {
         break;
       }
     }
-    Flight own = new Flight(tx.writes.ids());
+    Flight own = new Flight(tx.writes.ids().toSet());
     flights.add(own);
     try {
       return tx.tryCommit(reservation);
@@ -59,12 +59,9 @@ final class CommitsUnderWay {
   }
 
   /** A commit of something that the update has reserved waits for the update. */
-  private static boolean dooms(PageMasks written, Tx tx, @Nullable Reservation reservation) {
-    boolean overlaps = false;
-    for (int i = 0; i < written.pageCount(); i++) {
-      overlaps |= (tx.reads.maskOf(written.page(i)) & written.mask(i)) != 0;
-    }
-    return overlaps && (reservation == null || !reservation.coversAnyOf(written));
+  private static boolean dooms(ObjectSet written, Tx tx, @Nullable Reservation reservation) {
+    return tx.reads.intersects(written)
+        && (reservation == null || !reservation.coversAnyOf(written));
   }
 
   private void await(Flight earlier, @Nullable Reservation reservation) {

@@ -1,7 +1,6 @@
 package dev.keelson.client.internal.txn;
 
 import dev.keelson.client.internal.cache.Cache;
-import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.ObjectSet;
@@ -77,7 +76,7 @@ final class Reservation {
     return terms.covers(object);
   }
 
-  boolean coversAnyOf(PageMasks objects) {
+  boolean coversAnyOf(ObjectSet objects) {
     return objects.intersects(terms.shared) || objects.intersects(terms.exclusive);
   }
 
