@@ -43,7 +43,8 @@ class ReleaseSamplesTest {
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   enum Release {
     FIRST("0.1.0", "ship.backup"),
-    SECOND("0.2.0", "ship.backup", "later.backup");
+    SECOND("0.2.0", "ship.backup", "later.backup"),
+    THIRD("0.3.0", "ship.backup", "later.backup");
 
     private final String version;
     private final List<String> backups;
@@ -83,9 +84,10 @@ class ReleaseSamplesTest {
         });
   }
 
-  @Test
-  void dataFoldersKeepTheHistoryTheClaimsAndADeferredCommit() throws IOException {
-    unpackCluster(Release.SECOND);
+  @ParameterizedTest
+  @EnumSource(names = {"SECOND", "THIRD"})
+  void dataFoldersKeepTheHistoryTheClaimsAndADeferredCommit(Release release) throws IOException {
+    unpackCluster(release);
     for (int start = 0; start < 2; start++) {
       runCluster(
           options -> {
@@ -96,6 +98,31 @@ class ReleaseSamplesTest {
             }
           });
     }
+  }
+
+  @Test
+  void rehearsalStaysOneUntilItIsPromoted() throws IOException {
+    unpack(Release.THIRD.sample("rehearsal.zip"));
+    runCluster(
+        options -> {
+          try (Keelson db = Keelson.connect(options.withRehearsal(true))) {
+            db.write(ReleaseSamplesTest::assertWhole);
+          }
+          keelson("promote", "--cluster=" + options.addresses().getFirst()).succeeds();
+          try (Keelson db = Keelson.connect(options)) {
+            assertWholeAndWritable(db);
+          }
+        });
+  }
+
+  /** Each release reads the formats up to its own, and 0.2.0 and 0.3.0 both wrote format 4. */
+  @ParameterizedTest
+  @EnumSource
+  void anOpenedDataFolderGetsAFormatThatEveryReleaseRefuses(Release release) throws IOException {
+    unpackCluster(release);
+    runCluster(_ -> {});
+    String marker = Files.readAllLines(folder.resolve("node-1/data/keelson-node")).getFirst();
+    assertThat(Integer.parseInt(marker.replaceAll("\\D", ""))).isGreaterThan(4);
   }
 
   @ParameterizedTest
@@ -217,7 +244,11 @@ class ReleaseSamplesTest {
   }
 
   private void unpackCluster(Release release) throws IOException {
-    try (ZipFile zip = new ZipFile(release.sample("cluster.zip").toFile())) {
+    unpack(release.sample("cluster.zip"));
+  }
+
+  private void unpack(Path archive) throws IOException {
+    try (ZipFile zip = new ZipFile(archive.toFile())) {
       for (ZipEntry entry : Collections.list(zip.entries())) {
         Path path = folder.resolve(entry.getName());
         if (!entry.isDirectory()) {
@@ -235,7 +266,9 @@ class ReleaseSamplesTest {
         var _ = channel.lock()) {
       List<NodeConfig> configs =
           List.of("node-1", "node-2", "node-3").stream()
-              .map(node -> NodeConfig.read(folder.resolve(node).resolve("keelson.toml")))
+              .map(node -> folder.resolve(node).resolve("keelson.toml"))
+              .filter(Files::exists)
+              .map(NodeConfig::read)
               .toList();
       List<Node> nodes = new ArrayList<>();
       try {

@@ -8,7 +8,7 @@ import java.util.Arrays;
  */
 public final class Wire {
   /** The version of every message between clients and nodes, and among nodes. */
-  public static final byte VERSION = 5;
+  public static final byte VERSION = 6;
 
   public static final int PREAMBLE_BYTES = 8;
   public static final Codec<Hello> HELLO = Codec.of(Hello.class);

@@ -31,12 +31,13 @@ final class DataFolder implements Closeable {
     void furnish(DataFolder folder) throws IOException;
   }
 
-  static final int FORMAT = 4;
+  static final int FORMAT = 5;
 
-  /** The first release's format. Its files are read as they are. */
-  private static final int RELEASED_FORMAT = 3;
+  /** The first release's format. Files of this and every later one are read as they are. */
+  private static final int OLDEST_FORMAT = 3;
 
-  private static final Pattern VERSION = Pattern.compile("keelson data folder, format (\\d+)\n");
+  private static final Pattern VERSION =
+      Pattern.compile("keelson data folder, format (\\d{1,9})\n");
   private static final Pattern OWNER =
       Pattern.compile("node (\\d{1,10})\ndatabase (\\p{XDigit}{16})\n");
 
@@ -179,11 +180,11 @@ final class DataFolder implements Closeable {
     String text = Files.readString(markerIn(path), StandardCharsets.ISO_8859_1);
     Matcher version = VERSION.matcher(text);
     boolean hasVersion = version.lookingAt();
-    boolean released = hasVersion && version.group(1).equals(Integer.toString(RELEASED_FORMAT));
-    if (hasVersion && !released && !version.group(1).equals(Integer.toString(FORMAT))) {
+    int format = hasVersion ? Integer.parseInt(version.group(1)) : FORMAT;
+    if (format < OLDEST_FORMAT || format > FORMAT) {
       throw new UnusableFolderException(
-          "%s has format %s, and this version of Keelson reads only formats %d and %d"
-              .formatted(path, version.group(1), RELEASED_FORMAT, FORMAT));
+          "%s has format %s, and this version of Keelson reads only formats %d to %d"
+              .formatted(path, format, OLDEST_FORMAT, FORMAT));
     }
     Matcher owner = OWNER.matcher(hasVersion ? text.substring(version.end()) : "");
     if (!owner.matches()) {
@@ -197,8 +198,8 @@ final class DataFolder implements Closeable {
     if (expected != 0) {
       belongTo(expected);
     }
-    if (released) {
-      // The release must refuse the folder before it holds anything that the release cannot read.
+    if (format < FORMAT) {
+      // Older releases must refuse the folder before it holds anything that they cannot read.
       DurableFiles.replace(markerIn(path), marker(database));
     }
   }
