@@ -104,7 +104,9 @@ final class Reads {
           case Exactly versions -> versions.numbers()[0];
           case PeerMessage.Past past -> past.needed();
         };
-    if (replica == null || read.identity() != feed.identity() || !(exact || replica.isReady())) {
+    if (replica == null
+        || read.identity() != feed.identity()
+        || !(exact || replica.isReady() || needed <= replica.servedThrough())) {
       decline(request, Status.NOT_READY);
     } else if (replica.applied() < needed) {
       if (context.now() < request.deadlineMicros && !replica.isLagging()) {

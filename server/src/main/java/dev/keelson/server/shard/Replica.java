@@ -123,6 +123,10 @@ final class Replica {
 
   private long catchUpTo = Long.MAX_VALUE;
   private long checkpointed;
+
+  /** Whether the node has seen the present, and so knows that its disk holds this history. */
+  private boolean isCurrent;
+
   private boolean borrowed;
   private boolean repairing;
   private boolean copyingRange;
@@ -176,6 +180,19 @@ final class Replica {
    */
   boolean countsFor(boolean makesRoom) {
     return isStarved() ? makesRoom : isReady();
+  }
+
+  /**
+   * How far it can be read, or -1. A starved one may not be READY again before its shard has moved,
+   * and may be the last with some of the past, so it serves what it had when it was last whole.
+   */
+  long servedThrough() {
+    return isReady() ? applied() : isStarvedCopy() ? copySince : -1;
+  }
+
+  /** Whether it can get this number's history only from peers, and has no room to. */
+  boolean isStarvedOf(long number) {
+    return isStarvedCopy() && number > copySince;
   }
 
   /** For a while it may fetch the writes that it lacks, whether or not there is room. */
@@ -311,6 +328,7 @@ final class Replica {
 
   /** Moves towards READY. The node must have seen the present since it started. */
   void catchUp() {
+    isCurrent = true;
     if (state == State.CATCHING_UP) {
       catchUpTo = Math.min(catchUpTo, feed.ledger().commitNumber());
       if (applied() >= Math.max(catchUpTo, readableFrom)) {
@@ -458,6 +476,10 @@ final class Replica {
   /** A decision is applied whole. A copy goes in small ranges, and so can fill the rest. */
   private boolean fitsDisk(Pending pending) {
     return context.host().diskSpace().couldHold(pending.weight());
+  }
+
+  private boolean isStarvedCopy() {
+    return isStarved() && state == State.COPYING && isCurrent;
   }
 
   private void starve() {
