@@ -34,23 +34,18 @@ class MoveGuardsTest {
 
   @Test
   void deferredCommitIsNumberedBeforeItsShardMoves() {
-    var copying = cluster.hold(Read.class, joining, ANY);
-    startMove();
-    cluster.runUntil(() -> !copying.held().isEmpty());
-    var reports = cluster.hold(Report.class, joining, ANY);
-    copying.discard();
-    cluster.run(3000);
-    ObjectSet object = ObjectSet.of(cluster.a);
-    Client client = cluster.connect(1);
-    client.ask(new Request.Reserve(1, object, ObjectSet.EMPTY, 900, 2000, List.of(), false));
-    client.ask(new Request.Reserve(2, ObjectSet.EMPTY, object, 0, 1000, List.of(), true));
-    Request.Commit commit = Cluster.with(client.transaction(put(cluster.a, "1")), "defers", true);
-    var _ = client.send(Cluster.with(commit, "reservation", 2L));
-    cluster.runUntil(() -> cluster.measure(1, "commits_deferred") == 1);
-    reports.release();
-    cluster.runUntil(() -> shard().replicas().contains(joining));
+    deferWhileTheShardMoves(() -> {});
 
     assertThat(cluster.status(1).commitNumber()).isEqualTo(cluster.created + 1);
+  }
+
+  @Test
+  void oldReplicaStaysUntilMostOfTheNewOnesHaveCheckpointedADeferredCommit() {
+    deferWhileTheShardMoves(() -> cluster.nodes().forEach(node -> node.checkpointsStalled = true));
+
+    cluster.run(2000);
+
+    assertThat(cluster.replica(leaving, cluster.created + 1)).isEqualTo("1,0");
   }
 
   @Test
@@ -75,6 +70,26 @@ class MoveGuardsTest {
     cluster.run(2000);
 
     assertThat(cluster.replica(leaving, number)).isEqualTo("1,0");
+  }
+
+  /** Ends once the joining node has become a replica, which is while the commit is deferred. */
+  private void deferWhileTheShardMoves(Runnable beforeTheCommit) {
+    var copying = cluster.hold(Read.class, joining, ANY);
+    startMove();
+    cluster.runUntil(() -> !copying.held().isEmpty());
+    var reports = cluster.hold(Report.class, joining, ANY);
+    copying.discard();
+    cluster.run(3000);
+    beforeTheCommit.run();
+    ObjectSet object = ObjectSet.of(cluster.a);
+    Client client = cluster.connect(1);
+    client.ask(new Request.Reserve(1, object, ObjectSet.EMPTY, 900, 2000, List.of(), false));
+    client.ask(new Request.Reserve(2, ObjectSet.EMPTY, object, 0, 1000, List.of(), true));
+    Request.Commit commit = Cluster.with(client.transaction(put(cluster.a, "1")), "defers", true);
+    var _ = client.send(Cluster.with(commit, "reservation", 2L));
+    cluster.runUntil(() -> cluster.measure(1, "commits_deferred") == 1);
+    reports.release();
+    cluster.runUntil(() -> shard().replicas().contains(joining));
   }
 
   private void startMove() {
