@@ -23,11 +23,6 @@ public final class Cursor {
     pointAt(value == null ? NONE : value, 0, lengthOf(copy), copy.number());
   }
 
-  public void pointAt(Cursor other) {
-    pointAt(other.bytes, other.offset, other.length, other.number);
-    numbered = other.numbered;
-  }
-
   void pointAt(byte[] bytes, int offset, int length, long number) {
     this.bytes = bytes;
     this.offset = offset;

@@ -409,8 +409,18 @@ class Attempt extends OnlineView {
     boolean deleted = version.kind() == Version.Kind.DELETED;
     boolean matters =
         reads.contains(id) || (deleted && (slotsThatMustExist(Ids.page(id)) & Ids.bit(id)) != 0);
-    if (matters && version.number() > snapshot() && conflicts.size() < MAX_CONFLICTS) {
-      (isReadInPart(id) ? suspects : conflicts).add(Version.mark(id, version.number(), deleted));
+    if (matters && version.number() > snapshot()) {
+      if (isReadInPart(id)) {
+        suspects.add(Version.mark(id, version.number(), deleted));
+      } else {
+        noteConflict(version);
+      }
+    }
+  }
+
+  final void noteConflict(Version newer) {
+    if (conflicts.size() < MAX_CONFLICTS) {
+      conflicts.add(Version.mark(newer.id(), newer.number(), newer.kind() == Version.Kind.DELETED));
     }
   }
 }

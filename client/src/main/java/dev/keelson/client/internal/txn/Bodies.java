@@ -35,11 +35,15 @@ public final class Bodies {
     } finally {
       if (outer == null) {
         running.remove(thread);
-      } else if (outer instanceof Tx update) {
-        try (var guard = attempt.viewLock.acquire()) {
-          update.dependOn(attempt.reads);
-        }
       }
+    }
+  }
+
+  /** Hands what a read has seen to the update around it, if there is one. */
+  void onReadEnded(Attempt read) {
+    if (running.get(platform.currentThread()) instanceof Tx update) {
+      read.endReading();
+      update.dependOn(read.reads, read.snapshot());
     }
   }
 

@@ -14,7 +14,6 @@ import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Version;
-import dev.keelson.protocol.Write;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -46,25 +45,47 @@ public final class Committer {
   /** Returns the commit number, or none with the conflicts noted in the attempt. */
   OptionalLong commit(Tx tx, @Nullable Reservation reservation) {
     Caller caller = new Caller(session, tx.deadline());
-    ObjectSet reads = tx.allReads().toSet();
-    List<Write> writes = tx.writes.inOrder();
-    try (UploadCredit credit = new UploadCredit(session, reads, writes)) {
-      return commit(tx, reads, writes, credit, reservation, caller);
+    // What was too old may be the base of a delta, so only the first upload has any.
+    for (Upload upload = Upload.shortened(tx); ; upload = Upload.whole(tx)) {
+      switch (offer(tx, upload, reservation, caller)) {
+        case Reply.Committed(long number) -> {
+          return OptionalLong.of(number);
+        }
+        case Reply.Conflict(List<Version> newer) when !newer.isEmpty() -> {
+          tx.conflicts.addAll(newer);
+          return OptionalLong.empty();
+        }
+        case Reply.MustReserve(ObjectSet beingRead) -> {
+          beingRead.forEach(tx.lostWithoutNumber::add);
+          return OptionalLong.empty();
+        }
+        case Reply.Conflict unexplained when tx.restsOnDeferredValues() -> {
+          return OptionalLong.empty();
+        }
+        default -> {
+          // Fenced, too old, or a conflict that names nothing: find out where the reads stand.
+          caller.checkTime();
+          if (!tx.catchUp()) {
+            return OptionalLong.empty();
+          }
+        }
+      }
     }
   }
 
-  private OptionalLong commit(
-      Tx tx,
-      ObjectSet reads,
-      List<Write> writes,
-      UploadCredit credit,
-      @Nullable Reservation reservation,
-      Caller caller) {
-    Upload upload = Upload.shortened(session, tx, writes);
+  /** Sends an upload until it is answered with something other than a passing refusal. */
+  private Reply offer(Tx tx, Upload upload, @Nullable Reservation reservation, Caller caller) {
+    try (UploadCredit credit = new UploadCredit(session, upload.reads(), upload.writes())) {
+      return offer(tx, upload, credit, reservation, caller);
+    }
+  }
+
+  private Reply offer(
+      Tx tx, Upload upload, UploadCredit credit, @Nullable Reservation reservation, Caller caller) {
     Consumer<Reply> onReply =
         reply -> {
           if (reply instanceof Reply.Committed(long number)) {
-            tx.cache.committed(number, writes, tx::wasEmpty);
+            tx.cache.committed(number, upload.writes(), tx::wasEmpty);
           }
         };
     while (true) {
@@ -83,9 +104,9 @@ public final class Committer {
       Request.Commit commit =
           new Request.Commit(
               id,
-              tx.snapshot(),
-              reads,
-              upload.writes(),
+              upload.snapshot(),
+              upload.reads(),
+              upload.sent(),
               held,
               credentials.owner(),
               credentials.locks(),
@@ -98,38 +119,16 @@ public final class Committer {
       if (reservation != null && !(outcome instanceof Reply.Fenced)) {
         reservation.onCommitAnswered();
       }
-      switch (outcome) {
-        case Reply.Committed(long number) -> {
-          return OptionalLong.of(number);
-        }
-        case Reply.Conflict(List<Version> newer) when !newer.isEmpty() -> {
-          tx.conflicts.addAll(newer);
-          return OptionalLong.empty();
-        }
-        case Reply.MustReserve(ObjectSet beingRead) -> {
-          beingRead.forEach(tx.lostWithoutNumber::add);
-          return OptionalLong.empty();
-        }
-        case Reply.Conflict unexplained when tx.restsOnDeferredValues() -> {
-          return OptionalLong.empty();
-        }
-        case Refused refused when Caller.passes(refused) -> {
-          caller.pauseAfter(refused);
-        }
-        case Refused refused when refused.reason() == Reason.UNKNOWN_CLIENT -> {
-          incarnation.onForgotten();
-        }
-        case Refused refused when locks.isOutdated(credentials, refused) -> {}
-        case Refused refused when refused.reason() != Reason.TOO_OLD ->
-            throw Caller.exceptionFor(refused);
-        default -> {
-          // Fenced, too old, or a conflict that names nothing: find out where the reads stand.
-          upload = Upload.whole(writes); // What was too old may be the base of a delta.
-          caller.checkTime();
-          if (!tx.catchUp()) {
-            return OptionalLong.empty();
-          }
-        }
+      if (!(outcome instanceof Refused refused)) {
+        return outcome;
+      } else if (Caller.passes(refused)) {
+        caller.pauseAfter(refused);
+      } else if (refused.reason() == Reason.UNKNOWN_CLIENT) {
+        incarnation.onForgotten();
+      } else if (refused.reason() == Reason.TOO_OLD) {
+        return refused;
+      } else if (!locks.isOutdated(credentials, refused)) {
+        throw Caller.exceptionFor(refused);
       }
     }
   }

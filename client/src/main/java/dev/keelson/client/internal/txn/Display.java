@@ -38,15 +38,15 @@ final class Display extends OverlayView implements EditingSession.Structures {
 
   @Override
   public void locate(long id, Need need) {
+    if (need == Need.VALUE && !isObject(id)) {
+      checkPart(id); // Unrelated roots share a bucket.
+    }
     super.locate(id, need);
     if (need != Need.VALUE) {
       return;
     } else if (at.isNumbered()) {
       shown.put(id, at.number(), at.number());
     } else if (overlay.find(id) instanceof Written unsaved) {
-      if (!isObject(id)) {
-        checkPart(id); // Unrelated roots share a bucket.
-      }
       // An unsaved value shows nothing of the committed one, so an earlier sight of that stands.
       if (shownBefore.of(id).isEmpty()) {
         shown.put(id, unsaved.replaces, unsaved.replaces);
@@ -76,9 +76,7 @@ final class Display extends OverlayView implements EditingSession.Structures {
 
   private void checkPart(long id) {
     if (overlay.find(id) instanceof Written unsaved) {
-      try (var guard = committed.viewLock.acquire()) {
-        unsaved.checkFits(id, committed.committedVersion(id));
-      }
+      unsaved.checkFits(id, committed.committedVersion(id));
     }
   }
 }

@@ -134,13 +134,13 @@ final class Draft extends Tx implements EditingSession.Structures {
     versions.add(id).add(at.number());
   }
 
-  /** They were read at this snapshot or later, so they stand if nothing has replaced them since. */
+  /** The body may also read them at the snapshot, so the earlier of the two numbers counts. */
   @Override
-  void dependOn(PageMasks objects) {
+  void dependOn(PageMasks objects, long number) {
     try (var guard = viewLock.acquire()) {
-      ObjectSet added = objects.without(reads);
-      super.dependOn(objects);
-      added.forEach(id -> versions.add(id).add(snapshot()));
+      ObjectSet added = number < snapshot() ? objects.toSet() : objects.without(reads);
+      super.dependOn(objects, number);
+      added.forEach(id -> versions.add(id).add(Math.min(number, snapshot())));
     }
   }
 

@@ -98,7 +98,12 @@ public final class Runner {
       }
       attempt.settleForPresentAtStart();
       earlier = attempt;
-      Returned<T> returned = run(attempt, body, deadline);
+      Returned<T> returned;
+      try {
+        returned = run(attempt, body, deadline);
+      } finally {
+        shared.bodies.onReadEnded(attempt);
+      }
       if (returned == null || attempt.wasInterrupted()) {
         present = retry(attempt);
         continue;

@@ -49,6 +49,9 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   /** Of the large values that were read, which the cache may drop before they are replaced. */
   private final Map<Long, Integer> largeLengths = new HashMap<>();
 
+  /** By number, what nested reads saw before the snapshot. Only the commit checks that gap. */
+  private final Map<Long, PageMasks> readEarlier = new HashMap<>();
+
   private final Start start;
   private boolean refreshed;
   private long refreshedNanos;
@@ -144,10 +147,12 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
 
   /** Creates an object under an id of the caller's choice, in a page that has been handed out. */
   public void createAt(long id, byte[] value) {
-    if (version(id) != 0) {
-      throw new KeelsonException("Object " + id + " cannot be restored: its id has been used");
+    try (var guard = viewLock.acquire()) {
+      if (version(id) != 0) {
+        throw new KeelsonException("Object " + id + " cannot be restored: its id has been used");
+      }
+      add(id, value);
     }
-    add(id, value);
   }
 
   @Override
@@ -374,6 +379,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
       if (deferred != null) {
         onReplacedBy(deferred); // A nested read sees only what has a number.
       }
+      checkReadsBeforeSnapshot();
       if (writes.isEmpty()) {
         if (!isKnownStale() && !restsOnDeferredValues() && catchUp()) {
           number = OptionalLong.of(Commit.NONE);
@@ -486,13 +492,34 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     }
   }
 
-  /** Makes the commit depend on objects that were read elsewhere, at this snapshot or later. */
-  void dependOn(PageMasks objects) {
+  /**
+   * Makes the commit depend on objects that another view has read at this number. The read set
+   * vouches only for the time since the snapshot, which may have moved past that number.
+   */
+  void dependOn(PageMasks objects, long number) {
     try (var guard = viewLock.acquire()) {
       checkOpen();
       countReads(objects.without(reads).size());
       reads.addAll(objects);
+      if (number < snapshot()) {
+        readEarlier.computeIfAbsent(number, unused -> new PageMasks()).addAll(objects);
+      }
     }
+  }
+
+  private void checkReadsBeforeSnapshot() {
+    readEarlier.forEach(
+        (number, objects) ->
+            fetcher.changes(
+                cache,
+                number,
+                objects,
+                this::deadline,
+                version -> {
+                  if (version.number() > number && objects.contains(version.id())) {
+                    noteConflict(version);
+                  }
+                }));
   }
 
   private void countReads(int more) {

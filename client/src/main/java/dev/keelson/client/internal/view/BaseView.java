@@ -41,8 +41,13 @@ public abstract class BaseView implements View {
 
   public final Session session;
   public final Cache cache;
-  public final ViewLock viewLock = new ViewLock();
-  public final Cursor at = new Cursor();
+  public final ViewLock viewLock;
+
+  /**
+   * Valid only while {@link #viewLock} is held without a break. It may point into an array that the
+   * cache reuses once any thread has fetched through this view, or has ended it.
+   */
+  public final Cursor at;
 
   /** The page of the last object located, if it is cached. */
   @Nullable Page page;
@@ -52,7 +57,20 @@ public abstract class BaseView implements View {
   BaseView(Session session, Cache cache) {
     this.session = session;
     this.cache = cache;
+    this.viewLock = new ViewLock();
+    this.at = new Cursor();
   }
+
+  /** A view that reads through another has the same lock and cursor. */
+  BaseView(BaseView below) {
+    this.session = below.session;
+    this.cache = below.cache;
+    this.viewLock = below.viewLock;
+    this.at = below.at;
+  }
+
+  /** Throws if the view has ended. */
+  public void checkOpen() {}
 
   /** Points the cursor at the object as this view sees it. */
   public abstract void locate(long id, Need need);

@@ -108,6 +108,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
 
   /** Points the cursor at an object of the page at hand, if that page has what is needed. */
   public final boolean isCached(long id, Need need) {
+    assert viewLock.isHeld() : "A cursor is valid only under its view's lock";
     Page current = page;
     return current != null
         && current.find(Ids.slot(id), snapshot, at)
@@ -310,6 +311,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     return ended ? endedNanos : session.platform.nanoTime();
   }
 
+  @Override
   public final void checkOpen() {
     if (ended) {
       throw new IllegalStateException("This transaction or snapshot has ended");

@@ -58,9 +58,8 @@ public class OverlayView extends BaseView {
   private final BaseView below;
   private final Overlay overlay;
 
-  /** Nothing else may use the view below while this one is in use. */
   public OverlayView(BaseView below, Overlay overlay) {
-    super(below.session, below.cache);
+    super(below);
     this.below = below;
     this.overlay = overlay;
   }
@@ -69,14 +68,17 @@ public class OverlayView extends BaseView {
   public void locate(long id, Need need) {
     Written written = need == Need.VERSION ? null : overlay.find(id);
     if (written != null) {
+      checkOpen();
       written.showIn(at);
-      return;
-    }
-    try (var guard = below.viewLock.acquire()) {
+    } else {
       below.locate(id, need);
       page = below.page;
-      at.pointAt(below.at);
     }
+  }
+
+  @Override
+  public final void checkOpen() {
+    below.checkOpen();
   }
 
   @Override

@@ -232,7 +232,8 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
     return PAGE_OVERHEAD_BYTES + Arrays.stream(slots).mapToLong(Copy::weight).sum();
   }
 
-  private void checkOpen() {
+  @Override
+  public void checkOpen() {
     if (closed) {
       throw new IllegalStateException("This transaction or snapshot has ended");
     }

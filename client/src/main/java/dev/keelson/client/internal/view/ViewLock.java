@@ -42,6 +42,11 @@ public final class ViewLock implements AutoCloseable {
     return this;
   }
 
+  /** Whether the calling thread holds it. */
+  boolean isHeld() {
+    return (long) HOLDER.getOpaque(this) == Thread.currentThread().threadId();
+  }
+
   /** A count that changes whenever the holder takes the lock again. */
   int reentries() {
     return reentries;

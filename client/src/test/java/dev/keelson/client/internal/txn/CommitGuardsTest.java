@@ -12,10 +12,12 @@ import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.UnavailableException;
+import dev.keelson.client.View;
 import dev.keelson.client.internal.Client;
 import dev.keelson.client.internal.ScriptedCluster;
 import dev.keelson.client.internal.ScriptedTest;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
@@ -25,8 +27,12 @@ import dev.keelson.protocol.Write;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The checks between a write and its outcome. */
 class CommitGuardsTest extends ScriptedTest {
@@ -82,6 +88,33 @@ class CommitGuardsTest extends ScriptedTest {
     OpenTransaction tx = db.begin();
     tx.put(X, bytes(1));
     assertThat(tx.commit()).isEqualTo(cluster.current(X).number());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"too old", "fenced", "unexplained"})
+  void aCommitThatIsSentAgainKeepsTheRootsThatItMovedPast(String answer) {
+    String neighbour =
+        IntStream.range(0, 10_000)
+            .mapToObj(i -> "theirs-" + i)
+            .filter(name -> Roots.bucketOf(name) == Roots.bucketOf("mine"))
+            .findFirst()
+            .orElseThrow();
+    OpenTransaction tx = db.begin();
+    tx.setRoot("mine", X);
+    cluster.connect().write(other -> other.setRoot(neighbour, Y));
+    cluster.once(
+        Request.Commit.class,
+        commit ->
+            commit.answer(
+                switch (answer) {
+                  case "too old" -> new Reply.Refused(Reply.Reason.TOO_OLD, "scripted");
+                  case "fenced" -> new Reply.Fenced();
+                  default -> new Reply.Conflict(List.of());
+                }));
+    tx.commit();
+    Map<String, Long> both = Map.of("mine", X, neighbour, Y);
+    assertThat(cluster.connect().read(View::roots)).isEqualTo(both);
+    assertThat(db.read(View::roots)).isEqualTo(both);
   }
 
   @Test
@@ -154,7 +187,7 @@ class CommitGuardsTest extends ScriptedTest {
       many.addAt(many.indexOf(100 + page), Ids.ALL_SLOTS);
     }
     try (Tx tx = (Tx) db.begin()) {
-      tx.dependOn(many);
+      tx.dependOn(many, tx.snapshot());
       assertThatThrownBy(() -> tx.get(X)).isInstanceOf(LimitExceededException.class);
     }
   }

@@ -3,13 +3,17 @@ package dev.keelson.client.internal.txn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.client.ConflictException;
 import dev.keelson.client.Database;
+import dev.keelson.client.EditingSession;
 import dev.keelson.client.OpenTransaction;
+import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.ScriptedCluster;
 import dev.keelson.client.internal.ScriptedTest;
 import dev.keelson.protocol.Request;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +75,69 @@ class NestedCallTest extends ScriptedTest {
           tx.put(Y, bytes(x + 1));
         });
     assertThat(read(db, Y)).isEqualTo(6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNestedReadIsValidatedAlthoughTheUpdateMovesOnMeanwhile(boolean readsBeforeTheMove) {
+    AtomicBoolean raced = new AtomicBoolean();
+    db.write(
+        tx -> {
+          long x = readXWhileMoving(tx, raced, readsBeforeTheMove);
+          tx.put(X, bytes(x + 1));
+        });
+    assertThat(read(db, X)).isEqualTo(101);
+  }
+
+  @Test
+  void anUpdateWithoutWritesReturnsNoReplacedValueOfANestedRead() {
+    AtomicBoolean raced = new AtomicBoolean();
+    assertThat(db.<Long>update(tx -> readXWhileMoving(tx, raced, true))).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEditClashesIfItMovedPastWhatANestedReadSaw(boolean readsBeforeTheMove) {
+    EditingSession session = db.edit((_, _) -> {});
+    session.write(
+        "copy",
+        tx -> tx.put(Y, bytes(readXWhileMoving(tx, new AtomicBoolean(), readsBeforeTheMove))));
+    assertThat(session.clashes()).extracting(EditingSession.Clash::id).containsExactly(X);
+    assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
+  }
+
+  @Test
+  void movingOnDuringANestedReadCostsNoRerunIfItsObjectsStayAsTheyWere() {
+    read(db, X);
+    AtomicInteger runs = new AtomicInteger();
+    db.write(
+        tx -> {
+          runs.incrementAndGet();
+          db.read(
+              view -> {
+                long x = value(view, X);
+                set(100, NEAR_X);
+                return ((OpenTransaction) tx).isDoomed() ? -1 : x;
+              });
+          tx.put(Y, bytes(1));
+        });
+    assertThat(runs).hasValue(1);
+  }
+
+  /** The first time, a colleague sets X to 100 and the transaction moves past that commit. */
+  private long readXWhileMoving(Transaction tx, AtomicBoolean raced, boolean readsBeforeTheMove) {
+    return db.read(
+        view -> {
+          view.commitNumber();
+          if (readsBeforeTheMove) {
+            value(view, X);
+          }
+          if (!raced.getAndSet(true)) {
+            set(100, X);
+            assertThat(((OpenTransaction) tx).isDoomed()).isFalse();
+          }
+          return value(view, X);
+        });
   }
 
   @Test

@@ -154,7 +154,7 @@ class ReadGuardsTest extends ScriptedTest {
     try (Tx tx = (Tx) db.begin()) {
       PageMasks reads = new PageMasks();
       reads.add(X);
-      tx.dependOn(reads);
+      tx.dependOn(reads, tx.snapshot());
       set(1, Y);
       assertThat(tx.isDoomed()).isFalse();
     }

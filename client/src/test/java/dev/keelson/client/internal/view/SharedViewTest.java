@@ -1,10 +1,12 @@
 package dev.keelson.client.internal.view;
 
+import static dev.keelson.client.internal.ScriptedCluster.awaitTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.Database;
 import dev.keelson.client.Decoder;
+import dev.keelson.client.EditingSession;
 import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.View;
@@ -14,6 +16,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,7 +30,7 @@ class SharedViewTest extends ScriptedTest {
   private static final Decoder<Long> NUMBER = bytes -> ByteBuffer.wrap(bytes).getLong();
 
   @ParameterizedTest
-  @ValueSource(strings = {"read", "write", "begin", "snapshot", "offline"})
+  @ValueSource(strings = {"read", "write", "begin", "snapshot", "display", "offline"})
   void threadsThatShareAViewGetTheRightValues(String call) {
     long[] ids = fill(100);
     Database db = cluster.connect();
@@ -34,6 +38,7 @@ class SharedViewTest extends ScriptedTest {
     switch (call) {
       case "read" -> db.read(view -> readInParallel(view, ids));
       case "write" -> db.write(tx -> readInParallel(tx, ids));
+      case "display" -> db.edit((_, _) -> {}).read(view -> readInParallel(view, ids));
       case "begin" -> {
         try (OpenTransaction tx = db.begin()) {
           readInParallel(tx, ids);
@@ -68,6 +73,44 @@ class SharedViewTest extends ScriptedTest {
     List<Runnable> calls =
         List.of(() -> leaked.get(X), () -> leaked.getMany(X), leaked::roots, leaked::prefetch);
     calls.forEach(call -> assertThatThrownBy(call::run).hasMessageContaining("has ended"));
+  }
+
+  @Test
+  void aDisplayThatLeftItsBodyShowsNoUnsavedValue() {
+    EditingSession session = cluster.connect().edit((_, _) -> {});
+    session.write("edit", tx -> tx.put(X, bytes(1)));
+    View leaked = session.read(view -> view);
+    assertThatThrownBy(() -> leaked.get(X)).hasMessageContaining("has ended");
+  }
+
+  /** Either would let the cache reuse the array that the reader is copying from. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDisplayNeitherFetchesNorEndsInTheMiddleOfAnotherThreadsRead(boolean fetches) {
+    EditingSession session = cluster.connect().edit((_, _) -> {});
+    Thread owner = Thread.currentThread();
+    AtomicBoolean reading = new AtomicBoolean();
+    AtomicBoolean overtaken = new AtomicBoolean();
+    Decoder<Boolean> waitsForOwner =
+        bytes -> {
+          reading.set(true);
+          awaitTrue(() -> overtaken.get() || LockSupport.getBlocker(owner) instanceof ViewLock);
+          return overtaken.get();
+        };
+    CompletableFuture<Boolean> wasOvertaken =
+        session.read(
+            view -> {
+              view.commitNumber();
+              var reader = CompletableFuture.supplyAsync(() -> view.get(X, waitsForOwner));
+              awaitTrue(reading::get);
+              if (fetches) {
+                view.prefetch(Y);
+                overtaken.set(true);
+              }
+              return reader;
+            });
+    overtaken.set(true);
+    assertThat(wasOvertaken.join()).isFalse();
   }
 
   @Test
