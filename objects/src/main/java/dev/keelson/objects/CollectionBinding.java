@@ -9,7 +9,6 @@ import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +86,6 @@ record CollectionBinding(Binding element, Class<?> elementType, Kind kind) imple
       Items.write(element, out, item);
     }
     out.ascend();
-    out.mayNotReadBack |= isSet() && value instanceof SortedSet<?> set && set.comparator() != null;
   }
 
   @Override

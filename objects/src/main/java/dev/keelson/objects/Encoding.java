@@ -33,9 +33,6 @@ final class Encoding extends CborOutput {
   /** Where each of an object's own fields begins. It is empty unless this is a whole object. */
   private int[] fieldStarts = NO_FIELDS;
 
-  /** Whether only reading the bytes can show that they give back the value. */
-  boolean mayNotReadBack;
-
   boolean hasFallbacks;
 
   Encoding(int capacity, Tracer tracer) {

@@ -7,12 +7,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.Collections;
 import java.util.ConcurrentModificationException;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -80,9 +78,6 @@ record MapBinding(Scalar key, Binding value, boolean textKeys, boolean isSorted)
       throw new ConcurrentModificationException("A map changed while it was being stored");
     }
     out.ascend();
-    out.mayNotReadBack |=
-        map instanceof IdentityHashMap
-            || (isSorted && ((SortedMap<?, ?>) map).comparator() != null);
   }
 
   @Override

@@ -174,9 +174,7 @@ final class ObjectCodec<T> implements Decoder<T> {
     if (out.size() > usualBytes || out.size() < usualBytes / 2) {
       usualBytes = out.size();
     }
-    if (out.mayNotReadBack) {
-      checkReadsBack(written);
-    }
+    checkReadsBack(written);
     return written;
   }
 
@@ -186,6 +184,7 @@ final class ObjectCodec<T> implements Decoder<T> {
     return out;
   }
 
+  /** Only a real read will do: a constructor may depend on the classes of what a read gives it. */
   private void checkReadsBack(Written written) {
     RecordBinding record = written.record();
     byte[] bytes = written.bytes();

@@ -19,10 +19,6 @@ import org.jspecify.annotations.Nullable;
  * <p>It begins with reflection. A record that is used often gets one method handle for each
  * direction, which the JVM compiles as it would a hand-written method. Making those takes some
  * milliseconds, so a program with many types does not pay for all of them at its start.
- *
- * <p>A write must read back. Under reflection each is read back in full. The handle instead gives
- * the record's values to its constructor again, which the compiler removes if that only stores
- * them, and asks for the full check if they come out changed.
  */
 final class RecordAccess {
   /** How often a record is read, or written, before it gets a handle for that. */
@@ -94,11 +90,9 @@ final class RecordAccess {
     if (fields.size() <= MOST_FIELDS && ++writes > USES_BY_REFLECTION) {
       writer = makeWriter();
     }
-    out.mayNotReadBack = true;
     try {
       for (RecordField field : fields) {
-        Object value = field.accessor().invoke(record);
-        field.writeObject(out, value, value);
+        field.writeObject(out, field.accessor().invoke(record));
       }
     } catch (InvocationTargetException e) {
       throw e.getTargetException();
@@ -111,64 +105,32 @@ final class RecordAccess {
     for (RecordField field : fields) {
       readers.add(method(field, "read", carrier(field), Decoding.class));
     }
-    return constructorFrom(Decoding.class, readers);
+    List<Class<?>> types = fields.stream().<Class<?>>map(RecordAccess::carrier).toList();
+    MethodHandle construct =
+        LOOKUP.unreflectConstructor(constructor).asType(methodType(Object.class, types));
+    return MethodHandles.permuteArguments(
+        MethodHandles.filterArguments(construct, 0, readers.toArray(MethodHandle[]::new)),
+        methodType(Object.class, Decoding.class),
+        new int[readers.size()]);
   }
 
-  /**
-   * {@code (out, r) -> { var again = new R(r.a(), ...); field0.write(out, r.a(), again.a()); ... }}
-   */
+  /** {@code (out, r) -> { field0.write(out, r.a()); field1.write(out, r.b()); ... }} */
   private MethodHandle makeWriter() throws ReflectiveOperationException {
-    List<MethodHandle> getters = new ArrayList<>();
     List<MethodHandle> writers = new ArrayList<>();
     for (RecordField field : fields) {
       Class<?> type = carrier(field);
       MethodHandle getter =
           LOOKUP.unreflect(field.accessor()).asType(methodType(type, Object.class));
-      getters.add(getter);
-      MethodHandle write = method(field, "write", void.class, Encoding.class, type, type);
-      writers.add(MethodHandles.filterArguments(write, 1, getter, getter));
+      MethodHandle write = method(field, "write", void.class, Encoding.class, type);
+      writers.add(MethodHandles.filterArguments(write, 1, getter));
     }
-    MethodHandle again =
-        MethodHandles.catchException(
-            MethodHandles.dropArguments(constructorFrom(Object.class, getters), 0, Encoding.class),
-            Throwable.class,
-            LOOKUP.findStatic(
-                RecordAccess.class,
-                "onRefusal",
-                methodType(Object.class, Throwable.class, Encoding.class, Object.class)));
-    return MethodHandles.permuteArguments(
-        MethodHandles.collectArguments(inTurn(writers), 2, again),
-        methodType(void.class, Encoding.class, Object.class),
-        0,
-        1,
-        0,
-        1);
-  }
-
-  /** The constructor did not accept the record's own values. The full check will say so. */
-  @SuppressWarnings({"UnusedMethod", "UnusedVariable"}) // A handle calls it.
-  private static Object onRefusal(Throwable cause, Encoding out, Object record) {
-    out.mayNotReadBack = true;
-    return record;
-  }
-
-  /** The constructor as a function of one argument, from which each of these gets a field. */
-  private MethodHandle constructorFrom(Class<?> source, List<MethodHandle> parts)
-      throws IllegalAccessException {
-    List<Class<?>> types = fields.stream().<Class<?>>map(RecordAccess::carrier).toList();
-    MethodHandle construct =
-        LOOKUP.unreflectConstructor(constructor).asType(methodType(Object.class, types));
-    return MethodHandles.permuteArguments(
-        MethodHandles.filterArguments(construct, 0, parts.toArray(MethodHandle[]::new)),
-        methodType(Object.class, source),
-        new int[parts.size()]);
+    return inTurn(writers);
   }
 
   /** Joins steps by halves, since the compiler inlines only so deep. */
   private static MethodHandle inTurn(List<MethodHandle> steps) {
     if (steps.isEmpty()) {
-      return MethodHandles.empty(
-          methodType(void.class, Encoding.class, Object.class, Object.class));
+      return MethodHandles.empty(methodType(void.class, Encoding.class, Object.class));
     }
     int half = steps.size() / 2;
     return half == 0

@@ -3,8 +3,6 @@ package dev.keelson.objects;
 import com.fasterxml.jackson.databind.node.JsonNodeType;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
-import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,51 +98,26 @@ record RecordField(
     }
   }
 
-  // Each of these is given the field's value, and what it is in a record constructed from those.
-
-  void writeObject(Encoding out, @Nullable Object value, @Nullable Object again) {
+  void writeObject(Encoding out, @Nullable Object value) {
     out.key(this);
     Items.write(binding, out, value);
-    if (!isSame(value, again)) {
-      out.mayNotReadBack = true;
-    }
   }
 
-  void writeDouble(Encoding out, double value, double again) {
+  void writeDouble(Encoding out, double value) {
     out.key(this);
     out.float64(value);
-    if (Double.doubleToRawLongBits(value) != Double.doubleToRawLongBits(again)) {
-      out.mayNotReadBack = true;
-    }
   }
 
-  void writeFloat(Encoding out, float value, float again) {
-    writeDouble(out, value, again);
+  void writeFloat(Encoding out, float value) {
+    writeDouble(out, value);
   }
 
-  void writeLong(Encoding out, long value, long again) {
+  void writeLong(Encoding out, long value) {
     out.key(this);
     out.integer(value);
-    if (value != again) {
-      out.mayNotReadBack = true;
-    }
   }
 
-  void writeInt(Encoding out, int value, int again) {
-    writeLong(out, value, again);
-  }
-
-  /** A record's {@code equals} may leave fields out, so records must be the same instances. */
-  @SuppressWarnings("ReferenceEquality")
-  private boolean isSame(@Nullable Object a, @Nullable Object b) {
-    if (a == b) {
-      return true;
-    } else if (!binding.holdsRecords()) {
-      return Objects.deepEquals(a, b);
-    } else if (a instanceof List<?> first && b instanceof List<?> second) {
-      var others = second.iterator();
-      return first.size() == second.size() && first.stream().allMatch(x -> x == others.next());
-    }
-    return false;
+  void writeInt(Encoding out, int value) {
+    writeLong(out, value);
   }
 }
