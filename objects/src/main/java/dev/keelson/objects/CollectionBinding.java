@@ -6,9 +6,12 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,9 @@ record CollectionBinding(Binding element, Class<?> elementType, Kind kind) imple
         items[i] = Items.read(element, in);
       }
       value = collect(items);
+      if (isSet() && ((Set<?>) value).size() < size) {
+        checkShowsAll(items);
+      }
     }
     if (in.traces != null && isSet() && ((Set<?>) value).size() < size) {
       // An element that stands for several stored ones must not be traced to one of them.
@@ -50,6 +56,23 @@ record CollectionBinding(Binding element, Class<?> elementType, Kind kind) imple
     }
     in.ascend();
     return value;
+  }
+
+  /** A set may show equal elements as one. Its order or {@code equals} must hide no others. */
+  private void checkShowsAll(@Nullable Object[] items) {
+    Map<@Nullable Object, Object> shown =
+        kind == Kind.SORTED_SET ? new TreeMap<>() : new HashMap<>();
+    for (Object item : items) {
+      Encoding out = new Encoding(0, Encoding.Tracer.NONE);
+      Items.write(element, out, item);
+      Object content = Views.content(element, new CborInput(out.toArray(), 0).node());
+      if (!shown.computeIfAbsent(item, first -> content).equals(content)) {
+        throw new WrongTypeException(
+            ("the set would hide %.80s, which it takes for another element. Declare a List, or"
+                    + " let compareTo and equals tell them apart")
+                .formatted(item));
+      }
+    }
   }
 
   @SuppressWarnings({"unchecked", "rawtypes"}) // The binder has checked the type of the elements.

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.keelson.testkit.TestDatabase;
+import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -197,5 +201,57 @@ class FaithfulWritesTest {
     long id = db.raw().update(tx -> tx.create(new Document("Room", fields).encode()));
     Room room = read(Ref.of(Room.class, id), Room.class);
     assertThat(read(room.items().getFirst(), Pump.class)).isEqualTo(new Pump("P1"));
+  }
+
+  @Test
+  void aConstructorThatRefusesWhatAReadGivesItIsNoticedHoweverOftenItsRecordIsWritten() {
+    enum Flag {
+      REMOTE
+    }
+    record Valve(Set<Flag> flags) {
+      Valve {
+        flags = EnumSet.copyOf(flags); // It takes no empty set but an EnumSet.
+      }
+    }
+    for (int i = 0; i < 2 * RecordAccess.USES_BY_REFLECTION; i++) {
+      ObjectCodecTest.encode(new Valve(Set.of(Flag.REMOTE)));
+    }
+    assertThatThrownBy(() -> store(new Valve(EnumSet.noneOf(Flag.class))))
+        .hasMessageContaining("would not read back");
+  }
+
+  @Test
+  void aSetDoesNotHideAnElementThatDiffersFromTheOthers() {
+    record Bar(int frame, int depth) implements Comparable<Bar> {
+      @Override
+      public int compareTo(Bar other) {
+        return Integer.compare(frame, other.frame);
+      }
+
+      @Override
+      public boolean equals(Object other) {
+        return other instanceof Bar bar && bar.frame == frame;
+      }
+
+      @Override
+      public int hashCode() {
+        return frame;
+      }
+    }
+    record Panel(List<Bar> bars, List<BigDecimal> gaps) {}
+    @StoredAs("Panel")
+    record Sorted(SortedSet<Bar> bars) {}
+    @StoredAs("Panel")
+    record Hashed(Set<Bar> bars) {}
+    @StoredAs("Panel")
+    record Gaps(SortedSet<BigDecimal> gaps) {}
+    List<BigDecimal> gaps = List.of(new BigDecimal("1.0"), new BigDecimal("1.00"));
+    Ref<Panel> ties = store(new Panel(List.of(new Bar(10, 200), new Bar(10, 250)), gaps));
+    assertThatThrownBy(() -> read(ties, Sorted.class)).hasMessageContaining("field bars");
+    assertThatThrownBy(() -> read(ties, Hashed.class)).hasMessageContaining("field bars");
+    assertThatThrownBy(() -> read(ties, Gaps.class)).hasMessageContaining("field gaps");
+
+    Ref<Panel> repeats = store(new Panel(List.of(new Bar(10, 200), new Bar(10, 200)), gaps));
+    assertThat(read(repeats, Sorted.class).bars()).hasSize(1);
   }
 }
