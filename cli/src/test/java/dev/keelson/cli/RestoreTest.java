@@ -11,11 +11,14 @@ import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
+import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.Watch;
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.Ref;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.node.Node;
 import dev.keelson.server.node.NodeConfig;
@@ -164,6 +167,22 @@ class RestoreTest {
     keelson("promote", rehearsal.at()).succeeds();
     keelson("promote", rehearsal.at()).succeeds();
     connect(real.options()).write(tx -> tx.put(id, VALUE));
+  }
+
+  @Test
+  void aTransactionOfOverwritesDoesNotCommitIntoARestore() throws Exception {
+    record Pipe(String name) {}
+    Cluster old = cluster(1);
+    Keelson db = Keelson.of(connect(old.options()));
+    Ref<Pipe> pipe = db.update(tx -> tx.create(new Pipe("backed up")));
+    Path file = backup(old);
+    try (var tx = db.begin()) {
+      tx.overwrite(pipe, new Pipe("from the lost history"));
+      old.stop();
+      keelson("restore", "--promote", file, successor(old, old.addresses).at()).succeeds();
+      assertThatThrownBy(tx::commit).isInstanceOf(DatabaseReplacedException.class);
+    }
+    assertThat(db.<Pipe>read(view -> view.get(pipe)).name()).isEqualTo("backed up");
   }
 
   @Test

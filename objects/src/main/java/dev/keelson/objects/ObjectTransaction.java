@@ -145,7 +145,9 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
       case Ref<?> ref -> ref.codec().checkReachable();
       case Index<?, ?> index -> index.values().checkReachable();
     }
-    view().setRoot(root.name(), target.id());
+    try (var held = guard.lock()) {
+      view().setRoot(root.name(), target.id());
+    }
   }
 
   /** What has this name, after making and naming it if nothing has. */
@@ -162,7 +164,9 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
 
   /** Removes a name, if it is there. The object stays. */
   public final void removeRoot(Root<?> root) {
-    view().removeRoot(root.name());
+    try (var held = guard.lock()) {
+      view().removeRoot(root.name());
+    }
   }
 
   /** Says why, in up to 1,000 characters, for the history. */

@@ -2,24 +2,45 @@ package dev.keelson.objects;
 
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.Database;
+import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A transaction that its caller ends. It may stay open for hours, and is never run again. */
 public final class OpenObjectTransaction extends ObjectTransaction implements AutoCloseable {
-  /** The version is the newest at the time of the call. */
-  private record Overwrite(Ref<?> ref, Written written, long version) {
+  /**
+   * The overwrites of one object, in order.
+   *
+   * @param version the newest at the time of the last call
+   * @param lastIsPlain whether the last one moves or removes nothing that its record cannot see, so
+   *     that another value of that record can take its place
+   */
+  private record Overwrite(Ref<?> ref, List<Value> values, long version, boolean lastIsPlain) {
     void applyIn(ObjectTransaction tx) {
       if (tx.view().get(ref.id()) == null) {
         throw new ConflictException(ref.id(), version, tx.version(ref));
       }
-      tx.store(ref, written);
+      values.forEach(value -> tx.store(value.ref, value.written));
+    }
+
+    /** The values that have the effect of these, and then of one more. */
+    List<Value> valuesWith(Value next) {
+      List<Value> all = new ArrayList<>(values);
+      if (lastIsPlain && all.getLast().written.record().equals(next.written.record())) {
+        all.removeLast();
+      }
+      all.add(next);
+      return all;
     }
   }
+
+  private record Value(Ref<?> ref, Written written) {}
 
   private final Database database;
   private final OpenTransaction open;
@@ -49,29 +70,38 @@ public final class OpenObjectTransaction extends ObjectTransaction implements Au
   @Override
   public <T> void overwrite(Ref<T> ref, T value) {
     try (var held = guard.lock()) {
-      Written written = ref.codec().write(value);
+      Value next = new Value(ref, ref.codec().write(value));
       open.prefetch(ref.id());
-      long version =
-          rawInUse || hasWritten(ref) ? 0 : database.read(now -> tryOut(now, ref, written));
-      if (version == 0) {
-        store(ref, written);
+      List<Value> values =
+          overwrites.get(ref.id()) instanceof Overwrite earlier
+              ? earlier.valuesWith(next)
+              : List.of(next);
+      Overwrite pending =
+          rawInUse || hasWritten(ref)
+              ? null
+              : database.<@Nullable Overwrite>read(now -> tryOut(now, ref, values));
+      if (pending == null) {
+        store(ref, next.written);
       } else {
         hasPutOff = true;
-        overwrites.put(ref.id(), new Overwrite(ref, written, version));
+        overwrites.put(ref.id(), pending);
       }
     }
   }
 
-  /**
-   * Refuses now what the commit would refuse. Returns the object's version, or 0 if it is absent.
-   */
-  private static long tryOut(View now, Ref<?> ref, Written written) {
+  /** Refuses now what the commit would refuse. Returns null if the object is absent. */
+  private static @Nullable Overwrite tryOut(View now, Ref<?> ref, List<Value> values) {
     byte[] stored = now.get(ref.id());
     if (stored == null) {
-      return 0;
+      return null;
     }
-    encodeOver(ref, written, stored, removed -> {});
-    return now.version(ref.id());
+    List<PartlyKnown> removed = new ArrayList<>();
+    for (Value value : values) {
+      removed.clear();
+      stored = encodeOver(value.ref, value.written, stored, removed::add);
+    }
+    boolean isPlain = removed.isEmpty() && values.getLast().written.isWhole();
+    return new Overwrite(ref, values, now.version(ref.id()), isPlain);
   }
 
   @Override
@@ -126,6 +156,10 @@ public final class OpenObjectTransaction extends ObjectTransaction implements Au
           return Keelson.of(database)
               .write(
                   tx -> {
+                    // It has read nothing, so only a restore dooms it. That would rerun this body.
+                    if (open.isDoomed()) {
+                      throw new DatabaseReplacedException();
+                    }
                     tx.setMessage(message());
                     tx.prefetch(overwritten());
                     overwrites.values().forEach(pending -> pending.applyIn(tx));

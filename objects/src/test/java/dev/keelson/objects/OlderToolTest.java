@@ -546,6 +546,27 @@ class OlderToolTest {
   }
 
   @Test
+  void overwritesOfOneObjectAreAppliedInTurn() {
+    Ref<New.Tag> tag = store(new New.Tag("a", "red"));
+    Ref<Old.Route> route = store(route(0, 0, 10)).as(Old.Route.class);
+    for (boolean onlyOverwrites : List.of(true, false)) {
+      try (var tx = db.begin()) {
+        if (!onlyOverwrites) {
+          tx.create(new Old.Tag("other"));
+        }
+        tx.overwrite(tag, new New.Tag("b", "blue " + onlyOverwrites));
+        tx.overwrite(tag.as(Old.Tag.class), new Old.Tag("c"));
+        tx.overwrite(tag.as(Old.Tag.class), new Old.Tag("d"));
+        tx.overwrite(route, new Old.Route("R", List.of()));
+        tx.overwrite(route, new Old.Route("R", List.of(new Old.Point(5, 5))));
+        tx.commit();
+      }
+      assertThat(read(tag)).isEqualTo(new New.Tag("d", "blue " + onlyOverwrites));
+      assertThat(read(route.as(New.Route.class))).isEqualTo(route(5, 5, 0));
+    }
+  }
+
+  @Test
   void anOpenTransactionSeesItsOverwriteAndConflictsWithADeletion() {
     Ref<Old.Tag> tag = store(new Old.Tag("a"));
     try (var tx = db.begin()) {
