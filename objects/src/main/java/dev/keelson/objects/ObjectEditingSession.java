@@ -4,6 +4,7 @@ import dev.keelson.client.Database;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.EditingSession.Edit;
+import dev.keelson.client.Transaction;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -19,6 +20,14 @@ import org.jspecify.annotations.Nullable;
  * version than the display last showed. {@link EditingSession} has the details.
  */
 public final class ObjectEditingSession {
+  /** It equals another with the same body, by which the session knows a repeated save. */
+  private record Last(Consumer<ObjectTransaction> body) implements Consumer<Transaction> {
+    @Override
+    public void accept(Transaction raw) {
+      ObjectTransaction.run(raw, body);
+    }
+  }
+
   private final EditingSession session;
 
   ObjectEditingSession(Database database) {
@@ -82,7 +91,7 @@ public final class ObjectEditingSession {
 
   /** Like {@link #save()}, and runs a body after the edits, as {@link Keelson#write} does. */
   public long save(Consumer<ObjectTransaction> last) {
-    return session.save(raw -> ObjectTransaction.run(raw, last));
+    return session.save(new Last(last));
   }
 
   /** The same session, as ids and bytes. */
