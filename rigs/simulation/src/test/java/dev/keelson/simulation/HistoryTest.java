@@ -61,6 +61,28 @@ class HistoryTest {
   }
 
   @Test
+  void itSurvivesTheLossOfEachDiskInTurnThoughTheDataIsLargerThanItsShare() {
+    scene.cluster.limitHistory(Long.MAX_VALUE, 200_000);
+    for (int i = 0; i < 20; i++) {
+      user.call(db -> db.write(tx -> tx.createApart(new byte[50_000])));
+      states.add(states.getLast());
+      scene.world.run(SECONDS);
+    }
+    int first = states.size();
+    work(4);
+    for (Machine machine : founders) {
+      settle();
+      machine.replaceDisk(new Disk());
+      machine.start();
+    }
+    settle();
+    assertThat(user.<Long>call(db -> db.history().oldest())).isLessThan(first);
+    for (int number = first; number < states.size(); number++) {
+      assertThat(read(user, number)).isEqualTo(states.get(number));
+    }
+  }
+
+  @Test
   void itSurvivesEachDiskBeingReplacedAsSoonAsNoNodeWaits() {
     work(10);
     slowDownFetching();

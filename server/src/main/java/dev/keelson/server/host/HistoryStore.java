@@ -1,8 +1,10 @@
 package dev.keelson.server.host;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * Where a node keeps its past: files that never change, and old snapshots of the store. The logic
@@ -42,6 +44,16 @@ public interface HistoryStore {
 
   /** Has a store snapshot outlast restarts, from the next checkpoint until it is released. */
   default void keep(long name, StoredObjects storeSnapshot) {}
+
+  /**
+   * Makes a store snapshot that shows some shards as an older one does, and all others as a newer
+   * one does, unless the older one is so already. It is kept in place of the older one, which must
+   * still be released. Never waits.
+   */
+  default Optional<StoredObjects> combine(
+      long name, StoredObjects older, IntPredicate fromOlder, StoredObjects newer) {
+    return Optional.empty();
+  }
 
   /** Writes a file durably, or returns false if there is no room. Waits, on any thread. */
   default boolean write(long file, Consumer<Sink> contents) {

@@ -1,6 +1,8 @@
 package dev.keelson.server.shard;
 
+import dev.keelson.protocol.Ids;
 import dev.keelson.server.host.HistoryStore;
+import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.shard.HistoryImage.PatchImage;
 import dev.keelson.server.shard.HistoryImage.ShardImage;
@@ -12,6 +14,7 @@ import dev.keelson.server.shard.past.HistoryFileWriter;
 import dev.keelson.server.shard.past.PastObjects;
 import dev.keelson.server.shard.past.RefCount;
 import dev.keelson.server.support.CoreContext;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -79,16 +82,17 @@ final class History {
     private final long name = context.randomId();
     private final HistoryImage before;
     private final SpanImage spanImage;
-    private final List<Integer> kept;
+    private final Int2LongOpenHashMap through;
     private final List<HistoryFile> needless = List.copyOf(replaced);
     private volatile @Nullable List<HistoryFile.Image> written;
     private volatile @Nullable Generation made;
 
-    private Cut(Span span, Collection<Integer> kept) {
+    private Cut(Span span) {
       this.span = span;
-      this.kept = List.copyOf(kept);
       generation = Objects.requireNonNull(span.generation);
       spanImage = span.image();
+      through = new Int2LongOpenHashMap();
+      spanImage.coverage().forEach(each -> through.put(each.shard(), each.through()));
       before =
           new HistoryImage(
               current.first,
@@ -103,9 +107,7 @@ final class History {
       HistoryImage without = skip();
       List<HistoryFile.Image> files = List.of();
       if (generation.pages() > 0) {
-        HistoryFile.Image file =
-            HistoryFileWriter.write(
-                store, name, visitor -> generation.forEachVersion(kept::contains, visitor));
+        HistoryFile.Image file = HistoryFileWriter.write(store, name, this::forEachCovered);
         if (file == null) {
           return without;
         }
@@ -113,6 +115,15 @@ final class History {
       }
       written = files;
       return before.with(spanImage.with(files));
+    }
+
+    /** Leaves out a shard's copy, which is no history and may be many times its share. */
+    private void forEachCovered(ObjectVisitor visitor) {
+      generation.forEachVersion(
+          through::containsKey,
+          (id, number, bytes, offset, length) ->
+              number > through.get(Ids.shard(id))
+                  || visitor.visit(id, number, bytes, offset, length));
     }
 
     /** Instead of {@link #save}: the generation ends with its memory. Any thread. */
@@ -143,6 +154,7 @@ final class History {
   private final CoreContext context;
   private final HistoryStore store;
   private final Map<Integer, ShardHistory> shards = new TreeMap<>();
+  private final Set<Integer> copying = new TreeSet<>();
   private final ChunkSupply chunks;
   private final long originMillis;
   private Span current;
@@ -246,6 +258,7 @@ final class History {
 
   void dropShard(int shard) {
     Objects.requireNonNull(shards.remove(shard)).patchesAndCopies().forEach(Patch::release);
+    copying.remove(shard);
     for (Span span : spans) {
       span.from.remove(shard);
       span.through.remove(shard);
@@ -257,11 +270,17 @@ final class History {
     shard(shard).gaps.add(from, until);
   }
 
-  /** A copy has ended. Earlier generations lack part of it, so they end where it was last whole. */
-  void onCopied(int shard, long wholeThrough) {
-    for (Span span : spans.subList(0, spans.size() - 1)) {
-      span.through.put(shard, Math.min(span.through.get(shard), wholeThrough));
-    }
+  /** A copy begins. No span covers the shard after the number up to which it was whole. */
+  void onCopying(int shard, long wholeThrough) {
+    copying.add(shard);
+    spans.forEach(span -> span.endBy(shard, wholeThrough == 0 ? -1 : wholeThrough));
+  }
+
+  /**
+   * A copy has ended. The shard is covered again from the next checkpoint, which holds it whole.
+   */
+  void onCopied(int shard) {
+    copying.remove(shard);
   }
 
   /**
@@ -297,7 +316,7 @@ final class History {
       StoredObjects objects = new CopiedObjects(copy.files());
       return new ReadView(
           List.of(),
-          new PastObjects(number, objects, List.of(), objects),
+          new PastObjects(number, objects, List.of(), List.of(), objects, number),
           copy.files().stream().map(HistoryFile::references).toList());
     }
     List<Patch> patches = shard(shard).patchesFrom(number);
@@ -308,15 +327,20 @@ final class History {
     }
     Span span = spans.get(index);
     Span later = span.saved ? spans.get(index + 1) : span;
-    List<HistoryFile> files = new ArrayList<>();
-    patches.forEach(patch -> files.addAll(patch.files()));
-    files.addAll(span.files.reversed());
+    List<HistoryFile> patched = patches.stream().flatMap(each -> each.files().stream()).toList();
+    List<HistoryFile> files = List.copyOf(span.files.reversed());
     List<RefCount> held =
-        new ArrayList<>(List.of(span.storeSnapshotReferences, later.storeSnapshotReferences));
-    files.forEach(file -> held.add(file.references()));
+        new ArrayList<>(List.of(span.storeSnapshotReferences(), later.storeSnapshotReferences()));
+    Stream.concat(patched.stream(), files.stream()).forEach(file -> held.add(file.references()));
     return new ReadView(
         List.of(),
-        new PastObjects(number, later.storeSnapshot(), files, span.storeSnapshot()),
+        new PastObjects(
+            number,
+            later.storeSnapshot(),
+            patched,
+            files,
+            span.storeSnapshot(),
+            span.from.get(shard)),
         held);
   }
 
@@ -358,14 +382,15 @@ final class History {
   /** Ends the current generation at these numbers, by shard. */
   Cut cut(Map<Integer, Long> applied) {
     Span closed = current;
+    applied.forEach((shard, number) -> closed.endBy(shard, number));
     closed.close(nowMillis(), context.now());
     checkpointRequested = false;
-    closed.through.putAll(applied);
     generation = spare == null ? new Generation(0, chunks) : spare;
     spare = null;
     current = begin(closed.last + 1, closed.closedMillis, generation);
     current.from.putAll(applied);
-    return new Cut(closed, applied.keySet());
+    copying.forEach(shard -> current.from.remove((int) shard));
+    return new Cut(closed);
   }
 
   List<HistoryFile> open(List<HistoryFile.Image> files) {
@@ -379,9 +404,19 @@ final class History {
     return span;
   }
 
+  /**
+   * Each store snapshot shows the shards that its span does not cover as the next one does. So it
+   * keeps no shard that has left, and has a copied one ready for when it absorbs the next span.
+   */
   private void setStoreSnapshot(StoredObjects storeSnapshot) {
     current.setStoreSnapshot(storeSnapshot);
     store.keep(current.first, storeSnapshot);
+    for (int i = spans.size() - 2; i >= 0; i--) {
+      Span span = spans.get(i);
+      store
+          .combine(span.first, span.storeSnapshot(), span::covers, spans.get(i + 1).storeSnapshot())
+          .ifPresent(span::setStoreSnapshot);
+    }
   }
 
   private ReadView inMemory(int index) {
@@ -389,13 +424,13 @@ final class History {
     Generation own = Objects.requireNonNull(span.generation);
     if (span.hasStoreSnapshot()) {
       return new ReadView(
-          List.of(own), span.storeSnapshot(), List.of(span.storeSnapshotReferences));
+          List.of(own), span.storeSnapshot(), List.of(span.storeSnapshotReferences()));
     }
     Span before = spans.get(index - 1);
     return new ReadView(
         List.of(own, Objects.requireNonNull(before.generation)),
         before.storeSnapshot(),
-        List.of(before.storeSnapshotReferences));
+        List.of(before.storeSnapshotReferences()));
   }
 
   /** What was dropped or absorbed after the checkpoint is listed in it, and is no longer there. */
@@ -409,7 +444,7 @@ final class History {
         if (storeSnapshots.remove(span.first) instanceof StoredObjects storeSnapshot) {
           span.setStoreSnapshot(storeSnapshot);
           spans.add(span);
-        } else if (!spans.isEmpty() && spans.getLast().isFollowedBy(span)) {
+        } else if (!spans.isEmpty() && spans.getLast().canAbsorb(span)) {
           spans.getLast().absorb(span);
         } else {
           span.release();

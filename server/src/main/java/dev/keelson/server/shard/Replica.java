@@ -402,6 +402,7 @@ final class Replica {
     }
     if (copySince != WHOLE) {
       state = State.COPYING;
+      history.onCopying(shard, copySince);
       copyFromId = Ids.firstOf(shard);
       shrinkage.restart(copySince);
     } else if (state == State.SAVING) {
@@ -429,8 +430,7 @@ final class Replica {
       }
       copyFromId = result.nextId();
       if (copyFromId == 0) {
-        history.onCopied(shard, copySince);
-        history.addGap(shard, copySince + 1, applied());
+        history.onCopied(shard);
         copySince = WHOLE;
         borrowed = true;
         state = State.CATCHING_UP;

@@ -212,7 +212,7 @@ final class Retention {
       Span next = spans.get(i + 1);
       if (span.generation == null
           && next.generation == null
-          && span.isFollowedBy(next)
+          && span.canAbsorb(next)
           && !apart.contains(span)
           && !apart.contains(next)
           && span.fileBytes() + next.fileBytes() <= budget.shareBytes() / PARTS

@@ -45,7 +45,7 @@ final class Span {
   /** Null while the checkpoint that makes it is being written. */
   private @Nullable StoredObjects storeSnapshot;
 
-  final RefCount storeSnapshotReferences = new RefCount(() -> storeSnapshot().release());
+  private @Nullable RefCount storeSnapshotReferences;
 
   Span(long first, long openedMillis) {
     this.first = first;
@@ -74,7 +74,7 @@ final class Span {
         from.keySet()
             .intStream()
             .sorted()
-            .filter(shard -> from.get(shard) <= through.get(shard))
+            .filter(this::covers)
             .mapToObj(shard -> new Coverage(shard, from.get(shard), through.get(shard)))
             .toList();
     return new SpanImage(
@@ -100,8 +100,25 @@ final class Span {
     return Objects.requireNonNull(storeSnapshot);
   }
 
+  RefCount storeSnapshotReferences() {
+    return Objects.requireNonNull(storeSnapshotReferences);
+  }
+
+  /** One that it replaces lasts until its readers have ended. */
   void setStoreSnapshot(StoredObjects storeSnapshot) {
+    if (hasStoreSnapshot()) {
+      storeSnapshotReferences().release();
+    }
     this.storeSnapshot = storeSnapshot;
+    storeSnapshotReferences = new RefCount(storeSnapshot::release);
+  }
+
+  void endBy(int shard, long number) {
+    through.put(shard, Math.min(through.get(shard), number));
+  }
+
+  boolean covers(int shard) {
+    return from.containsKey(shard) && from.get(shard) <= through.get(shard);
   }
 
   boolean covers(int shard, long number) {
@@ -124,15 +141,20 @@ final class Span {
     return storeSnapshotIsDamaged || files.stream().anyMatch(HistoryFile::isDamaged);
   }
 
-  boolean isFollowedBy(Span next) {
-    return last + 1 == next.first;
+  /** Not across a copy of a shard that both cover, since no file has the copied versions. */
+  boolean canAbsorb(Span next) {
+    return last + 1 == next.first
+        && from.keySet()
+            .intStream()
+            .filter(shard -> covers(shard) && next.covers(shard))
+            .allMatch(shard -> through.get(shard) == next.from.get(shard));
   }
 
   /** Takes over the files of the span that follows it, whose store snapshot is then needless. */
   void absorb(Span next) {
     for (int shard : next.from.keySet().toIntArray()) {
-      if (next.from.get(shard) <= next.through.get(shard)) {
-        from.put(shard, Math.min(from.get(shard), next.from.get(shard)));
+      if (next.covers(shard)) {
+        from.put(shard, covers(shard) ? from.get(shard) : next.from.get(shard));
         through.put(shard, next.through.get(shard));
       }
     }
@@ -146,7 +168,7 @@ final class Span {
   void release() {
     files.forEach(file -> file.references().release());
     if (hasStoreSnapshot()) {
-      storeSnapshotReferences.release();
+      storeSnapshotReferences().release();
     }
   }
 }

@@ -19,10 +19,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -202,18 +204,51 @@ class HistoryTest {
   @Test
   void aGenerationThatEndedDuringACopyServesOnlyWhatCameBeforeIt() {
     writeGenerations(1);
-    number = 9;
+    history.onCopying(0, 5);
+    number = 7;
     checkpoint();
-    history.add(ID, 8, false, new byte[] {8});
-    history.onCopied(0, 5);
-    history.addGap(0, 6, 9);
+    write(ID, 1);
+    history.onCopied(0);
     number = 12;
     checkpoint();
-    collect();
+    writeGenerations(3);
     restart();
-    assertThat(history.isWholeAt(0, 8)).isFalse();
-    assertThat(history.at(0, 9).page(Ids.page(ID)).readOne(ID, 9).number()).isEqualTo(8);
-    assertReadsAsItWas(5);
+    LongStream.range(6, 12).forEach(lacking -> assertThat(history.at(0, lacking)).isNull());
+    LongStream.of(3, 5, 12, 13, number).forEach(this::assertReadsAsItWas);
+  }
+
+  @Test
+  void aCopyTakesNoneOfTheShareAndLeavesNoStoreSnapshotBehind() {
+    disk.budget = new HistoryStore.Budget(ROOMY, 200_000, 0, ROOMY);
+    history.onCopying(0, 0);
+    for (int slot = 0; slot < 20; slot++) {
+      write(Ids.of(2, slot), 100_000);
+      checkpoint();
+      collect();
+    }
+    history.onCopied(0);
+    checkpoint();
+    long whole = number;
+    writeGenerations(4);
+    restart();
+    assertThat(history.fileBytes()).isLessThan(30_000);
+    assertThat(history.spans).hasSize(2);
+    assertThat(history.shard(0).forgotten).isZero();
+    LongStream.rangeClosed(whole, number).forEach(this::assertReadsAsItWas);
+  }
+
+  @Test
+  void aShardThatComesBackIsNotReadFromItsEarlierStay() {
+    writeGenerations(1);
+    history.dropShard(0);
+    history.startShard(0, 0, 0);
+    history.onCopying(0, 0);
+    write(ID, 1);
+    history.onCopied(0);
+    checkpoint();
+    writeGenerations(3);
+    assertThat(history.spans).hasSize(2);
+    LongStream.rangeClosed(6, number).forEach(this::assertReadsAsItWas);
   }
 
   /** Five commits each, ten seconds apart. */
@@ -340,6 +375,17 @@ class HistoryTest {
     @Override
     public void keep(long name, StoredObjects view) {
       views.put(name, view);
+    }
+
+    /** There is only one shard. */
+    @Override
+    public Optional<StoredObjects> combine(
+        long name, StoredObjects older, IntPredicate fromOlder, StoredObjects newer) {
+      if (fromOlder.test(0)) {
+        return Optional.empty();
+      }
+      views.put(name, ((Stored) newer).copy());
+      return Optional.of(views.get(name));
     }
 
     @Override

@@ -14,7 +14,12 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a node has stored: its last checkpoint, and the log since then. */
@@ -45,6 +50,9 @@ public final class Disk {
     left.recordedStoreSnapshots = new TreeMap<>(recordedStoreSnapshots);
     if (!keptStoreSnapshots.isEmpty() && world.chance(0.5)) {
       left.recordedStoreSnapshots.keySet().removeIf(name -> !isKept(name));
+      left.recordedStoreSnapshots.replaceAll(
+          (name, old) ->
+              keptStoreSnapshots.get(name) instanceof StoreSnapshot now ? now.objects : old);
     }
     left.syncedRecords =
         world.chance(0.5) ? syncedRecords : world.random().nextInt(syncedRecords, log.size() + 1);
@@ -87,6 +95,35 @@ public final class Disk {
 
   void keep(long name, StoredObjects storeSnapshot) {
     keptStoreSnapshots.put(name, (StoreSnapshot) storeSnapshot);
+  }
+
+  Optional<StoredObjects> combine(
+      long name, StoredObjects older, IntPredicate fromOlder, StoredObjects newer) {
+    NavigableMap<Long, Version> own = ((StoreSnapshot) older).objects;
+    NavigableMap<Long, Version> other = ((StoreSnapshot) newer).objects;
+    int[] taken =
+        IntStream.concat(shardsIn(own), shardsIn(other))
+            .filter(each -> !fromOlder.test(each) && !shard(own, each).equals(shard(other, each)))
+            .toArray();
+    if (taken.length == 0) {
+      return Optional.empty();
+    }
+    NavigableMap<Long, Version> both = new TreeMap<>(own);
+    for (int each : taken) {
+      shard(both, each).clear();
+      both.putAll(shard(other, each));
+    }
+    StoredObjects combined = new StoreSnapshot(both, false);
+    keep(name, combined);
+    return Optional.of(combined);
+  }
+
+  private static IntStream shardsIn(NavigableMap<Long, Version> objects) {
+    return Stream.iterate(
+            objects.ceilingKey(0L),
+            Objects::nonNull,
+            id -> objects.ceilingKey(Ids.firstOf(Ids.shard(id) + 1)))
+        .mapToInt(Ids::shard);
   }
 
   private boolean isKept(long name) {

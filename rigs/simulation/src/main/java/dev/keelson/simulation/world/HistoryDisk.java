@@ -3,8 +3,10 @@ package dev.keelson.simulation.world;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.StoredObjects;
 import java.io.ByteArrayOutputStream;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /** The history of one run of a node, on its {@link Disk}. */
 final class HistoryDisk implements HistoryStore {
@@ -34,6 +36,12 @@ final class HistoryDisk implements HistoryStore {
   @Override
   public void keep(long name, StoredObjects storeSnapshot) {
     disk.keep(name, storeSnapshot);
+  }
+
+  @Override
+  public Optional<StoredObjects> combine(
+      long name, StoredObjects older, IntPredicate fromOlder, StoredObjects newer) {
+    return disk.combine(name, older, fromOlder, newer);
   }
 
   @Override

@@ -12,11 +12,13 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,6 +76,12 @@ final class HistoryFolder implements HistoryStore, Closeable {
   @Override
   public void keep(long name, StoredObjects snapshot) {
     ((StoreSnapshot) snapshot).keepAs(name);
+  }
+
+  @Override
+  public Optional<StoredObjects> combine(
+      long name, StoredObjects older, IntPredicate fromOlder, StoredObjects newer) {
+    return store.combine((StoreSnapshot) older, fromOlder, (StoreSnapshot) newer);
   }
 
   @Override

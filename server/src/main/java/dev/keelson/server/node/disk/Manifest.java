@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -128,6 +130,42 @@ final class Manifest {
     nextStacks.keySet().removeIf(extent -> shards.contains(shardOf(extent)));
     nextArchives.keySet().removeIf(region -> shards.contains(shardOf(region)));
     return new Manifest(nextStacks, nextArchives);
+  }
+
+  boolean hasShard(int shard) {
+    return shardBytes.containsKey(shard);
+  }
+
+  /** Takes all shards but some from another manifest, or is empty if that would change nothing. */
+  Optional<Manifest> combinedWith(Manifest other, IntPredicate keeps) {
+    List<Integer> taken =
+        Stream.concat(shardBytes.keySet().stream(), other.shardBytes.keySet().stream())
+            .distinct()
+            .filter(
+                shard ->
+                    !keeps.test(shard)
+                        && !(partOf(stacks, shard).equals(partOf(other.stacks, shard))
+                            && partOf(archives, shard).equals(partOf(other.archives, shard))))
+            .toList();
+    return taken.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Manifest(
+                combined(stacks, other.stacks, taken), combined(archives, other.archives, taken)));
+  }
+
+  private static <T> NavigableMap<Long, T> combined(
+      NavigableMap<Long, T> own, NavigableMap<Long, T> other, List<Integer> taken) {
+    NavigableMap<Long, T> next = new TreeMap<>(own);
+    for (int shard : taken) {
+      partOf(next, shard).clear();
+      next.putAll(partOf(other, shard));
+    }
+    return next;
+  }
+
+  private static <T> Map<Long, T> partOf(NavigableMap<Long, T> byExtent, int shard) {
+    return byExtent.subMap(Run.extentOf(Ids.firstOf(shard)), Run.extentOf(Ids.firstOf(shard + 1)));
   }
 
   /** Puts what each merge made in the place of the runs that it was made from, if they are here. */

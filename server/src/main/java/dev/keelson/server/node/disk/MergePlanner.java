@@ -48,6 +48,7 @@ final class MergePlanner {
   /** The share of a table that must be waste for {@link #reclaim} to rewrite it. */
   private static final double RECLAIMED_WASTE = 0.02;
 
+  private final Manifest manifest;
   private final Space space;
   private final double waste;
   private final Set<Run> used = new HashSet<>();
@@ -65,6 +66,7 @@ final class MergePlanner {
       Space space,
       Map<List<Run>, long[]> wastedBytes) {
     this.wastedBytes = wastedBytes;
+    this.manifest = manifest;
     this.space = space;
     waste = Math.clamp(space.roomBytes() / (2.0 * manifest.bytes() + 1), MIN_WASTE, MAX_WASTE);
     Set<Run> tops = new HashSet<>();
@@ -88,9 +90,10 @@ final class MergePlanner {
     wastedBytes.keySet().retainAll(wanted);
   }
 
-  /** What could go if there were no snapshots: what higher tiers hide, and dropped shards. */
+  /** What could go if there were no snapshots, but for dropped shards, which they soon let go. */
   long snapshotBytes() {
-    return bytesOf(used)
+    return bytesOf(
+            used.stream().filter(run -> manifest.hasShard(Manifest.shardOf(run.extent()))).toList())
         - liveBytes()
         - tiers.stream().mapToLong(tier -> bytesOf(tier) - mergedBytes(tier)).sum();
   }

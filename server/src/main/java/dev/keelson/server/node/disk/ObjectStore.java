@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,12 @@ final class ObjectStore implements Closeable {
   private final StoreLimits limits;
   private final ClockCache indexes;
   private final Set<StoreSnapshot> snapshots = ConcurrentHashMap.newKeySet();
+
+  /**
+   * Held to combine snapshots, or to see or change all at once. Never while waiting for the disk.
+   */
+  private final Object combining = new Object();
+
   private final Semaphore changes = new Semaphore(0);
   private final AtomicLong checkpointedBytes = new AtomicLong();
   private final NavigableSet<Long> damagedPages = new ConcurrentSkipListSet<>();
@@ -136,6 +143,24 @@ final class ObjectStore implements Closeable {
     StoreSnapshot snapshot = new StoreSnapshot(manifest, this);
     snapshots.add(snapshot);
     return snapshot;
+  }
+
+  /** See {@link dev.keelson.server.host.HistoryStore#combine}. */
+  Optional<StoredObjects> combine(
+      StoreSnapshot older, IntPredicate fromOlder, StoreSnapshot newer) {
+    synchronized (combining) {
+      return older
+          .manifest()
+          .combinedWith(newer.manifest(), fromOlder)
+          .map(
+              both -> {
+                StoreSnapshot combined = new StoreSnapshot(both, this);
+                combined.keepAs(older.name());
+                older.keepAs(-1);
+                snapshots.add(combined);
+                return combined;
+              });
+    }
   }
 
   /** The old snapshots that the store had when it was opened, by name. */
@@ -360,8 +385,13 @@ final class ObjectStore implements Closeable {
   }
 
   private synchronized MergePlanner planner(Space space) {
-    return new MergePlanner(
-        manifest, snapshots.stream().map(StoreSnapshot::manifest).toList(), space, wastedBytes);
+    return new MergePlanner(manifest, snapshotManifests(), space, wastedBytes);
+  }
+
+  private List<Manifest> snapshotManifests() {
+    synchronized (combining) {
+      return snapshots.stream().map(StoreSnapshot::manifest).toList();
+    }
   }
 
   private synchronized void commit(
@@ -375,7 +405,9 @@ final class ObjectStore implements Closeable {
   private synchronized void commit(List<Merge> merges, List<List<Run>> made) throws IOException {
     UnaryOperator<Manifest> change = old -> old.replacing(merges, made);
     publish(change.apply(manifest), change, last.cut(), last.state());
-    snapshots.forEach(snapshot -> snapshot.onMerged(merges, made));
+    synchronized (combining) {
+      snapshots.forEach(snapshot -> snapshot.onMerged(merges, made));
+    }
     mergedBytes.addAndGet(made.stream().mapToLong(Run::bytesOf).sum());
   }
 
@@ -394,7 +426,10 @@ final class ObjectStore implements Closeable {
       Manifest next, UnaryOperator<Manifest> ofSnapshot, LogPosition cut, byte @Nullable [] state)
       throws IOException {
     Map<Long, Manifest> kept = new TreeMap<>();
-    kept().forEach(snapshot -> kept.put(snapshot.name(), ofSnapshot.apply(snapshot.manifest())));
+    synchronized (combining) {
+      kept().forEach(snapshot -> kept.put(snapshot.name(), snapshot.manifest()));
+    }
+    kept.replaceAll((_, old) -> ofSnapshot.apply(old));
     CheckpointRecord record = CheckpointRecord.of(next, kept, cut, state);
     record.write(recordIn(folder));
     last = record;
@@ -433,8 +468,7 @@ final class ObjectStore implements Closeable {
     unused.removeIf(table -> table.number() == uncommittedTable);
     Set<Object> owners = new HashSet<>();
     for (Manifest used :
-        Stream.concat(Stream.of(manifest), snapshots.stream().map(StoreSnapshot::manifest))
-            .toList()) {
+        Stream.concat(Stream.of(manifest), snapshotManifests().stream()).toList()) {
       used.tables().forEach(unused::remove);
       used.runs().forEach(owners::add);
       owners.addAll(used.archives());

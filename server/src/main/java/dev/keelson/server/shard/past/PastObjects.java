@@ -15,11 +15,19 @@ import org.jspecify.annotations.Nullable;
  * have not changed since. Only the others are looked for in the files, and then in an earlier store
  * snapshot.
  *
- * @param files in the order in which they are searched. The first version found that is not after
+ * @param patches in the order in which they are searched. The first version found that is not after
  *     the snapshot is the right one.
+ * @param files searched next, in the same way
+ * @param earlierAt the commit that the earlier store snapshot shows. The files may lack versions up
+ *     to it, and have outdated ones from a time when the node had the shard before.
  */
 public record PastObjects(
-    long snapshot, StoredObjects later, List<HistoryFile> files, StoredObjects earlier)
+    long snapshot,
+    StoredObjects later,
+    List<HistoryFile> patches,
+    List<HistoryFile> files,
+    StoredObjects earlier,
+    long earlierAt)
     implements StoredObjects {
   @Override
   public void scan(long fromId, long toId, ObjectVisitor visitor) {
@@ -60,33 +68,48 @@ public record PastObjects(
 
     private Finder(PastObjects past) {
       this.past = past;
-      cursors = new HistoryCursor[past.files.size()];
+      cursors = new HistoryCursor[past.patches.size() + past.files.size()];
     }
 
     /** Visits the object's version at the snapshot, if it had one. Returns whether to go on. */
     public boolean visit(long id, ObjectVisitor visitor) {
+      int patches = past.patches.size();
       for (int i = 0; i < cursors.length; i++) {
-        if (past.files.get(i).mayHold(id, id + 1, 0, past.snapshot)) {
+        HistoryFile file = i < patches ? past.patches.get(i) : past.files.get(i - patches);
+        if (file.mayHold(id, id + 1, 0, past.snapshot)) {
           HistoryCursor cursor = cursors[i];
           if (cursor == null) {
-            cursor = new HistoryCursor(past.files.get(i));
+            cursor = new HistoryCursor(file);
             cursors[i] = cursor;
           }
           if (cursor.seek(id, past.snapshot) && cursor.id() == id) {
-            return cursor.visit(visitor);
+            return (i >= patches && isOutdated(id, cursor.number()))
+                ? visitEarlier(id, visitor)
+                : cursor.visit(visitor);
           }
         }
       }
       return visitEarlier(id, visitor);
     }
 
-    private boolean visitEarlier(long id, ObjectVisitor visitor) {
+    private boolean isOutdated(long id, long number) {
+      return number <= past.earlierAt && earlier(id) instanceof Copy copy && copy.number > number;
+    }
+
+    /** The object in the earlier store snapshot, unless that version is after the snapshot. */
+    private @Nullable Copy earlier(long id) {
       if (Ids.page(id) != page) {
         page = Ids.page(id);
         Arrays.fill(bySlot, null);
         past.earlier.scan(id, Ids.of(page + 1, 0), this::remember);
       }
-      if (!(bySlot[Ids.slot(id)] instanceof Copy copy) || copy.number > past.snapshot) {
+      return (bySlot[Ids.slot(id)] instanceof Copy copy && copy.number <= past.snapshot)
+          ? copy
+          : null;
+    }
+
+    private boolean visitEarlier(long id, ObjectVisitor visitor) {
+      if (!(earlier(id) instanceof Copy copy)) {
         return true;
       } else if (copy.value != null) {
         return visitor.visit(id, copy.number, copy.value, 0, copy.length);

@@ -663,6 +663,27 @@ class ObjectStoreTest {
   }
 
   @Test
+  void aDroppedShardIsNotChargedToOldSnapshotsAndLeavesThem() throws Exception {
+    NavigableMap<Long, Row> stays = new TreeMap<>(Map.of(Ids.firstOf(1), new Row(1, "old")));
+    store.store(checkpoint("", List.of(), ship(1, 3, 1)), CUT);
+    store.store(checkpoint("", List.of(), stays), CUT);
+    StoreSnapshot old = store.snapshot();
+    old.keepAs(1);
+    store.store(checkpoint("", List.of(0), Map.of(Ids.firstOf(1), new Row(2, "new"))), CUT);
+    mergeAll(ROOMY);
+    assertThat(store.snapshotBytes()).isBetween(1L, 100L);
+
+    StoreSnapshot present = store.snapshot();
+    StoredObjects combined = store.combine(old, shard -> shard == 1, present).orElseThrow();
+    assertThat(store.combine((StoreSnapshot) combined, shard -> shard == 1, present)).isEmpty();
+    old.release();
+    mergeAll(FULL);
+    assertThat(usedBytes()).isLessThan(20_000);
+    reopen();
+    assertShows(store.keptSnapshots().get(1L), stays);
+  }
+
+  @Test
   void aDroppedShardIsDeletedOnceNoSnapshotShowsIt() throws Exception {
     NavigableMap<Long, Row> rows = ship(1, 2, 1);
     store.store(checkpoint("", List.of(), rows), CUT);
