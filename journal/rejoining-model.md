@@ -83,5 +83,5 @@ are enough.
 
 ## Not in the model
 
-Changes of the voters, snapshots, vouching, shard replicas and liveness. The
-[simulation](simulation.md) covers those, on the real code.
+Snapshots, vouching, shard replicas and liveness. The
+[simulation](simulation.md) covers those, on the real code. Changes of the voters [were added later](old-voters-reform.md).

@@ -30,7 +30,7 @@ final class NodeCommand extends Subcommand {
     }
     NodeConfig config = NodeConfig.read(file);
     FoundingTicket.redeem(file, config, Instant.now());
-    Node node = Node.start(config);
+    Node node = Node.start(config, file);
     Runtime.getRuntime().addShutdownHook(new Thread(node::stopInOrder, "shutdown"));
     Optional<Throwable> failure = node.awaitStop();
     if (failure.isPresent()) {

@@ -56,6 +56,11 @@ public final class Codec<T> {
     return decode(new Input(bytes, offset, length));
   }
 
+  /** The same for bytes that this cluster stored, which may hold more than a message may. */
+  public T decodeOwn(byte[] bytes, int offset, int length) {
+    return decode(Input.ofOwn(bytes, offset, length));
+  }
+
   /** Decodes the next value of the input, which may hold more. */
   public T read(Input in) {
     return type.cast(Objects.requireNonNull(form.read(in)));

@@ -28,6 +28,13 @@ public final class Input {
     this.end = offset + length;
   }
 
+  /** For bytes that this cluster stored. Whatever it could write, it can read. */
+  public static Input ofOwn(byte[] bytes, int offset, int length) {
+    Input in = new Input(bytes, offset, length);
+    in.elementsLeft = Integer.MAX_VALUE;
+    return in;
+  }
+
   /** An estimate of the memory in the arrays and lists that were read so far. */
   public long heapBytes() {
     return heapBytes;

@@ -48,7 +48,7 @@ public final class Genesis {
     }
     Ledger ledger = new Ledger(Ledger.Image.founded(identity, topology));
     Arrays.stream(opening).forEach(ledger::apply);
-    byte[] state = Feed.CODEC.encode(new Feed.Image(ledger.image(), List.of()));
+    byte[] state = Feed.CODEC.encode(new Feed.Image(ledger.image(), List.of(), 0));
     return new WalRecord.Snapshot(new LogSnapshot(INDEX, 1, voters, state));
   }
 }

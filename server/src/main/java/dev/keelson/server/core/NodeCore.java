@@ -296,6 +296,13 @@ public final class NodeCore implements NodeLogic {
       waiting.add("has an empty disk, and waits for the database from the other nodes");
     } else if (raft.leader() == 0 && raft.foreignNode() != 0) {
       waiting.add("belongs to another database than node " + raft.foreignNode());
+    } else if (raft.leader() == 0 && raft.isOutdated()) {
+      waiting.add("has a disk from before the voters changed, and waits for the present voters");
+    } else if (raft.findsVotersEmpty()) {
+      waiting.add(
+          "finds the disks of most of nodes "
+              + raft.voters()
+              + " empty, and waits for later voters, or for an operator to vouch for it");
     } else if (raft.leader() == 0 && raft.lastIndex() == Genesis.INDEX) {
       waiting.add(
           "holds a new database, and waits for all of nodes " + raft.voters() + " to start");

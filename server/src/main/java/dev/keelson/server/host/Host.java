@@ -59,6 +59,14 @@ public interface Host {
     return HistoryStore.NONE;
   }
 
+  /** The note that was last kept, in this run or an earlier one. */
+  default VoterNote voterNote() {
+    return VoterNote.NONE;
+  }
+
+  /** Keeps the note durably, if the host has a place for it. This is rare, and may wait. */
+  default void keep(VoterNote note) {}
+
   /** Whether nodes are known by their certificates. */
   default boolean usesTls() {
     return false;

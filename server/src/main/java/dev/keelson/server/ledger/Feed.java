@@ -26,7 +26,7 @@ public final class Feed extends LedgerView implements StateMachine {
   public static final FeedCodec CODEC = new FeedCodec();
 
   /** The state in a snapshot of the log. */
-  public record Image(Ledger.Image ledger, List<Unsettled> unsettled) {}
+  public record Image(Ledger.Image ledger, List<Unsettled> unsettled, long voterChanges) {}
 
   /** An encoded batch with the commit numbers after one and up to another, on these shards. */
   public record Unsettled(long afterNumber, long throughNumber, long[] shards, byte[] batch) {
@@ -40,6 +40,7 @@ public final class Feed extends LedgerView implements StateMachine {
 
   private final Output scratch = new Output();
   private List<Unsettled> unsettled = new ArrayList<>();
+  private long voterChanges;
 
   public Feed(Tuning tuning) {
     super(Math.min(MAX_REMEMBERED_CHANGES, tuning.rememberedChanges()));
@@ -128,8 +129,18 @@ public final class Feed extends LedgerView implements StateMachine {
   }
 
   @Override
+  public void applyVoterChanges(long changes) {
+    voterChanges = changes;
+  }
+
+  @Override
+  public long voterChanges() {
+    return voterChanges;
+  }
+
+  @Override
   public Supplier<byte[]> capture() {
-    Image image = new Image(ledger().image(), List.copyOf(unsettled));
+    Image image = new Image(ledger().image(), List.copyOf(unsettled), voterChanges);
     return () -> CODEC.encode(image);
   }
 
@@ -144,6 +155,7 @@ public final class Feed extends LedgerView implements StateMachine {
             || later.descendsFrom(old.epoch(), old.commitNumber()),
         Raft.DIVERGED);
     unsettled = new ArrayList<>(image.unsettled);
+    voterChanges = image.voterChanges;
     skipTo(later);
   }
 

@@ -8,14 +8,24 @@ import java.util.List;
 
 /**
  * The bytes of a {@link Feed.Image} in a snapshot of the log. A node's disk may still hold those
- * that data folder format 3 wrote, which have no mark and no claims.
+ * that data folder formats 3 and 4 wrote.
  */
 public final class FeedCodec {
-  /** Zero as an overlong varint. Format 3 began with a varint, and wrote none overlong. */
-  private static final byte[] MARK = {(byte) 0x80, 0};
+  // Zero as overlong varints. Format 3 has no mark: it began with a varint, and wrote none
+  // overlong.
+  private static final byte[] MARK = {(byte) 0x80, (byte) 0x80, 0};
+  private static final byte[] MARK_4 = {(byte) 0x80, 0};
 
   private static final Codec<Feed.Image> CODEC = Codec.of(Feed.Image.class);
   private static final Codec<Format3> FORMAT_3 = Codec.of(Format3.class);
+  private static final Codec<Format4> FORMAT_4 = Codec.of(Format4.class);
+
+  /** The image as format 4 stored it. */
+  public record Format4(Ledger.Image ledger, List<Feed.Unsettled> unsettled) {
+    private Feed.Image upgraded() {
+      return new Feed.Image(ledger, unsettled, 0);
+    }
+  }
 
   /** The image as format 3 stored it. */
   public record Format3(
@@ -44,7 +54,8 @@ public final class FeedCodec {
               Claims.Image.NONE,
               0,
               List.of()),
-          unsettled);
+          unsettled,
+          0);
     }
   }
 
@@ -60,8 +71,15 @@ public final class FeedCodec {
   }
 
   public Feed.Image decode(byte[] state) {
-    return Arrays.equals(state, 0, Math.min(state.length, MARK.length), MARK, 0, MARK.length)
-        ? CODEC.decode(state, MARK.length, state.length - MARK.length)
-        : FORMAT_3.decode(state).upgraded();
+    if (startsWith(state, MARK)) {
+      return CODEC.decodeOwn(state, MARK.length, state.length - MARK.length);
+    } else if (startsWith(state, MARK_4)) {
+      return FORMAT_4.decodeOwn(state, MARK_4.length, state.length - MARK_4.length).upgraded();
+    }
+    return FORMAT_3.decodeOwn(state, 0, state.length).upgraded();
+  }
+
+  private static boolean startsWith(byte[] state, byte[] mark) {
+    return Arrays.equals(state, 0, Math.min(state.length, mark.length), mark, 0, mark.length);
   }
 }

@@ -17,11 +17,20 @@ public final class RaftLimits {
    */
   public static final long ELECTION_TIMEOUT_MICROS = 300_000;
 
-  /**
-   * The base of the wait before a node stands again. It doubles with each failure, so slow disks
-   * can still elect a leader.
-   */
+  /** How often a candidate asks for its pre-votes. It waits twice as long for its votes. */
   public static final long CAMPAIGN_MICROS = 100_000;
+
+  /** The timeouts double with each term until one has worked for this long. */
+  public static final long LASTING_TERM_MICROS = 3_000_000;
+
+  /** Enough for a step or a round trip of 19 s, and few enough to elect within a minute. */
+  public static final int MAX_DOUBLINGS = 6;
+
+  /**
+   * A restarted node does not stand before it has listened for this long, so that nodes which its
+   * disk knows nothing of can call it first.
+   */
+  public static final long LISTENING_MICROS = 1_000_000;
 
   /**
    * A leader that has not heard a majority for this long steps down, since another has probably

@@ -10,6 +10,7 @@ import dev.keelson.server.host.Tuning;
 import dev.keelson.server.limits.NetworkLimits;
 import dev.keelson.server.node.disk.Disk;
 import dev.keelson.server.node.disk.UnusableFolderException;
+import dev.keelson.server.node.disk.VoterNoteFile;
 import dev.keelson.server.node.loop.Scheduler;
 import dev.keelson.server.node.loop.Threading;
 import dev.keelson.server.node.net.Addresses;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.FileSystemException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
@@ -40,6 +42,7 @@ public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
   private final NodeConfig config;
+  private final @Nullable VoterNoteFile noteFile;
   private final Thread thread;
   private final Scheduler scheduler;
   private final CompletableFuture<Boolean> started = new CompletableFuture<>();
@@ -53,8 +56,12 @@ public final class Node implements AutoCloseable {
   private volatile @Nullable Long handoverEndNanos;
 
   private Node(
-      NodeConfig config, Threading threading, BiFunction<Host, Recovered, NodeLogic> logic) {
+      NodeConfig config,
+      @Nullable VoterNoteFile noteFile,
+      Threading threading,
+      BiFunction<Host, Recovered, NodeLogic> logic) {
     this.config = config;
+    this.noteFile = noteFile;
     Network.Settings port = portOf(config);
     thread =
         Thread.ofPlatform()
@@ -96,24 +103,39 @@ public final class Node implements AutoCloseable {
   /**
    * Starts a node, and returns once it has recovered its folder and is listening.
    *
+   * @param settings the file that the settings came from, beside which the node keeps its note of
+   *     the voters
    * @throws StartupException if its settings, credentials, folder or port do not allow that
    */
+  public static Node start(NodeConfig config, Path settings) {
+    return start(
+        config,
+        VoterNoteFile.beside(settings, config.node()),
+        Threading.ofThisProcess(),
+        core(config, tuningOfMachine()));
+  }
+
+  /** Like {@link #start(NodeConfig, Path)}, for a node that has no file of settings. */
   public static Node start(NodeConfig config) {
-    Runtime runtime = Runtime.getRuntime();
-    return start(config, Tuning.forMachine(runtime.maxMemory(), runtime.availableProcessors()));
+    return start(config, tuningOfMachine());
   }
 
   /** Like {@link #start(NodeConfig)}, for a node that does not have the heap to itself. */
   public static Node start(NodeConfig config, Tuning tuning) {
-    return start(
-        config,
-        Threading.ofThisProcess(),
-        (host, disk) -> new NodeCore(config.node(), tuning, host, disk));
+    return start(config, Threading.ofThisProcess(), core(config, tuning));
   }
 
   static Node start(
       NodeConfig config, Threading threading, BiFunction<Host, Recovered, NodeLogic> logic) {
-    Node node = new Node(config, threading, logic);
+    return start(config, null, threading, logic);
+  }
+
+  private static Node start(
+      NodeConfig config,
+      @Nullable VoterNoteFile noteFile,
+      Threading threading,
+      BiFunction<Host, Recovered, NodeLogic> logic) {
+    Node node = new Node(config, noteFile, threading, logic);
     node.thread.start();
     if (!node.started.join()) {
       throw cannotStart(config, node.awaitStop().orElseThrow());
@@ -140,7 +162,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void live(Network.Settings port, BiFunction<Host, Recovered, NodeLogic> logic) {
-    try (RealHost host = new RealHost(folderOf(config), port, scheduler, this::halt)) {
+    try (RealHost host = new RealHost(folderOf(config), noteFile, port, scheduler, this::halt)) {
       host.start(logic);
       LOG.info("Node {} is listening on {}", config.node(), config.listen());
       started.complete(true);
@@ -175,6 +197,15 @@ public final class Node implements AutoCloseable {
     boolean first = stopping.complete(reason);
     scheduler.runner(Agent.CORE).submit(() -> {});
     return first;
+  }
+
+  private static Tuning tuningOfMachine() {
+    Runtime runtime = Runtime.getRuntime();
+    return Tuning.forMachine(runtime.maxMemory(), runtime.availableProcessors());
+  }
+
+  private static BiFunction<Host, Recovered, NodeLogic> core(NodeConfig config, Tuning tuning) {
+    return (host, disk) -> new NodeCore(config.node(), tuning, host, disk);
   }
 
   private static Disk.Settings folderOf(NodeConfig config) {

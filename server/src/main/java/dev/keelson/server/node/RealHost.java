@@ -13,7 +13,9 @@ import dev.keelson.server.host.Mailbox;
 import dev.keelson.server.host.NodeLogic;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.host.VoterNote;
 import dev.keelson.server.node.disk.Disk;
+import dev.keelson.server.node.disk.VoterNoteFile;
 import dev.keelson.server.node.loop.AgentRunner;
 import dev.keelson.server.node.loop.Scheduler;
 import dev.keelson.server.node.net.Network;
@@ -53,6 +55,7 @@ final class RealHost implements Host, Closeable {
   private final ClusterHealth health;
   private final Jvm jvm = new Jvm();
   private final Disk disk;
+  private final @Nullable VoterNoteFile noteFile;
   private final Network network;
   private final ExecutorService readers;
   private @Nullable NodeLogic logic;
@@ -62,8 +65,13 @@ final class RealHost implements Host, Closeable {
 
   /** Opens the data folder. {@code halt} hears of other threads' fatal failures. */
   RealHost(
-      Disk.Settings folder, Network.Settings port, Scheduler scheduler, Consumer<Throwable> halt)
+      Disk.Settings folder,
+      @Nullable VoterNoteFile noteFile,
+      Network.Settings port,
+      Scheduler scheduler,
+      Consumer<Throwable> halt)
       throws IOException {
+    this.noteFile = noteFile;
     this.scheduler = scheduler;
     core = scheduler.runner(Agent.CORE);
     this.halt = halt;
@@ -98,6 +106,18 @@ final class RealHost implements Host, Closeable {
   @Override
   public <T> Mailbox<T> mailbox(int agent, Consumer<T> receiver) {
     return scheduler.runner(agent).mailbox(receiver);
+  }
+
+  @Override
+  public VoterNote voterNote() {
+    return noteFile == null ? VoterNote.NONE : noteFile.read();
+  }
+
+  @Override
+  public void keep(VoterNote note) {
+    if (noteFile != null) {
+      noteFile.write(note);
+    }
   }
 
   @Override

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The count of one campaign. It is won with a majority of voters that have caught up since they
  * started. Failing that it is won with every voter, which compares all logs and re-forms the group.
  * Those votes must come from the incarnations that granted the pre-vote, which were thus all alive
- * at once. Otherwise disks that were lost one after another could each vote while empty.
+ * at once. Otherwise disks that were lost one after another could each vote while empty. Most of
+ * them must also have a disk, since a majority that is empty may have chosen other voters.
  */
 final class Election {
   private final long term;
@@ -65,15 +66,23 @@ final class Election {
   }
 
   void count(int from, Vote vote) {
-    if (vote.granted() && vote.ballot() == ballot && voters.contains(from)) {
-      grants.put(from, vote);
+    if (vote.ballot() == ballot && voters.contains(from)) {
+      grants.compute(from, (_, _) -> vote.granted() ? vote : null);
     }
   }
 
-  boolean isWon(boolean candidateIsRejoining) {
+  /** {@code logIsWhole} says that the candidate lacks no commit, whatever empty disks have lost. */
+  boolean isWon(boolean candidateIsRejoining, boolean logIsWhole) {
     return hasMajority(candidateIsRejoining)
         || (grants.size() == voters.size()
+            && (logIsWhole || !isMostlyEmpty())
             && (preVoteBoots == null || preVoteBoots.equals(boots())));
+  }
+
+  /** Whether a majority of the voters have answered from empty disks. */
+  boolean isMostlyEmpty() {
+    return grants.values().stream().filter(vote -> vote.identity() == 0).count()
+        > voters.size() / 2;
   }
 
   /** The incarnations whose acknowledgements count in this term although they are rejoining. */

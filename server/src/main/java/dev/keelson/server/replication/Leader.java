@@ -51,23 +51,29 @@ final class Leader {
     long sentCommit;
     long heartbeatMicros = Long.MIN_VALUE;
     long heardMicros;
+
+    /** The same on the clock of {@link Patience}. */
+    long heardAt = Long.MIN_VALUE;
   }
 
   private final CoreContext context;
   private final RaftLog log;
   private final StateMachine machine;
+  private final Patience patience;
   private final SnapshotSender snapshots;
   private final FeedRelay relay;
   private final Set<Long> reformers;
   private final Map<Integer, Progress> followers = new TreeMap<>();
   private final long openingIndex;
   private final long startMicros;
+  private final long startedAt;
   private long extraLogWeight;
 
   Leader(
       CoreContext context,
       RaftLog log,
       StateMachine machine,
+      Patience patience,
       Supplier<Supplier<LogSnapshot>> capture,
       Set<Long> reformers) {
     this.context = context;
@@ -76,7 +82,9 @@ final class Leader {
     this.snapshots = new SnapshotSender(context, log, machine.identity(), capture);
     this.relay = new FeedRelay(context);
     this.reformers = reformers;
+    this.patience = patience;
     this.startMicros = context.now();
+    this.startedAt = patience.now();
     this.openingIndex = log.lastIndex() + 1;
     updateFollowers();
     append(new LogEntry.Marker());
@@ -116,6 +124,7 @@ final class Leader {
       followers.put(from, progress);
     }
     progress.heardMicros = context.now();
+    progress.heardAt = patience.now();
     progress.rejoining = reply.rejoining();
     if (reply.rejoining() && progress.admitIndex == 0) {
       progress.admitIndex =
@@ -148,16 +157,28 @@ final class Leader {
     return extraLogWeight;
   }
 
-  /** The highest index of this term that a majority holds on disk, or 0. */
-  long committedIndex() {
+  /**
+   * The highest index of this term that a majority holds on disk, or 0. Until a new voter is
+   * committed, that takes a majority of the voters before it too. Otherwise half of those could
+   * lose their disks, and re-form the old group with the half that never heard of the change.
+   */
+  long committedIndex(long commitIndex) {
     List<Integer> voters = log.voters();
+    List<Integer> before = log.votersAt(commitIndex);
+    long index = heldByMajority(voters);
+    if (voters.size() == before.size() + 1 && voters.containsAll(before)) {
+      index = Math.min(index, heldByMajority(before));
+    }
+    return index >= openingIndex ? index : 0;
+  }
+
+  private long heldByMajority(List<Integer> voters) {
     long[] held = new long[voters.size()];
     for (int i = 0; i < held.length; i++) {
       held[i] = heldBy(voters.get(i));
     }
     Arrays.sort(held);
-    long index = held[(held.length - 1) / 2];
-    return index >= openingIndex ? index : 0;
+    return held[(held.length - 1) / 2];
   }
 
   /** How far that node has the log on disk, or 0 if it does not count. */
@@ -171,7 +192,12 @@ final class Leader {
   }
 
   boolean hasLostQuorum() {
-    long since = context.now() - RaftLimits.QUORUM_SILENCE_MICROS;
+    return patience.now() - startedAt > patience.stretch(FIRST_ANSWER_MICROS)
+        && !hasHeardMajority(patience.stretch(RaftLimits.QUORUM_SILENCE_MICROS));
+  }
+
+  boolean hasHeardMajority(long withinMicros) {
+    long since = patience.now() - withinMicros;
     long present =
         log.voters().stream()
             .filter(
@@ -179,9 +205,9 @@ final class Leader {
                     node == context.node()
                         || (followers.get(node) instanceof Progress p
                             && counts(p)
-                            && p.heardMicros > since))
+                            && p.heardAt > since))
             .count();
-    return startMicros < context.now() - FIRST_ANSWER_MICROS && present <= log.voters().size() / 2;
+    return present > log.voters().size() / 2;
   }
 
   /** The voter that is best placed to lead next, or 0. It has been sent the whole log. */
@@ -278,7 +304,8 @@ final class Leader {
             entries,
             commitIndex,
             admitBoot,
-            admitBoot == 0 ? 0 : progress.admitIndex);
+            admitBoot == 0 ? 0 : progress.admitIndex,
+            log.voterChanges());
     if (isRelayed(node, progress, now)) {
       relay.add(node, append);
     } else {

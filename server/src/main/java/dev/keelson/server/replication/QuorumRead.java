@@ -192,7 +192,7 @@ public final class QuorumRead {
         leaders = answer;
       }
     }
-    if (leaders == null) {
+    if (leaders == null || raft.isOutdated()) {
       return false;
     }
     List<Integer> agreeing = new ArrayList<>();

@@ -2,6 +2,7 @@ package dev.keelson.server.replication;
 
 import static dev.keelson.server.support.AgentContext.check;
 
+import dev.keelson.server.host.VoterNote;
 import dev.keelson.server.limits.RaftLimits;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
@@ -11,6 +12,7 @@ import dev.keelson.server.wire.LogSnapshot;
 import dev.keelson.server.wire.PeerMessage.Append;
 import dev.keelson.server.wire.PeerMessage.Appended;
 import dev.keelson.server.wire.PeerMessage.AskVote;
+import dev.keelson.server.wire.PeerMessage.Counted;
 import dev.keelson.server.wire.PeerMessage.Install;
 import dev.keelson.server.wire.PeerMessage.Installing;
 import dev.keelson.server.wire.PeerMessage.Present;
@@ -41,6 +43,11 @@ import org.jspecify.annotations.Nullable;
  * marker that was appended after its start and committed without it, wins an election, or is
  * vouched for.
  *
+ * <p>Old disks may hold a list of voters that they are a majority of, although the cluster has long
+ * moved on. So changes of the voters are counted, and a log with fewer than are known to be
+ * committed is <em>outdated</em>, whatever its terms: it is not voted for or followed. A node knows
+ * the count from its host's {@link VoterNote}, and from any node that it hears.
+ *
  * <p>A vote is given only for a term above any that the node has seen, so the term is the only
  * thing that it must remember about its votes.
  */
@@ -57,6 +64,7 @@ public final class Raft {
   private final CoreContext context;
   private final StateMachine machine;
   private final RaftLog log;
+  private final Patience patience;
   private final Waiters applyWaiters = new Waiters();
   private final SnapshotAssembler replayedPieces = new SnapshotAssembler();
   private final long boot;
@@ -71,15 +79,22 @@ public final class Raft {
   private long commitIndex;
   private long appliedIndex;
   private long awaitedIndex;
+  private int foreignNode;
+  private VoterNote known;
+
+  /** An operator has vouched for this disk, and no leader has been seen since. */
+  private boolean vouched;
+
+  // On the clock of patience.
   private long campaignMicros;
   private long stickyUntilMicros = Long.MIN_VALUE;
-  private int failedCampaigns;
-  private int foreignNode;
 
   public Raft(CoreContext context, StateMachine machine) {
     this.context = context;
     this.machine = machine;
     this.log = new RaftLog(context);
+    this.patience = new Patience(context);
+    this.known = context.host().voterNote();
     this.boot = context.randomId();
     this.reformingJump = context.host().random().nextInt(1 << 16);
     campaignIn(RaftLimits.CAMPAIGN_MICROS);
@@ -91,10 +106,7 @@ public final class Raft {
       case WalRecord.Term(long term) -> log.replayTerm(term);
       case WalRecord.Entries(long first, List<LogEntry> entries) ->
           log.replayEntries(first, entries);
-      case WalRecord.Snapshot(LogSnapshot snapshot) -> {
-        restore(snapshot);
-        log.replayBase(snapshot.index(), snapshot.term(), snapshot.voters());
-      }
+      case WalRecord.Snapshot(LogSnapshot snapshot) -> restore(snapshot);
       case WalRecord.Piece(SnapshotPiece piece) -> {
         if (replayedPieces.add(piece) instanceof LogSnapshot snapshot) {
           replay(new WalRecord.Snapshot(snapshot));
@@ -134,6 +146,16 @@ public final class Raft {
 
   public boolean isRejoining() {
     return rejoining;
+  }
+
+  /** Whether this node's log lacks a change of the voters that is known to be committed. */
+  public boolean isOutdated() {
+    return isOutdated(machine.identity(), log.voterChanges());
+  }
+
+  /** Whether this node stands for election, and finds most voters' disks empty. */
+  public boolean findsVotersEmpty() {
+    return election != null && election.isMostlyEmpty() && !isWhole();
   }
 
   /** The last node that spoke for another database, or 0. */
@@ -187,7 +209,7 @@ public final class Raft {
         && isEstablishedLeader()
         && log.voters().equals(log.votersAt(commitIndex))
         && voters.stream().filter(leader::isInStep).count() > voters.size() / 2) {
-      leader.append(new LogEntry.Voters(voters));
+      leader.append(new LogEntry.Voters(voters, log.voterChanges() + 1));
       leader.updateFollowers();
     }
   }
@@ -236,10 +258,17 @@ public final class Raft {
     return leading == null ? List.of() : leading.silentNodes();
   }
 
-  /** Accepts an operator's assurance that this disk is up to date. Refused for an empty disk. */
+  /**
+   * Accepts an operator's assurance that this disk is up to date, whatever the note says. An empty
+   * disk still does not count.
+   */
   public boolean vouch() {
-    rejoining &= machine.identity() == 0;
-    return !rejoining;
+    if (known.changes() > machine.voterChanges()) {
+      keep(new VoterNote(machine.identity(), machine.voterChanges()));
+    }
+    vouched = machine.identity() != 0;
+    rejoining &= !vouched;
+    return vouched;
   }
 
   /** This node's answer to a quorum read. */
@@ -275,12 +304,16 @@ public final class Raft {
       context.count(Counter.FOREIGN_MESSAGES);
       return;
     }
+    if (message instanceof Counted counted) {
+      hear(counted);
+    }
     switch (message) {
       case AskVote ask -> onAskVote(from, ask);
       case Vote vote -> onVote(from, vote);
       case Append append -> onAppend(from, append);
       case Relay relay -> {
         FeedRelay.passOn(context, relay);
+        hear(relay.append());
         onAppend(relay.leader(), relay.append());
       }
       case TakeOver invitation -> onTakeOver(from, invitation);
@@ -300,14 +333,22 @@ public final class Raft {
   }
 
   public void tick() {
+    patience.tick();
     if (leading != null) {
       leading.updateFollowers();
       if (leading.hasLostQuorum() || (isEstablishedLeader() && !mayCampaign())) {
         dropRole();
+      } else if (isEstablishedLeader()
+          && leading.hasHeardMajority(RaftLimits.QUORUM_SILENCE_MICROS)) {
+        patience.onTermWorks();
       }
-    } else if (context.now() >= campaignMicros) {
+    } else if (patience.now() >= campaignMicros) {
+      // A pre-vote is repeated and never given up, so its answers may take any time.
+      Election unfinished = election != null && election.isPreVote() ? election : null;
       dropRole();
-      if (mayCampaign()) {
+      if (unfinished != null) {
+        campaign(unfinished);
+      } else if (mayCampaign() && hasListened()) {
         long term = log.term() + 1 + (rejoining ? reformingJump : 0);
         campaign(Election.preVote(term, context.randomId(), log.voters()));
       }
@@ -319,13 +360,16 @@ public final class Raft {
   /** Applies what is committed, or a bounded part of it. */
   public void applyCommitted() {
     if (leading != null) {
-      commitIndex = Math.max(commitIndex, leading.committedIndex());
+      commitIndex = Math.max(commitIndex, leading.committedIndex(commitIndex));
     }
     for (long weight = 0; appliedIndex < commitIndex && weight < APPLY_WEIGHT; ) {
       LogEntry entry = log.entry(++appliedIndex);
       weight += entry.weight();
       if (entry.body() instanceof LogEntry.Data data) {
         entry = new LogEntry(entry.term(), new LogEntry.Data(machine.apply(data.bytes())));
+      } else if (entry.body() instanceof LogEntry.Voters change) {
+        machine.applyVoterChanges(change.changes());
+        learn(machine.identity(), change.changes());
       }
       log.keepOfApplied(appliedIndex, entry);
     }
@@ -345,7 +389,7 @@ public final class Raft {
     if (leading != null) {
       leading.replicate(commitIndex);
     } else if (following != null && log.termIsDurable()) {
-      rejoining &= !following.isAdmitted(commitIndex);
+      rejoining &= !following.isAdmitted(commitIndex) || isOutdated();
       boolean awaited = log.voters().contains(context.node()) || following.owes(awaitedIndex);
       long index = following.takeAck(awaited, context.now());
       if (index >= 0) {
@@ -354,13 +398,58 @@ public final class Raft {
     }
   }
 
+  /**
+   * A node that is two changes behind may have re-formed with other old disks, and have been
+   * admitted by them alone. So it must be admitted again.
+   */
+  private void hear(Counted message) {
+    boolean wasOutdated = isOutdated();
+    learn(message.identity(), message.voterChanges() - 1);
+    if (lacksCommittedChangeOf(message)) {
+      rejoining = true;
+      vouched = false;
+    }
+    if (isOutdated() && !wasOutdated) {
+      dropRole();
+    }
+  }
+
+  private boolean lacksCommittedChangeOf(Counted message) {
+    return log.voterChanges() < message.voterChanges() - 1;
+  }
+
+  private boolean isOutdated(long identity, long voterChanges) {
+    return identity == known.identity() && voterChanges < known.changes();
+  }
+
+  private void learn(long identity, long committedChanges) {
+    if (committedChanges > (identity == known.identity() ? known.changes() : 0)) {
+      keep(new VoterNote(identity, committedChanges));
+    }
+  }
+
+  private void keep(VoterNote note) {
+    known = note;
+    context.host().keep(note);
+  }
+
   private void onAppend(int from, Append append) {
+    if (isOutdated(append.identity(), append.voterChanges())) {
+      // It is answered only if that makes it step down. Otherwise it would send its snapshot.
+      if (append.voterChanges() < log.voterChanges() - 1) {
+        acknowledge(from, false, commitIndex);
+      }
+      return;
+    }
     Follower follower = follow(from, append.term());
     if (follower == null) {
       return;
     }
     if (machine.identity() != 0 && follower.accept(append, commitIndex, boot, context.now())) {
       commitIndex = Math.max(commitIndex, Math.min(append.commitIndex(), follower.matchedIndex()));
+      if (log.termAt(commitIndex) == log.term()) {
+        patience.onTermWorks();
+      }
     } else {
       acknowledge(
           from, false, append.previousIndex() > log.lastIndex() ? log.lastIndex() : commitIndex);
@@ -390,6 +479,11 @@ public final class Raft {
 
   private void restore(LogSnapshot snapshot) {
     machine.restore(snapshot.state());
+    log.replayBase(
+        snapshot.index(),
+        snapshot.term(),
+        new LogEntry.Voters(snapshot.voters(), machine.voterChanges()));
+    learn(machine.identity(), machine.voterChanges());
     commitIndex = snapshot.index();
     appliedIndex = snapshot.index();
   }
@@ -406,18 +500,18 @@ public final class Raft {
       dropRole();
       following = new Follower(leader, log);
     }
-    failedCampaigns = 0;
-    stickyUntilMicros =
-        context.now() + RaftLimits.ELECTION_TIMEOUT_MICROS - RaftLimits.HEARTBEAT_MICROS;
-    campaignIn(
-        RaftLimits.ELECTION_TIMEOUT_MICROS
-            + (context.avoids(context.node()) ? DEFERENCE_MICROS : 0));
+    vouched = false;
+    long timeout = patience.stretch(RaftLimits.ELECTION_TIMEOUT_MICROS);
+    stickyUntilMicros = patience.now() + timeout - RaftLimits.HEARTBEAT_MICROS;
+    campaignIn(timeout + (context.avoids(context.node()) ? DEFERENCE_MICROS : 0));
     return following;
   }
 
   private void acknowledge(int to, boolean accepted, long index) {
     context.send(
-        to, new Appended(machine.identity(), log.term(), accepted, index, boot, rejoining));
+        to,
+        new Appended(
+            machine.identity(), log.term(), accepted, index, boot, rejoining, log.voterChanges()));
   }
 
   private void onTakeOver(int from, TakeOver invitation) {
@@ -428,11 +522,8 @@ public final class Raft {
   }
 
   private void onAskVote(int from, AskVote ask) {
-    int logOrder =
-        ask.lastTerm() != log.lastTerm()
-            ? Long.compare(ask.lastTerm(), log.lastTerm())
-            : Long.compare(ask.lastIndex(), log.lastIndex());
-    boolean sticky = leading != null || (context.now() < stickyUntilMicros && !ask.invited());
+    int logOrder = compareWithOwnLog(ask);
+    boolean sticky = leading != null || (patience.now() < stickyUntilMicros && !ask.invited());
     // Two equal candidates would split the vote, so the higher-numbered one gives way.
     boolean rival =
         ask.preVote()
@@ -447,10 +538,21 @@ public final class Raft {
       context.send(from, vote(ask, true));
     } else {
       observe(ask.term());
-      campaignIn(RaftLimits.ELECTION_TIMEOUT_MICROS << Math.min(failedCampaigns++, 3));
+      campaignIn(patience.stretch(RaftLimits.ELECTION_TIMEOUT_MICROS));
       Vote vote = vote(ask, true);
       context.whenDurable(() -> context.send(from, vote));
     }
+  }
+
+  private int compareWithOwnLog(AskVote ask) {
+    if (isOutdated(ask.identity(), ask.voterChanges())) {
+      return -1;
+    } else if (lacksCommittedChangeOf(ask)) {
+      return 1;
+    }
+    return ask.lastTerm() != log.lastTerm()
+        ? Long.compare(ask.lastTerm(), log.lastTerm())
+        : Long.compare(ask.lastIndex(), log.lastIndex());
   }
 
   private void onVote(int from, Vote vote) {
@@ -462,15 +564,16 @@ public final class Raft {
       return;
     }
     current.count(from, vote);
-    if (!current.isWon(rejoining)) {
+    if (!current.isWon(rejoining, isWhole())) {
       return;
     }
     if (current.isPreVote()) {
       campaign(current.afterPreVote(context.randomId()));
     } else {
       election = null;
-      failedCampaigns = 0;
-      leading = new Leader(context, log, machine, this::capture, current.reformers(rejoining));
+      vouched = false;
+      leading =
+          new Leader(context, log, machine, patience, this::capture, current.reformers(rejoining));
       rejoining = false;
     }
   }
@@ -485,19 +588,24 @@ public final class Raft {
             started.isPreVote(),
             log.lastIndex(),
             log.lastTerm(),
-            started.isInvited());
+            started.isInvited(),
+            log.voterChanges());
     if (!started.isPreVote()) {
       context.count(Counter.CAMPAIGNS);
-      log.writeTerm(started.term());
-      campaignIn(RaftLimits.CAMPAIGN_MICROS << Math.min(++failedCampaigns, 5));
+      enter(started.term());
+      campaignIn(patience.stretch(2 * RaftLimits.CAMPAIGN_MICROS));
     }
+    // Old disks may have re-formed beside a group that has restarted, so it tells every member.
+    List<Integer> asked =
+        rejoining && started.isPreVote()
+            ? Stream.concat(log.voters().stream(), machine.members().stream()).distinct().toList()
+            : log.voters();
     // A node whose disk is stuck does not stand.
     context.whenDurable(
         () -> {
           if (started.equals(election)) {
-            log.voters()
-                .forEach(
-                    voter -> context.send(voter, voter == context.node() ? vote(ask, true) : ask));
+            asked.forEach(
+                voter -> context.send(voter, voter == context.node() ? vote(ask, true) : ask));
           }
         });
   }
@@ -507,20 +615,36 @@ public final class Raft {
    * since its log may be the only one that can win.
    */
   private boolean mayCampaign() {
-    return log.voters().contains(context.node())
-        || log.votersAt(commitIndex).contains(context.node());
+    return !isOutdated()
+        && (log.voters().contains(context.node())
+            || log.votersAt(commitIndex).contains(context.node()));
+  }
+
+  private boolean hasListened() {
+    return !rejoining || patience.now() >= RaftLimits.LISTENING_MICROS || log.isFounding();
+  }
+
+  /** Whether there is reason to trust that this log lacks no commit, without asking others. */
+  private boolean isWhole() {
+    return vouched || log.isFounding();
   }
 
   private Vote vote(AskVote ask, boolean granted) {
     long term = granted ? ask.term() : log.term();
-    return new Vote(machine.identity(), term, ask.ballot(), granted, boot, rejoining);
+    return new Vote(
+        machine.identity(), term, ask.ballot(), granted, boot, rejoining, log.voterChanges());
   }
 
   private void observe(long term) {
     if (term > log.term()) {
-      log.writeTerm(term);
+      enter(term);
       dropRole();
     }
+  }
+
+  private void enter(long term) {
+    log.writeTerm(term);
+    patience.onNewTerm();
   }
 
   private void dropRole() {
@@ -532,6 +656,6 @@ public final class Raft {
   }
 
   private void campaignIn(long micros) {
-    campaignMicros = context.now() + micros + context.host().random().nextLong(micros / 2);
+    campaignMicros = patience.now() + micros + context.host().random().nextLong(micros / 2);
   }
 }

@@ -16,7 +16,7 @@ import java.util.List;
  */
 final class RaftLog {
   /** An entry, with the weight of the log up to it and the voters as of it. */
-  private record Slot(LogEntry entry, long weightThrough, List<Integer> voters) {}
+  private record Slot(LogEntry entry, long weightThrough, LogEntry.Voters voters) {}
 
   private final CoreContext context;
 
@@ -35,7 +35,7 @@ final class RaftLog {
 
   RaftLog(CoreContext context) {
     this.context = context;
-    replayBase(0, 0, List.of());
+    replayBase(0, 0, new LogEntry.Voters(List.of(), 0));
   }
 
   long term() {
@@ -80,7 +80,21 @@ final class RaftLog {
   }
 
   List<Integer> votersAt(long index) {
-    return slot(index).voters;
+    return slot(index).voters.nodes();
+  }
+
+  long voterChanges() {
+    return voterChangesAt(lastIndex());
+  }
+
+  long voterChangesAt(long index) {
+    return slot(index).voters.changes();
+  }
+
+  /** Whether it holds a new database, and at most the markers of attempts to lead it. */
+  boolean isFounding() {
+    return baseIndex == 1
+        && slots.stream().allMatch(slot -> slot.entry.body() instanceof LogEntry.Marker);
   }
 
   /** The weight of the entries after one index, as far as they are kept, and up to another. */
@@ -112,8 +126,8 @@ final class RaftLog {
     noteWhenDurable();
   }
 
+  /** Logs the snapshot that has just become the base. */
   void write(LogSnapshot snapshot) {
-    replayBase(snapshot.index(), snapshot.term(), snapshot.voters());
     int offset = 0;
     do {
       SnapshotPiece piece = SnapshotPiece.of(snapshot, offset);
@@ -135,7 +149,7 @@ final class RaftLog {
     term = Math.max(term, seen);
   }
 
-  void replayBase(long index, long baseTerm, List<Integer> voters) {
+  void replayBase(long index, long baseTerm, LogEntry.Voters voters) {
     slots.clear();
     slots.add(new Slot(new LogEntry(baseTerm, new LogEntry.Marker()), 0, voters));
     baseIndex = index;
@@ -151,8 +165,12 @@ final class RaftLog {
     durableIndex = Math.min(durableIndex, first - 1);
     for (LogEntry entry : entries) {
       Slot last = slots.getLast();
-      List<Integer> voters =
-          entry.body() instanceof LogEntry.Voters change ? change.nodes() : last.voters;
+      LogEntry.Voters voters =
+          switch (entry.body()) {
+            case LogEntry.Voters change -> change;
+            case LogEntry.UncountedVoters(List<Integer> nodes) -> new LogEntry.Voters(nodes, 0);
+            case LogEntry.Data _, LogEntry.Marker _ -> last.voters;
+          };
       slots.add(new Slot(entry, weightThrough(lastIndex()) + shedWeight + entry.weight(), voters));
     }
   }

@@ -17,6 +17,11 @@ public interface StateMachine {
    */
   byte[] apply(byte[] data);
 
+  /** Applies a change of the voters. The state only keeps their count, for its snapshots. */
+  void applyVoterChanges(long changes);
+
+  long voterChanges();
+
   /** Captures the present state, to be encoded later on any thread. */
   Supplier<byte[]> capture();
 

@@ -12,9 +12,18 @@ public record LogEntry(long term, Body body) {
   @Tag(1)
   public record Data(byte[] bytes) implements Body {}
 
-  /** The voters from this entry on. They differ from those before by one node at most. */
+  /**
+   * The voters from this entry on. They differ from those before by one node at most.
+   *
+   * @param changes how often the voters have changed, this time included. The change before is
+   *     committed.
+   */
+  @Tag(4)
+  public record Voters(List<Integer> nodes, long changes) implements Body {}
+
+  /** {@link Voters} as data folder formats 3 and 4 stored it. */
   @Tag(2)
-  public record Voters(List<Integer> nodes) implements Body {}
+  public record UncountedVoters(List<Integer> nodes) implements Body {}
 
   /** Holds nothing. It opens a term, or is what a restarted node must hold before it counts. */
   @Tag(3)

@@ -31,6 +31,11 @@ public sealed interface PeerMessage {
     long term();
   }
 
+  /** Says how many changes of the voters the sender's log holds. All but the last are committed. */
+  sealed interface Counted extends ToLog {
+    long voterChanges();
+  }
+
   /**
    * Asks for a vote in a term, or in a pre-vote only whether it would be given.
    *
@@ -47,8 +52,9 @@ public sealed interface PeerMessage {
       boolean preVote,
       long lastIndex,
       long lastTerm,
-      boolean invited)
-      implements ToLog {}
+      boolean invited,
+      long voterChanges)
+      implements Counted {}
 
   /**
    * Answers {@link AskVote}.
@@ -58,8 +64,15 @@ public sealed interface PeerMessage {
    * @param rejoining whether the vote counts only if every voter gives one
    */
   @Tag(2)
-  record Vote(long identity, long term, long ballot, boolean granted, long boot, boolean rejoining)
-      implements ToLog {}
+  record Vote(
+      long identity,
+      long term,
+      long ballot,
+      boolean granted,
+      long boot,
+      boolean rejoining,
+      long voterChanges)
+      implements Counted {}
 
   /**
    * Entries, or a heartbeat.
@@ -76,8 +89,9 @@ public sealed interface PeerMessage {
       List<LogEntry> entries,
       long commitIndex,
       long admitBoot,
-      long admitIndex)
-      implements ToLog {}
+      long admitIndex,
+      long voterChanges)
+      implements Counted {}
 
   /**
    * Answers {@link Append}, and a snapshot once it is installed.
@@ -86,8 +100,14 @@ public sealed interface PeerMessage {
    */
   @Tag(4)
   record Appended(
-      long identity, long term, boolean accepted, long index, long boot, boolean rejoining)
-      implements ToLog {}
+      long identity,
+      long term,
+      boolean accepted,
+      long index,
+      long boot,
+      boolean rejoining,
+      long voterChanges)
+      implements Counted {}
 
   /** A piece of the leader's snapshot, for a node that is behind the log that is kept. */
   @Tag(5)

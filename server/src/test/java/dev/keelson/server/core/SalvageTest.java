@@ -151,7 +151,7 @@ class SalvageTest {
             new Command.Commit(new TxId(1, 0, number), number, 0, new long[] {id(0)}, new long[0]));
       }
       ledger.apply(new Command.Settle(new long[] {checkpoint, checkpoint}, new long[2]));
-      byte[] feed = Feed.CODEC.encode(new Feed.Image(ledger.image(), List.of()));
+      byte[] feed = Feed.CODEC.encode(new Feed.Image(ledger.image(), List.of(), 0));
       NodeImage image =
           new NodeImage(
               new LogSnapshot(10, 2, VOTERS, feed),

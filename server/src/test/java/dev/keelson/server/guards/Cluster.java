@@ -245,7 +245,7 @@ final class Cluster extends ScriptedNetwork<NodeCore> {
     deliver(
         1,
         node,
-        new Append(IDENTITY, last.term(), index, last.term(), List.of(entry), index + 1, 0, 0));
+        new Append(IDENTITY, last.term(), index, last.term(), List.of(entry), index + 1, 0, 0, 0));
   }
 
   /** A copy of a message with one field changed. */

@@ -91,7 +91,8 @@ class CommitGuardsTest {
   @Test
   void lostLinksVoidAMajorityThatWaitsForALeader() {
     var heartbeats = cluster.hold(Append.class, 1, 2);
-    cluster.deliver(3, 2, new Appended(IDENTITY, cluster.status(2).term() + 1, false, 0, 1, false));
+    cluster.deliver(
+        3, 2, new Appended(IDENTITY, cluster.status(2).term() + 1, false, 0, 1, false, 0));
     var _ = ann.send(ann.transaction(put(a, "1")));
     assertThat(cluster.sent(StageResult.class, ANY, 2)).hasSize(2);
     cluster.hold(Stage.class, 2, ANY);
@@ -237,7 +238,7 @@ class CommitGuardsTest {
     cluster.connect(1, "admin").ask(new Request.Admin.Revoke("node-" + STRANGER));
     cluster.run(10);
     long term = cluster.status(2).term();
-    cluster.deliver(STRANGER, 2, new Appended(IDENTITY, term + 1, false, 0, 1, false));
+    cluster.deliver(STRANGER, 2, new Appended(IDENTITY, term + 1, false, 0, 1, false, 0));
     assertThat(cluster.status(2).term()).isEqualTo(term);
   }
 

@@ -72,7 +72,7 @@ class RecoveryGuardsTest {
     cluster.isolate(3);
     cluster.run(300);
     long term = cluster.status(3).term() + 5;
-    cluster.deliver(2, 3, new AskVote(IDENTITY, term, 1, false, 999, term - 1, false));
+    cluster.deliver(2, 3, new AskVote(IDENTITY, term, 1, false, 999, term - 1, false, 0));
     cluster.awaitCheckpoint(3);
     cluster.node(3).restart();
 

@@ -287,7 +287,8 @@ class SequencerGuardsTest {
 
   /** Makes node 1 step down and win again. */
   private void startNewTerm() {
-    cluster.deliver(2, 1, new Appended(IDENTITY, cluster.status(1).term() + 1, false, 0, 1, false));
+    cluster.deliver(
+        2, 1, new Appended(IDENTITY, cluster.status(1).term() + 1, false, 0, 1, false, 0));
     cluster.runUntil(() -> cluster.status(1).leader() == 1);
   }
 }

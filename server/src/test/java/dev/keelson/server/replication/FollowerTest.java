@@ -144,11 +144,11 @@ class FollowerTest {
   void countsOnceItsOwnMarkerIsCommittedAndOnItsDisk() {
     append(2, 1, 1, 1, "a");
     long boot = lastAnswer().boot();
-    group.deliver(1, 3, new Append(IDENTITY, 2, 2, 2, List.of(), 2, boot + 1, 2));
+    group.deliver(1, 3, new Append(IDENTITY, 2, 2, 2, List.of(), 2, boot + 1, 2, 0));
     assertThat(group.raft(3).isRejoining()).as("admitted as another incarnation").isTrue();
 
     group.node(3).logStalled = true;
-    group.deliver(1, 3, new Append(IDENTITY, 2, 2, 2, entries(2, "m"), 3, boot, 3));
+    group.deliver(1, 3, new Append(IDENTITY, 2, 2, 2, entries(2, "m"), 3, boot, 3, 0));
     assertThat(group.raft(3).isRejoining()).as("admitted before its fsync").isTrue();
 
     group.node(3).logStalled = false;
@@ -205,7 +205,8 @@ class FollowerTest {
     group.deliver(
         1,
         3,
-        new Append(IDENTITY, term, previous, previousTerm, entries(term, letters), commit, 0, 0));
+        new Append(
+            IDENTITY, term, previous, previousTerm, entries(term, letters), commit, 0, 0, 0));
   }
 
   private void install(long index, String state) {

@@ -35,6 +35,7 @@ final class RaftGroup extends ScriptedNetwork<RaftGroup.Member> {
     private final Period ticking = new Period(CoreContext.TICK_MICROS);
     private StringBuilder text = new StringBuilder();
     private long identity;
+    private long voterChanges;
     int encodings;
 
     Member(ScriptedNode<Member> host, Recovered disk, List<Integer> members) {
@@ -106,8 +107,19 @@ final class RaftGroup extends ScriptedNetwork<RaftGroup.Member> {
     }
 
     @Override
+    public void applyVoterChanges(long changes) {
+      voterChanges = changes;
+    }
+
+    @Override
+    public long voterChanges() {
+      return voterChanges;
+    }
+
+    /** The text, and a byte of zero for each change of the voters. */
+    @Override
     public Supplier<byte[]> capture() {
-      String captured = text.toString();
+      String captured = text + "\0".repeat((int) voterChanges);
       return () -> {
         encodings++;
         return captured.getBytes(ISO_8859_1);
@@ -117,7 +129,8 @@ final class RaftGroup extends ScriptedNetwork<RaftGroup.Member> {
     @Override
     public void restore(byte[] state) {
       identity = IDENTITY;
-      text = new StringBuilder(new String(state, ISO_8859_1));
+      text = new StringBuilder(new String(state, ISO_8859_1).replace("\0", ""));
+      voterChanges = state.length - text.length();
     }
   }
 

@@ -51,10 +51,10 @@ class ReplicationTest {
     long term = group.raft(1).term();
     assertThat(term).isGreaterThan(oldTerm);
 
-    group.deliver(2, 1, new Appended(IDENTITY, term, true, old, 5, false));
+    group.deliver(2, 1, new Appended(IDENTITY, term, true, old, 5, false, 0));
     assertThat(group.text(1)).isEmpty();
     assertThat(group.raft(1).isEstablishedLeader()).isFalse();
-    group.deliver(2, 1, new Appended(IDENTITY, term, true, old + 1, 5, false));
+    group.deliver(2, 1, new Appended(IDENTITY, term, true, old + 1, 5, false, 0));
     assertThat(group.text(1)).isEqualTo("a");
     appends.discard();
   }
@@ -65,7 +65,7 @@ class ReplicationTest {
     group.propose(1, "a");
     Raft leader = group.raft(1);
     group.deliver(
-        2, 1, new Appended(IDENTITY, leader.term() - 1, true, leader.lastIndex(), 5, false));
+        2, 1, new Appended(IDENTITY, leader.term() - 1, true, leader.lastIndex(), 5, false, 0));
 
     assertThat(group.text(1)).isEmpty();
   }
@@ -75,14 +75,15 @@ class ReplicationTest {
     group.hold(Append.class, 1, ANY);
     group.propose(1, "a");
     Raft leader = group.raft(1);
-    group.deliver(2, 1, new Appended(IDENTITY, leader.term(), false, leader.lastIndex(), 5, false));
+    group.deliver(
+        2, 1, new Appended(IDENTITY, leader.term(), false, leader.lastIndex(), 5, false, 0));
 
     assertThat(group.text(1)).isEmpty();
   }
 
   @Test
   void leaderStepsDownWhenAnAnswerNamesALaterTerm() {
-    group.deliver(2, 1, new Appended(IDENTITY, group.raft(1).term() + 1, false, 0, 5, false));
+    group.deliver(2, 1, new Appended(IDENTITY, group.raft(1).term() + 1, false, 0, 5, false, 0));
     assertThat(group.raft(1).leader()).isZero();
   }
 
@@ -109,7 +110,7 @@ class ReplicationTest {
   @Test
   void secondLeaderInOneTermHaltsTheNode() {
     var entry = new LogEntry(group.raft(1).term(), new LogEntry.Data("x".getBytes(ISO_8859_1)));
-    Append rival = new Append(IDENTITY, entry.term(), 1, 1, List.of(entry), 1, 0, 0);
+    Append rival = new Append(IDENTITY, entry.term(), 1, 1, List.of(entry), 1, 0, 0, 0);
     assertThatIllegalStateException().isThrownBy(() -> group.deliver(2, 1, rival));
   }
 
@@ -137,7 +138,7 @@ class ReplicationTest {
     Raft leader = group.raft(1);
     group.node(2).crash();
     // Its next incarnation, which an operator has vouched for, does not have the entry.
-    group.deliver(2, 1, new Appended(IDENTITY, leader.term(), false, 1, 5, false));
+    group.deliver(2, 1, new Appended(IDENTITY, leader.term(), false, 1, 5, false, 0));
     group.node(3).logStalled = false;
     group.settle();
 

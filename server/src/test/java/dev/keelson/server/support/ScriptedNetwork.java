@@ -55,6 +55,12 @@ public class ScriptedNetwork<L extends NodeLogic> {
     }
   }
 
+  /** How long the messages that are sent from now on take. */
+  public long delayMillis;
+
+  private record Delayed(long dueMicros, Envelope envelope) {}
+
+  private final ArrayDeque<Delayed> delayed = new ArrayDeque<>();
   private final List<ScriptedNode<L>> nodes = new ArrayList<>();
   private final ArrayDeque<Envelope> inFlight = new ArrayDeque<>();
   private final List<Envelope> sent = new ArrayList<>();
@@ -122,6 +128,9 @@ public class ScriptedNetwork<L extends NodeLogic> {
   public final void run(long millis) {
     for (long passed = 0; passed < millis; passed++) {
       nowMicros += 1000;
+      while (!delayed.isEmpty() && delayed.getFirst().dueMicros <= nowMicros) {
+        inFlight.add(delayed.removeFirst().envelope);
+      }
       settle();
     }
   }
@@ -163,8 +172,12 @@ public class ScriptedNetwork<L extends NodeLogic> {
     sent.add(envelope);
     boolean passedOver =
         message instanceof PeerMessage.AskVote && candidate != ANY && candidate != from;
-    if (to <= nodes.size() && !passedOver) {
+    if (to > nodes.size() || passedOver) {
+      return;
+    } else if (delayMillis == 0 && delayed.isEmpty()) {
       inFlight.add(envelope);
+    } else {
+      delayed.add(new Delayed(nowMicros + 1000 * delayMillis, envelope));
     }
   }
 

@@ -11,6 +11,7 @@ import dev.keelson.server.host.NodeLogic;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.host.VoterNote;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.WalRecord;
 import java.util.ArrayDeque;
@@ -46,6 +47,9 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
 
   public boolean diskFull;
   public boolean diskOverdrawn;
+
+  /** Outlives the disk, unless the script loses it too. */
+  public VoterNote voterNote = VoterNote.NONE;
 
   /** While set, the node takes no steps, and its messages wait. */
   public boolean paused;
@@ -179,6 +183,16 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
         return false;
       }
     };
+  }
+
+  @Override
+  public VoterNote voterNote() {
+    return voterNote;
+  }
+
+  @Override
+  public void keep(VoterNote note) {
+    voterNote = note;
   }
 
   @Override

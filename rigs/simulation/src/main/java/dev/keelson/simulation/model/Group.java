@@ -23,8 +23,9 @@ final class Group {
    *
    * @param log the candidate's, then the leader's in memory
    * @param opening the index of the marker that opens the term, or 0 while it has not been won
+   * @param changes a bit for each index at which it appended a change of the voters
    */
-  record Campaign(int term, int log, int opening, int commit) {
+  record Campaign(int term, int log, int opening, int commit, int changes) {
     boolean won() {
       return opening != 0;
     }
@@ -94,6 +95,12 @@ final class Group {
     /** It lost data and has not been admitted since. The replica itself cannot tell. */
     boolean damaged;
 
+    /** The sets of voters that it is in. Only replicas of one role can swap names. */
+    int role;
+
+    /** The changes of the voters that it knows to be committed. This is not on its disk. */
+    int noted;
+
     /** The campaign that this run is fighting or leading, or 0. */
     int campaign;
 
@@ -108,6 +115,8 @@ final class Group {
       other.disk = disk;
       other.admitted = admitted;
       other.damaged = damaged;
+      other.role = role;
+      other.noted = noted;
       other.campaign = campaign;
       other.abandoned = abandoned;
       other.parts = parts.clone();
@@ -117,6 +126,7 @@ final class Group {
     @SuppressWarnings("EnumOrdinal") // Nothing outlives the search.
     private long fingerprint() {
       long hash = mix(pack(disk.term, campaign, abandoned, bits(admitted, damaged)), disk.log);
+      hash = mix(hash, pack(0, 0, role, noted));
       for (Part part : parts) {
         int vote = bits(part.vote.majority, part.vote.reform);
         hash = mix(hash, pack(vote, part.boot.ordinal(), part.firstFresh, part.acks));
@@ -138,13 +148,14 @@ final class Group {
   Group(Bounds bounds) {
     int log = Log.append(Log.EMPTY, 1);
     campaigns = new Campaign[bounds.campaigns() + 2];
-    campaigns[1] = new Campaign(1, log, 1, 1);
+    campaigns[1] = new Campaign(1, log, 1, 1, 0);
     lastCampaign = 1;
     replicas = new Replica[bounds.replicas()];
     for (int i = 0; i < replicas.length; i++) {
       replicas[i] = new Replica();
       replicas[i].disk = new Disk(1, log);
       replicas[i].admitted = true;
+      replicas[i].role = bounds.role(i);
       replicas[i].parts = new Part[campaigns.length];
       Arrays.fill(replicas[i].parts, Part.NONE);
     }
@@ -173,6 +184,28 @@ final class Group {
     return count;
   }
 
+  /** The same among the voters after this many changes. */
+  int count(int changes, Predicate<Replica> which) {
+    int count = 0;
+    for (Replica replica : replicas) {
+      count += ((replica.role >> changes) & 1) != 0 && which.test(replica) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** How many changes of the voters a log holds. */
+  int changesIn(int log) {
+    int changes = 0;
+    for (int index = Log.length(log); index > 0; index--) {
+      changes += (campaigns[Log.entry(log, index)].changes >> index) & 1;
+    }
+    return changes;
+  }
+
+  int committedChanges(Campaign campaign) {
+    return changesIn(Log.prefix(campaign.log, campaign.commit));
+  }
+
   /** Orders logs as an election does: by the last entry's term, then by length. */
   int recency(int log) {
     int length = Log.length(log);
@@ -186,7 +219,7 @@ final class Group {
     }
     for (int number = 1; number <= lastCampaign; number++) {
       Campaign c = campaigns[number];
-      hash = mix(hash, pack(c.term, c.opening, c.commit, c.log));
+      hash = mix(hash, pack(c.term, c.opening, c.commit, c.log) | (long) c.changes << 56);
     }
     return mix(hash, pack(0, 0, entries, restarts));
   }

@@ -6,6 +6,7 @@ import dev.keelson.simulation.model.Group.Disk;
 import dev.keelson.simulation.model.Group.Part;
 import dev.keelson.simulation.model.Group.Replica;
 import dev.keelson.simulation.model.Group.Vote;
+import java.util.function.Predicate;
 
 /**
  * The steps of the sequencer's Raft with its rejoining rule.
@@ -14,6 +15,9 @@ import dev.keelson.simulation.model.Group.Vote;
  * appended after a restart serves as that run's marker, a leader may go on counting what an earlier
  * run acknowledged, and a campaign may skip terms. An old copy of a disk needs no step of its own:
  * an empty disk that receives old messages becomes any such copy, with a term no higher.
+ *
+ * <p>The damaged replicas are a minority of the voters that were last committed. They may be all of
+ * an earlier set. A replica's note of the changes outlives its disk.
  */
 final class Protocol {
   /** Receives each step that is possible, with a format and two numbers that describe it. */
@@ -34,6 +38,7 @@ final class Protocol {
       int own = group.replicas[node].campaign;
       if (own != 0 && group.campaigns[own].won()) {
         append(group, node, own, steps);
+        changeVoters(group, node, own, steps);
       } else if (own != 0) {
         win(group, node, own, steps);
       }
@@ -52,10 +57,15 @@ final class Protocol {
     if (group.lastCampaign > bounds.campaigns() || was.disk.log() == Log.EMPTY) {
       return;
     }
+    int changes = group.changesIn(was.disk.log());
+    if (changes < was.noted
+        || !(bounds.votes(node, changes) || bounds.votes(node, Math.max(0, changes - 1)))) {
+      return;
+    }
     for (int term = was.disk.term() + 1; term <= bounds.campaigns() + 1; term++) {
       Group next = new Group(group);
       int number = ++next.lastCampaign;
-      next.campaigns[number] = new Campaign(term, was.disk.log(), 0, 0);
+      next.campaigns[number] = new Campaign(term, was.disk.log(), 0, 0, 0);
       if (was.abandoned != 0 && group.campaigns[was.abandoned].term() == term) {
         inheritVotes(next, was.abandoned, number);
       }
@@ -76,27 +86,36 @@ final class Protocol {
   private void vote(Group group, int node, int number, Steps steps) {
     Replica was = group.replicas[node];
     Campaign campaign = group.campaigns[number];
+    int changes = group.changesIn(campaign.log());
+    boolean twoBehind = group.changesIn(was.disk.log()) < changes - 1;
     if (campaign.won()
         || campaign.term() <= was.disk.term()
-        || group.recency(campaign.log()) < group.recency(was.disk.log())
+        || changes < was.noted
+        || !bounds.votes(node, changes)
+        || (!twoBehind && group.recency(campaign.log()) < group.recency(was.disk.log()))
         || !isHeard(group, number)) {
       return;
     }
     Group next = new Group(group);
     Replica voter = enterTerm(next, node, campaign.term());
+    note(voter, changes - 1);
     Part part = voter.parts[number];
     boolean reform = part.boot() == Boot.AS_AT_START || shortcut == Shortcut.REFORM_ACROSS_RESTARTS;
-    Vote vote = new Vote(was.admitted || part.vote().majority(), reform || part.vote().reform());
+    Vote vote =
+        new Vote(
+            (was.admitted && !twoBehind) || part.vote().majority(), reform || part.vote().reform());
     voter.parts[number] = new Part(vote, reform ? Boot.VOTED : part.boot(), 0, 0);
     steps.accept(next, "%d votes in term %d", node, campaign.term());
   }
 
   private void win(Group group, int node, int number, Steps steps) {
+    int changes = group.changesIn(group.campaigns[number].log());
     if ((group.replicas[node].admitted || shortcut == Shortcut.REJOINER_WINS_BY_MAJORITY)
-        && group.count(r -> r.parts[number].vote().majority()) >= bounds.majority()) {
+        && group.count(changes, r -> r.parts[number].vote().majority())
+            >= bounds.majority(changes)) {
       steps.accept(lead(group, node, number, false), "%d wins campaign %d", node, number);
     }
-    if (group.count(r -> r.parts[number].vote().reform()) == bounds.replicas()) {
+    if (group.count(changes, r -> r.parts[number].vote().reform()) == bounds.size(changes)) {
       steps.accept(lead(group, node, number, true), "%d re-forms in campaign %d", node, number);
     }
   }
@@ -106,7 +125,7 @@ final class Protocol {
     Campaign campaign = group.campaigns[number];
     int log = Log.append(campaign.log(), number);
     int opening = Log.length(log);
-    next.campaigns[number] = new Campaign(campaign.term(), log, opening, 0);
+    next.campaigns[number] = new Campaign(campaign.term(), log, opening, 0, 0);
     for (int other = 0; other < bounds.replicas(); other++) {
       Replica replica = next.edit(other);
       boolean reformed = reform && replica.parts[number].boot() == Boot.VOTED;
@@ -127,8 +146,33 @@ final class Protocol {
       Campaign c = group.campaigns[number];
       next.entries++;
       next.campaigns[number] =
-          new Campaign(c.term(), Log.append(c.log(), number), c.opening(), c.commit());
+          new Campaign(c.term(), Log.append(c.log(), number), c.opening(), c.commit(), c.changes());
       steps.accept(next, "%d appends entry %d", node, Log.length(c.log()) + 1);
+    }
+  }
+
+  private void changeVoters(Group group, int node, int number, Steps steps) {
+    Campaign c = group.campaigns[number];
+    int changes = group.changesIn(c.log());
+    if (changes + 1 < bounds.voters().size()
+        && c.commit() >= c.opening()
+        && changes == group.committedChanges(c)) {
+      Group next = new Group(group);
+      int index = Log.length(c.log()) + 1;
+      next.campaigns[number] =
+          new Campaign(
+              c.term(),
+              Log.append(c.log(), number),
+              c.opening(),
+              c.commit(),
+              c.changes() | 1 << index);
+      steps.accept(next, "%d changes the voters in entry %d", node, index);
+    }
+  }
+
+  private void note(Replica replica, int committedChanges) {
+    if (shortcut != Shortcut.NO_NOTES) {
+      replica.noted = Math.max(replica.noted, committedChanges);
     }
   }
 
@@ -136,7 +180,9 @@ final class Protocol {
   private void follow(Group group, int node, int number, Steps steps) {
     Replica was = group.replicas[node];
     Campaign campaign = group.campaigns[number];
-    if (!campaign.won() || campaign.term() < was.disk.term()) {
+    if (!campaign.won()
+        || campaign.term() < was.disk.term()
+        || group.changesIn(campaign.log()) < was.noted) {
       return;
     }
     boolean heard = isHeard(group, number);
@@ -148,11 +194,13 @@ final class Protocol {
       Group next = new Group(group);
       Replica follower = enterTerm(next, node, campaign.term());
       int sent = Log.prefix(campaign.log(), length);
+      note(follower, group.changesIn(sent) - 1);
       if (!Log.startsWith(was.disk.log(), sent)) {
         follower.disk = new Disk(campaign.term(), sent);
       }
       int marker = follower.parts[number].firstFresh();
       if (!was.admitted
+          && next.changesIn(follower.disk.log()) >= follower.noted
           && (shortcut == Shortcut.CAUGHT_UP
               ? length == end && heard
               : length >= marker && campaign.commit() >= marker)) {
@@ -171,13 +219,23 @@ final class Protocol {
   /** A leader commits as soon as it can, since waiting makes nothing else possible. */
   private void commit(Group group, int number) {
     Campaign c = group.campaigns[number];
+    int changes = group.changesIn(c.log());
+    int before = Math.max(changes - 1, group.committedChanges(c));
+    if (bounds.size(before) > bounds.size(changes) || shortcut == Shortcut.NEW_MAJORITY_ALONE) {
+      before = changes;
+    }
     for (int index = Log.length(c.log()); index > c.commit(); index--) {
       int wanted = index;
-      if (group.count(r -> r.parts[number].counted(c.commit()) >= wanted) >= bounds.majority()) {
-        group.campaigns[number] = new Campaign(c.term(), c.log(), c.opening(), index);
+      Predicate<Replica> holds = r -> r.parts[number].counted(c.commit()) >= wanted;
+      if (group.count(changes, holds) >= bounds.majority(changes)
+          && group.count(before, holds) >= bounds.majority(before)) {
+        group.campaigns[number] = new Campaign(c.term(), c.log(), c.opening(), index, c.changes());
         for (int node = 0; node < bounds.replicas(); node++) {
-          Part[] parts = group.edit(node).parts;
-          parts[number] = parts[number].committed(index);
+          Replica replica = group.edit(node);
+          replica.parts[number] = replica.parts[number].committed(index);
+          if (replica.campaign == number) {
+            note(replica, group.committedChanges(group.campaigns[number]));
+          }
         }
         commit(group, number);
         return;
@@ -224,7 +282,11 @@ final class Protocol {
     Replica replica = group.edit(node);
     replica.disk = Disk.EMPTY;
     replica.damaged = true;
-    return group.count(r -> r.damaged) <= bounds.replicas() - bounds.majority();
+    int changes = 0;
+    for (int number = 1; number <= group.lastCampaign; number++) {
+      changes = Math.max(changes, group.committedChanges(group.campaigns[number]));
+    }
+    return group.count(changes, r -> r.damaged) <= bounds.size(changes) - bounds.majority(changes);
   }
 
   private void boot(Group group, int node) {

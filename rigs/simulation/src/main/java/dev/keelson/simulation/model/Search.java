@@ -94,8 +94,10 @@ public final class Search {
 
   private boolean passesQuorumRead(Group group, int number) {
     Campaign campaign = group.campaigns[number];
+    int changes = group.changesIn(campaign.log());
     return campaign.commit() > 0
         && group.count(r -> r.campaign == number) > 0
-        && group.count(r -> r.admitted && r.disk.term() <= campaign.term()) >= bounds.majority();
+        && group.count(changes, r -> r.admitted && r.disk.term() <= campaign.term())
+            >= bounds.majority(changes);
   }
 }

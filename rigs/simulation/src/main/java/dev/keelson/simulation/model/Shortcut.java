@@ -15,5 +15,9 @@ public enum Shortcut {
   /** A vote names its term, but not the run of the candidate that asked for it. */
   VOTE_NAMES_ONLY_TERM,
   /** The runs that re-form the group need not all have been alive when the campaign began. */
-  REFORM_ACROSS_RESTARTS
+  REFORM_ACROSS_RESTARTS,
+  /** A replica knows of no change of the voters but those on its disk. */
+  NO_NOTES,
+  /** A new voter is committed by a majority of the new voters alone. */
+  NEW_MAJORITY_ALONE
 }

@@ -3,6 +3,7 @@ package dev.keelson.simulation.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,6 +62,32 @@ class RejoiningTest {
       Shortcut shortcut, int replicas, int campaigns, int entries, int restarts) {
     Bounds bounds = new Bounds(replicas, campaigns, entries, restarts);
     assertThat(Search.run(bounds, shortcut).counterexample()).isNotEmpty();
+  }
+
+  /** One grows to three, two to three, three to four, and one of three is replaced. */
+  @ParameterizedTest
+  @CsvSource({"3, 1, 2, 1 3 7", "3, 2, 1, 3 7", "4, 1, 1, 7 15", "4, 1, 1, 7 15 11"})
+  void theRuleIsSafeWhileTheVotersChange(int replicas, int campaigns, int restarts, String voters) {
+    Search.Result result =
+        Search.run(changing(replicas, campaigns, restarts, voters), Shortcut.NONE);
+    assertThat(result.counterexample()).isEmpty();
+    assertThat(result.reformed()).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NO_NOTES, 3, 1 3 7", "NEW_MAJORITY_ALONE, 3, 3 7"})
+  void oldVotersReformWithAShortcut(Shortcut shortcut, int replicas, String voters) {
+    assertThat(Search.run(changing(replicas, 1, 1, voters), shortcut).counterexample())
+        .isNotEmpty();
+  }
+
+  private static Bounds changing(int replicas, int campaigns, int restarts, String masks) {
+    return new Bounds(
+        replicas,
+        campaigns,
+        0,
+        restarts,
+        Stream.of(masks.split(" ")).map(Integer::valueOf).toList());
   }
 
   @Test

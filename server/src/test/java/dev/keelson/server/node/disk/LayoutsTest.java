@@ -46,6 +46,7 @@ class LayoutsTest {
         CheckpointRecord.Directory.class,
         CheckpointRecord.Format3.class,
         FeedCodec.Format3.class,
+        FeedCodec.Format4.class,
         NodeImage.class,
         HistoryImage.class,
         CommitRecord.class,

@@ -1,0 +1,63 @@
+package dev.keelson.server.replication;
+
+import dev.keelson.server.limits.RaftLimits;
+import dev.keelson.server.support.CoreContext;
+
+/**
+ * The one clock and back-off of Raft's timeouts. They all double with each term that follows one
+ * which did not last, until they outlast whatever a round trip, an fsync or a leader's step takes.
+ * The clock leaves out this node's own pauses, in which it could have heard nobody.
+ */
+final class Patience {
+  /** The most that one step, or one gap between signs of a working leader, counts for. */
+  private static final long LONGEST_GAP_MICROS = 2 * RaftLimits.HEARTBEAT_MICROS;
+
+  private final CoreContext context;
+  private long tickMicros;
+  private long clockAtTick;
+
+  /** The terms that were entered since one lasted. The first does not lengthen the timeouts. */
+  private int terms;
+
+  private long raisedAt;
+  private long workedAt;
+  private long workedMicros;
+
+  Patience(CoreContext context) {
+    this.context = context;
+    this.tickMicros = context.now();
+  }
+
+  /** For how long this node has been listening. */
+  long now() {
+    return clockAtTick + Math.min(context.now() - tickMicros, LONGEST_GAP_MICROS);
+  }
+
+  void tick() {
+    clockAtTick = now();
+    tickMicros = context.now();
+  }
+
+  /** The present length of a timeout. */
+  long stretch(long micros) {
+    return micros << Math.max(0, terms - 1);
+  }
+
+  /** Terms in quick succession are rivals in one election, and count once. */
+  void onNewTerm() {
+    workedMicros = 0;
+    if (terms == 0 || now() - raisedAt >= stretch(RaftLimits.CAMPAIGN_MICROS)) {
+      terms = Math.min(terms, RaftLimits.MAX_DOUBLINGS) + 1;
+      raisedAt = now();
+    }
+  }
+
+  /** The term's leader has committed an entry, and is in contact now. */
+  void onTermWorks() {
+    workedMicros += Math.min(now() - workedAt, LONGEST_GAP_MICROS);
+    workedAt = now();
+    if (workedMicros >= RaftLimits.LASTING_TERM_MICROS) {
+      terms = 0;
+    }
+  }
+}
