@@ -23,7 +23,7 @@ public record NodeImage(LogSnapshot log, ShardsImage shards) {
   record WithHistory(NodeImage node, HistoryImage history) {}
 
   static WithHistory decode(byte[] state) {
-    Input in = new Input(state, 0, state.length);
+    Input in = Input.ofOwn(state, 0, state.length);
     NodeImage node = CODEC.read(in);
     return new WithHistory(
         node, in.remaining() == 0 ? HistoryImage.EMPTY : HistoryImage.CODEC.decode(in));

@@ -8,14 +8,16 @@ import dev.keelson.server.support.CoreContext;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The client incarnations that the sequencer has issued, each with its lanes' last outcomes. */
 public final class Clients {
   // Past either bound, the client that has gone longest without a commit is forgotten. One that
-  // holds locks is neither counted nor forgotten.
+  // holds locks is never forgotten, and is counted apart.
 
   /**
    * By lane, the last sequence number and its commit number, or 0 if it was fenced.
@@ -41,6 +43,10 @@ public final class Clients {
       return outcomes.length / 2;
     }
 
+    int lanesAsHolder() {
+      return Math.max(lanes(), SequencerLimits.LANES_OF_ANY_HOLDER);
+    }
+
     /** Each lane's sequence number, or with 1 its commit number. */
     long[] column(int column) {
       long[] values = new long[lanes()];
@@ -55,6 +61,8 @@ public final class Clients {
   // What counts towards the bounds.
   private int counted;
   private int lanes;
+  private long holdersLanes;
+  private final Map<String, Long> holdersLanesByName = new HashMap<>();
 
   @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from dropping the loads.
   private long loaded;
@@ -87,6 +95,30 @@ public final class Clients {
     }
     long number = client.outcomes[2 * id.lane() + 1];
     return number == 0 ? new Reply.Fenced() : new Reply.Committed(number);
+  }
+
+  /** Why the client cannot use this id's lane now, or null. */
+  public Reply.@Nullable Refused checkRoomFor(TxId id) {
+    return byRecentUse.get(id.client()) instanceof Client known && known.holdsLocks
+        ? checkRoom(known, id.lane() + 1 - known.lanesAsHolder())
+        : null;
+  }
+
+  /** Why the client cannot begin to hold locks now, or null. */
+  Reply.@Nullable Refused checkRoomForHolder(long client) {
+    return byRecentUse.get(client) instanceof Client known && !known.holdsLocks
+        ? checkRoom(known, known.lanesAsHolder())
+        : null;
+  }
+
+  private Reply.@Nullable Refused checkRoom(Client client, int moreLanes) {
+    long ofName = holdersLanesByName.getOrDefault(client.name, 0L);
+    return moreLanes > 0
+            && (holdersLanes + moreLanes > SequencerLimits.MAX_HOLDERS_LANES
+                || ofName + moreLanes > SequencerLimits.MAX_HOLDERS_LANES_PER_NAME)
+        ? new Reply.Refused(
+            Reply.Reason.LIMIT, "Too many clients hold locks, or they commit too much at once")
+        : null;
   }
 
   /** Whether a request for this lock may be a late copy, from before the lock ended. */
@@ -161,7 +193,12 @@ public final class Clients {
   }
 
   private void count(Client client, int sign) {
-    if (!client.holdsLocks) {
+    if (client.holdsLocks) {
+      long added = (long) sign * client.lanesAsHolder();
+      holdersLanes += added;
+      holdersLanesByName.merge(
+          client.name, added, (held, more) -> held + more == 0 ? null : held + more);
+    } else {
       counted += sign;
       lanes += sign * client.lanes();
     }

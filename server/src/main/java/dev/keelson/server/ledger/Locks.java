@@ -1,6 +1,7 @@
 package dev.keelson.server.ledger;
 
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Reply;
 import dev.keelson.server.wire.Command;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +49,11 @@ public final class Locks {
 
   public boolean stands(long client, long lock) {
     return holders.get(client) instanceof Holder holder && holder.locks.containsKey(lock);
+  }
+
+  /** Why the client cannot begin to hold locks now, or null. */
+  public Reply.@Nullable Refused checkRoomForHolder(long client) {
+    return clients.checkRoomForHolder(client);
   }
 
   public int objectsHeldBy(long client) {

@@ -21,6 +21,18 @@ public final class SequencerLimits {
   public static final int MAX_LANES = 1 << 21;
 
   /**
+   * A client that holds locks is never forgotten, so its lanes have a bound of their own. Past it,
+   * such a client is refused a further lane, and another client its first lock.
+   */
+  public static final int MAX_HOLDERS_LANES = 1 << 22;
+
+  /** One user's clients leave room for other users. */
+  public static final int MAX_HOLDERS_LANES_PER_NAME = MAX_HOLDERS_LANES / 2;
+
+  /** The lanes that each such client counts for at least, and so can always use. */
+  public static final int LANES_OF_ANY_HOLDER = 32;
+
+  /**
    * The leaders' terms that are remembered. A cache from an earlier one cannot be trusted (I10).
    * All nodes must agree on it.
    */

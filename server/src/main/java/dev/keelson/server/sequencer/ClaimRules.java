@@ -92,6 +92,8 @@ final class ClaimRules {
       return refusal;
     } else if (ledger.clients().outcome(change.id()) != null) {
       return new Reply.Fenced();
+    } else if (ledger.clients().checkRoomFor(change.id()) instanceof Refused full) {
+      return full;
     }
     // The id is spent even by a refusal, or a delayed copy could succeed after all.
     speculative.log(new Command.Fence(change.id()));

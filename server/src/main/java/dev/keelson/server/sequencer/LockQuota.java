@@ -40,7 +40,7 @@ final class LockQuota {
       return limit(
           "The cluster's locks may cover " + SequencerLimits.MAX_LOCKED_PAGES + " pages at most");
     }
-    return null;
+    return locks.checkRoomForHolder(request.client());
   }
 
   private static Refused limit(String message) {

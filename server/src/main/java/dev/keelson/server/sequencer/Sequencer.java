@@ -334,6 +334,8 @@ public final class Sequencer {
     }
     if (speculative.ledger().clients().outcome(id) instanceof Reply outcome) {
       return outcome;
+    } else if (speculative.ledger().clients().checkRoomFor(id) instanceof Refused full) {
+      return full;
     }
     speculative.log(new Command.Fence(id));
     return new Reply.Fenced();

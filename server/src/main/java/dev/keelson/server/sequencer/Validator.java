@@ -36,6 +36,9 @@ final class Validator {
       objection = ledger.clients().outcome(commit.id());
     }
     if (objection == null) {
+      objection = ledger.clients().checkRoomFor(commit.id());
+    }
+    if (objection == null) {
       objection = checkStaging(request, ledger);
     }
     if (objection == null) {

@@ -130,7 +130,7 @@ final class RaftGroup extends ScriptedNetwork<RaftGroup.Member> {
     public void restore(byte[] state) {
       identity = IDENTITY;
       text = new StringBuilder(new String(state, ISO_8859_1).replace("\0", ""));
-      voterChanges = state.length - text.length();
+      voterChanges = (long) state.length - text.length();
     }
   }
 

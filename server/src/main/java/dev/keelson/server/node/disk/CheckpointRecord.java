@@ -137,9 +137,9 @@ public record CheckpointRecord(
         || ByteBuffer.wrap(bytes).getInt(end) != crc(bytes, end)) {
       throw UnusableFolderException.damaged(file, "its checksum is wrong");
     } else if (bytes[0] == VERSION) {
-      return CODEC.decode(bytes, 1, end - 1);
+      return CODEC.decodeOwn(bytes, 1, end - 1);
     }
-    Format3 old = Codec.of(Format3.class).decode(bytes, 1, end - 1);
+    Format3 old = Codec.of(Format3.class).decodeOwn(bytes, 1, end - 1);
     List<Place> runs = new ArrayList<>();
     for (Format3Place run : old.runs()) {
       runs.add(run.complete(tables));

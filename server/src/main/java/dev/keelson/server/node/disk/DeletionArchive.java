@@ -81,7 +81,7 @@ final class DeletionArchive {
 
   Directory readDirectory() throws IOException {
     byte[] bytes = table.readSection(place.indexOffset(), place.indexBytes());
-    return Directory.CODEC.decode(bytes, 0, bytes.length - Table.CHECKSUM_BYTES);
+    return Directory.CODEC.decodeOwn(bytes, 0, bytes.length - Table.CHECKSUM_BYTES);
   }
 
   private static int inRegion(long extent) {

@@ -41,9 +41,11 @@ public record VoterNoteFile(Path path) {
   }
 
   public void write(VoterNote note) {
-    String line = "database %016x has changed its voters %s times\n";
+    String line =
+        "database %016x has changed its voters %s times\n"
+            .formatted(note.identity(), note.changes());
     try {
-      DurableFiles.replace(path, line.formatted(note.identity(), note.changes()).getBytes(UTF_8));
+      DurableFiles.replace(path, line.getBytes(UTF_8));
     } catch (IOException e) {
       LOG.warn(
           "Cannot write {}, so an outdated data folder may go unnoticed: {}", path, e.toString());

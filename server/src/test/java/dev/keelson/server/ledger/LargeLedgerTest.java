@@ -1,0 +1,72 @@
+package dev.keelson.server.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Output;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.TxId;
+import dev.keelson.server.limits.SequencerLimits;
+import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.Topology;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Clients that hold locks are never forgotten, and each may use many lanes. */
+class LargeLedgerTest {
+  private static final int LAST_LANE = Limits.LANES - 1;
+
+  private final Ledger ledger =
+      new Ledger(Ledger.Image.founded(77, new Topology(List.of(), List.of(), 0)));
+
+  @Test
+  void imageIsReadWhateverItHolds() {
+    addHolders(4200);
+    Output released = new Output();
+    released.writeByte(0x80);
+    released.writeByte(0);
+    Codec.of(FeedCodec.Format4.class)
+        .write(new FeedCodec.Format4(ledger.image(), List.of()), released);
+    byte[] present = Feed.CODEC.encode(new Feed.Image(ledger.image(), List.of(), 0));
+
+    for (byte[] state : List.of(released.toArray(), present)) {
+      assertThat(
+              new Ledger(Feed.CODEC.decode(state).ledger())
+                  .clients()
+                  .outcome(new TxId(4200, LAST_LANE, 1)))
+          .isEqualTo(new Reply.Fenced());
+    }
+  }
+
+  @Test
+  void holdersLanesAreBoundedAndOneNameLeavesRoomForOthers() {
+    hold(9001, "ann");
+    addHolders(SequencerLimits.MAX_HOLDERS_LANES_PER_NAME / Limits.LANES);
+    ledger.apply(new Command.Register(9002, "ann"));
+    ledger.apply(new Command.Register(9003, "bob"));
+
+    for (Ledger copy : List.of(ledger, new Ledger(ledger.image()))) {
+      assertThat(copy.clients().checkRoomFor(new TxId(9001, LAST_LANE, 1))).isNotNull();
+      assertThat(copy.clients().checkRoomFor(new TxId(9001, 3, 1))).isNull();
+      assertThat(copy.clients().checkRoomFor(new TxId(1, LAST_LANE, 2))).isNull();
+      assertThat(copy.locks().checkRoomForHolder(9002)).isNotNull();
+      assertThat(copy.locks().checkRoomForHolder(9003)).isNull();
+    }
+    ledger.advanceTo(2 * Limits.LOCK_LEASE_MILLIS);
+    assertThat(ledger.locks().checkRoomForHolder(9002)).isNull();
+  }
+
+  private void addHolders(int count) {
+    for (long client = 1; client <= count; client++) {
+      hold(client, "ann");
+      ledger.apply(new Command.Fence(new TxId(client, LAST_LANE, 1)));
+    }
+  }
+
+  private void hold(long client, String name) {
+    ledger.apply(new Command.Register(client, name));
+    ledger.apply(new Command.Lock(client, 1, ObjectSet.of(128 + client)));
+  }
+}
