@@ -23,6 +23,7 @@ import dev.keelson.client.internal.cachefile.CacheFile;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.client.internal.session.Deadline;
+import dev.keelson.client.internal.session.Headroom;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.txn.Bodies;
 import dev.keelson.client.internal.txn.Doubt;
@@ -279,6 +280,7 @@ public final class Client implements Database {
 
   /** Does some work, and starts it afresh if the database turns out to have been replaced. */
   <T extends @Nullable Object> T inOneHistory(Function<Cache, T> work) {
+    Headroom.checkForCall();
     while (true) {
       Cache cache = session.cache();
       try {

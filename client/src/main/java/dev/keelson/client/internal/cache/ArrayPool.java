@@ -89,6 +89,15 @@ final class ArrayPool {
     }
   }
 
+  /** Leaves all that it holds to the collector. */
+  void clear() {
+    replaced.clear();
+    evicted.clear();
+    freeByStep.clear();
+    nextToDrop = 0;
+    bytes = 0;
+  }
+
   long bytes() {
     return bytes;
   }

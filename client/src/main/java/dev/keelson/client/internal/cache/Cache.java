@@ -87,8 +87,8 @@ public final class Cache {
 
   private final long budgetBytes;
   private final PageTable pages = new PageTable();
-  private final Eviction eviction = new Eviction();
-  private final OldCopies oldCopies = new OldCopies();
+  private Eviction eviction = new Eviction();
+  private OldCopies oldCopies = new OldCopies();
   private final ArrayPool pool;
 
   /** The open views, the oldest first. */
@@ -359,6 +359,25 @@ public final class Cache {
     }
     toVerify.removeIf(id -> pages.get(id) == null);
     toForget.clear();
+  }
+
+  /**
+   * Recovers from an error half-way through a change, after which the session was not used again.
+   * Every page is right as far as {@link #through}, since readers may look at any step of a change.
+   * The books are made anew.
+   */
+  public void mend() {
+    oldCopies = new OldCopies();
+    pool.clear();
+    pages.recount();
+    eviction = new Eviction();
+    for (Page page : byRecency().reversed()) {
+      page.mend();
+      eviction.charge(page);
+      toVerify.addFirst(page.id);
+    }
+    onGap();
+    trim();
   }
 
   /** Empties this cache, which may be pointed at for long, and returns another in its place. */

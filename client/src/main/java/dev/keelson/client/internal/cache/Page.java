@@ -360,6 +360,19 @@ public final class Page {
     patches = null;
   }
 
+  /** Drops the patches that no reader sees, which a change that was cut short may have left. */
+  void mend() {
+    for (int slot = 0; slot < Ids.SLOTS; slot++) {
+      if (patch(slot) != null && !Packed.isLoose(packed.entry(slot))) {
+        setPatch(slot, null);
+      }
+    }
+    dropDecoded();
+    chargedBytes = 0;
+    chargedDecodedBytes = 0;
+    place = Eviction.Place.NOWHERE;
+  }
+
   public long weight() {
     long patchBytes = looseBytes + (patches == null ? 0 : SLOT_ARRAY_BYTES);
     return OVERHEAD_BYTES + packed.weight() + patchBytes + decodedBytes;

@@ -102,6 +102,15 @@ final class PageTable {
     size--;
   }
 
+  /** Builds the table anew, since a removal that was cut short leaves a page in two cells. */
+  void recount() {
+    List<Page> pages = all().stream().distinct().toList();
+    @Nullable Page[] fresh = new Page[cells.length];
+    pages.forEach(page -> insert(fresh, page));
+    cells = fresh;
+    size = pages.size();
+  }
+
   int size() {
     return size;
   }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the cache between runs. Changed pages are appended every few seconds, and the file is
@@ -198,18 +199,21 @@ public final class CacheFile {
     } catch (IOException e) {
       LOG.log(Level.WARNING, "Cannot read the cache file " + path, e);
     }
-    try (var held = session.lock()) {
-      if (!cache.unloaded.take(id) || saved == null) {
-        return true;
-      }
-      long bytes = saved.versions().stream().mapToLong(version -> version.bytes().length).sum();
-      if (!cache.hasRoomForSaved(bytes)) {
-        return false;
-      }
-      cache.restore(id, saved.verified(), saved.known(), saved.lost(), saved.versions());
-      cache.trim();
+    SavedPages.Heads read = saved;
+    return session.callInOrder(() -> restore(cache, id, read));
+  }
+
+  private static boolean restore(Cache cache, long id, SavedPages.@Nullable Heads saved) {
+    if (!cache.unloaded.take(id) || saved == null) {
       return true;
     }
+    long bytes = saved.versions().stream().mapToLong(version -> version.bytes().length).sum();
+    if (!cache.hasRoomForSaved(bytes)) {
+      return false;
+    }
+    cache.restore(id, saved.verified(), saved.known(), saved.lost(), saved.versions());
+    cache.trim();
+    return true;
   }
 
   private void schedule(Runnable task) {
@@ -220,8 +224,11 @@ public final class CacheFile {
   private void round() {
     try (var held = fileLock.acquire()) {
       if (!closed) {
-        save(++rounds % ROUNDS_AN_INDEX == 0);
-        schedule(this::round);
+        try {
+          save(++rounds % ROUNDS_AN_INDEX == 0);
+        } finally {
+          schedule(this::round);
+        }
       }
     }
   }

@@ -3,6 +3,7 @@ package dev.keelson.client.internal.platform;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;
+import java.util.function.BooleanSupplier;
 
 /**
  * The network, clock, threads and chance of a client. Everything else in the client is
@@ -21,6 +22,9 @@ public interface Platform {
 
   /** Runs a task once, after a delay. */
   void schedule(long delayNanos, Runnable task);
+
+  /** Repeats a check until it returns false, if this platform can lose a scheduled task. */
+  default void supervise(BooleanSupplier check) {}
 
   /** Starts a thread, which may block on signals. */
   void start(String name, Runnable task);

@@ -123,12 +123,16 @@ final class SocketLink implements Platform.Link {
       return;
     }
     try {
-      while (encoded.size() <= CHUNK_BYTES && waiting.poll() instanceof Call call) {
-        Wire.CALL.writeFrame(call, encoded);
-      }
-    } catch (RuntimeException | OutOfMemoryError e) {
+      writeWaiting();
+    } catch (RuntimeException | Error e) {
       close(); // The reader reports it, and the calls count as lost.
       throw e;
+    }
+  }
+
+  private void writeWaiting() {
+    while (encoded.size() <= CHUNK_BYTES && waiting.poll() instanceof Call call) {
+      Wire.CALL.writeFrame(call, encoded);
     }
     // An interrupt would close the socket under everyone else. A virtual thread that met a full
     // socket would give up its carrier, and nobody could write until it had another.

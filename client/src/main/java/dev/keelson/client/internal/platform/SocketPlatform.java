@@ -9,6 +9,7 @@ import java.security.SecureRandom;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,8 @@ public final class SocketPlatform implements Platform {
 
   /** Apart from the others, whose tasks may wait for a client's lock. */
   private static final Timers WAKERS = new Timers();
+
+  private static final Watchdog WATCHDOG = new Watchdog();
 
   private static final String READER = "keelson-reader";
 
@@ -82,6 +85,11 @@ public final class SocketPlatform implements Platform {
     } else {
       TIMERS.schedule(delayNanos, task);
     }
+  }
+
+  @Override
+  public void supervise(BooleanSupplier check) {
+    WATCHDOG.add(check);
   }
 
   @Override

@@ -13,7 +13,7 @@ final class Gateways {
 
   private final Platform platform;
   private final List<String> given;
-  private final List<String> order = new ArrayList<>();
+  private List<String> order = new ArrayList<>();
   private int next;
   private int failures;
   private boolean drawn;
@@ -81,15 +81,16 @@ final class Gateways {
   }
 
   private void arrange(List<String> learned, @Nullable String last) {
-    order.clear();
+    List<String> shuffled = new ArrayList<>();
     for (String address : Stream.concat(given.stream(), learned.stream()).distinct().toList()) {
       if (!address.equals(last)) {
-        order.add(Math.floorMod(platform.randomLong(), order.size() + 1), address);
+        shuffled.add(Math.floorMod(platform.randomLong(), shuffled.size() + 1), address);
       }
     }
     if (last != null) {
-      order.add(last);
+      shuffled.add(last);
     }
+    order = shuffled;
     next = 0;
   }
 }

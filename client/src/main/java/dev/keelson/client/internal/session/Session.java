@@ -40,6 +40,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A connection is opening, then open, then gone; the next one is a new session (I6). A call
  * waits in the queue until a session is open and is then sent once. If the session ends first the
  * call is lost, and its caller decides whether it may be sent again (I7).
+ *
+ * <p>An {@link Error} can strike any thread half-way through a change of the cache or the
+ * connection. So those are made in {@link #runInOrder}, which then stops using the connection at
+ * once. The cache stands still and stays right, and the next tick starts a new session.
  */
 public final class Session {
   private static final System.Logger LOG = System.getLogger(Session.class.getName());
@@ -52,6 +56,12 @@ public final class Session {
 
   /** While a transaction fetches, evicted pages are forgotten this many at a time. */
   private static final int FORGET_PAGES = 256;
+
+  /** A tick that is this late may have been lost. */
+  private static final long OVERDUE_NANOS = 500_000_000;
+
+  /** No pause before connecting is this long, unless its timer was lost. */
+  private static final int UNCONNECTED_TICKS = 8;
 
   /** A part of the client with business of its own. Called under the lock; it may post. */
   public interface Tenant {
@@ -94,12 +104,19 @@ public final class Session {
   private volatile long movedAtNanos;
   private boolean unflushed;
   private boolean probing;
-  private long lastTick;
+  private volatile long lastTick;
+  private volatile long tickDueNanos;
+  private int unconnectedTicks;
+
+  /** Whether an error has left work half done. There is no connection until that is mended. */
+  private boolean failed;
+
+  private @Nullable Connection abandoned;
   private boolean resting;
   private boolean operator;
   private Wanted wanted;
   private boolean started;
-  private boolean closed;
+  private volatile boolean closed;
   private String trouble = "no node has answered yet";
   private @Nullable String denial;
 
@@ -170,9 +187,7 @@ public final class Session {
 
   public <T> void keepDecoded(Cache history, long id, long number, Decoder<T> decoder, T value) {
     long bytes = decoder.heapBytes(value) + decoder.extraBytes(value);
-    try (var held = lock()) {
-      history.keepDecoded(id, number, decoder, value, bytes);
-    }
+    runInOrder(() -> history.keepDecoded(id, number, decoder, value, bytes));
   }
 
   /**
@@ -181,15 +196,47 @@ public final class Session {
    */
   public void runInOrder(Runnable task) {
     try (var held = lock()) {
-      task.run();
+      try {
+        task.run();
+      } catch (Error e) {
+        abandon();
+        throw e;
+      }
     }
   }
 
   /** Like {@link #runInOrder}, with a result. */
   public <T extends @Nullable Object> T callInOrder(Supplier<T> task) {
     try (var held = lock()) {
-      return task.get();
+      try {
+        return task.get();
+      } catch (Error e) {
+        abandon();
+        throw e;
+      }
     }
+  }
+
+  /** Needs no memory. Leaves the rest to {@link #mend}. */
+  private void abandon() {
+    failed = true;
+    abandoned = connection != null ? connection : abandoned;
+    connection = null;
+  }
+
+  /** If it fails too, it is repeated. */
+  private void mend() {
+    closeStandby();
+    if (abandoned != null) {
+      abandoned.link.close();
+      counters.retire(abandoned.link);
+      abandoned = null;
+    }
+    trouble = "the client ran out of memory or stack";
+    cache.mend();
+    loseSent();
+    failed = false;
+    connect();
   }
 
   /** How long ago the cache last moved, or {@link Long#MAX_VALUE} if no session is open. */
@@ -215,24 +262,27 @@ public final class Session {
   public Exchange submit(
       @Nullable Cache history, Request request, @Nullable Consumer<Reply> onReply) {
     Exchange exchange = new Exchange(request, history, onReply, platform.newSignal());
-    try (var held = lock()) {
-      if (closed) {
-        throw closedException();
-      } else if (!started) {
-        started = true;
-        connect();
-        scheduleTick(0);
-      }
-      queued.add(exchange);
-      if (!(request instanceof Request.Fetch) || cache.forgettablePages() >= FORGET_PAGES) {
-        sendForget();
-      }
-      sendQueued();
-      tenants.forEach(Tenant::onRequest);
-      unflushed = false;
-    }
+    runInOrder(() -> enqueue(exchange));
     flush();
     return exchange;
+  }
+
+  private void enqueue(Exchange exchange) {
+    if (closed) {
+      throw closedException();
+    } else if (!started) {
+      scheduleTick(0);
+      platform.supervise(this::reviveTicks);
+      started = true;
+      connect();
+    }
+    queued.add(exchange);
+    if (!(exchange.request instanceof Request.Fetch) || cache.forgettablePages() >= FORGET_PAGES) {
+      sendForget();
+    }
+    sendQueued();
+    tenants.forEach(Tenant::onRequest);
+    unflushed = false;
   }
 
   /** Returns the reply, or null if there is none by the deadline. The call is not sent later. */
@@ -253,18 +303,17 @@ public final class Session {
    * @param onReply is not told if the session ends first
    */
   public void post(Request request, @Nullable Consumer<Reply> onReply) {
-    try (var held = lock()) {
-      if (isOpen()) {
-        send(new Exchange(request, null, onReply, null));
-      }
-    }
+    runInOrder(
+        () -> {
+          if (isOpen()) {
+            send(new Exchange(request, null, onReply, null));
+          }
+        });
   }
 
   /** Tells the servers of the readers' pins without waiting for the next heartbeat. */
   public void announcePins() {
-    try (var held = lock()) {
-      postHeartbeat();
-    }
+    runInOrder(this::postHeartbeat);
     flush();
   }
 
@@ -281,12 +330,13 @@ public final class Session {
 
   /** Leaves a gateway that has had this long to do better. */
   void moveOn(long patienceNanos, String reason) {
-    try (var held = lock()) {
-      Connection current = connection;
-      if (current != null && platform.nanoTime() - current.sinceNanos >= patienceNanos) {
-        drop(current, reason, false);
-      }
-    }
+    runInOrder(
+        () -> {
+          Connection current = connection;
+          if (current != null && platform.nanoTime() - current.sinceNanos >= patienceNanos) {
+            drop(current, reason, false);
+          }
+        });
   }
 
   public ClientStats stats() {
@@ -299,6 +349,9 @@ public final class Session {
   public void close() {
     try (var held = lock()) {
       closed = true;
+      if (failed) {
+        mend();
+      }
       closeStandby();
       Connection current = connection;
       if (current != null) {
@@ -333,17 +386,19 @@ public final class Session {
 
     @Override
     public void onAnswer(Answer answer) {
-      Exchange answered;
-      try (var held = lock()) {
-        if (connection != this) {
-          return;
-        }
-        answered = apply(this, answer);
-        flushLater();
-      }
-      if (answered != null) {
+      if (Session.this.<@Nullable Exchange>callInOrder(() -> take(answer))
+          instanceof Exchange answered) {
         answered.wake();
       }
+    }
+
+    private @Nullable Exchange take(Answer answer) {
+      if (connection != this) {
+        return null;
+      }
+      Exchange answered = apply(this, answer);
+      flushLater();
+      return answered;
     }
 
     @Override
@@ -358,24 +413,24 @@ public final class Session {
 
     @Override
     public void onClosed(String reason, boolean denied) {
-      try (var held = lock()) {
-        if (connection == this) {
-          drop(this, reason, denied);
-        }
-      }
+      runInOrder(
+          () -> {
+            if (connection == this) {
+              drop(this, reason, denied);
+            }
+          });
     }
   }
 
   private void connect() {
-    try (var held = lock()) {
-      if (!closed) {
-        askToOpen(new Connection(gateways.next()));
-      }
+    if (!closed && !failed && connection == null) {
+      askToOpen(new Connection(gateways.next()));
     }
   }
 
   private void askToOpen(Connection fresh) {
     connection = fresh;
+    unconnectedTicks = 0;
     liveness.onConnecting();
     if (succession.wantsIdentities()) {
       Consumer<Reply> identify =
@@ -548,23 +603,18 @@ public final class Session {
   }
 
   private void drop(Connection gone, String reason, boolean denied) {
-    connection = null;
     gone.link.close();
+    connection = null;
     counters.retire(gone.link);
     trouble = gone.address + ": " + reason;
     LOG.log(Level.DEBUG, "{0} leaves {1}", hello.name(), trouble);
     denial = denied ? trouble : denial;
-    probing = false;
     if (gone.open) {
       cache.onGap();
     } else {
       succession.onFailed(gone.address);
     }
-    for (Exchange exchange : sent.values()) {
-      exchange.lost = true;
-      exchange.wake();
-    }
-    sent.clear();
+    loseSent();
     if (closed) {
       return;
     }
@@ -576,13 +626,23 @@ public final class Session {
       standby = null;
       askToOpen(new Connection(next));
     } else {
-      platform.schedule(pauseNanos, this::connect);
+      platform.schedule(pauseNanos, () -> runInOrder(this::connect));
     }
     String why = denial;
     if (why != null && gateways.allHaveFailed()) {
       denial = null;
       failQueued(() -> new AccessDeniedException("Cannot connect to " + why));
     }
+  }
+
+  private void loseSent() {
+    probing = false;
+    for (Exchange exchange : sent.values()) {
+      queued.remove(exchange); // An error may have left it in both.
+      exchange.lost = true;
+      exchange.wake();
+    }
+    sent.clear();
   }
 
   private void failQueued(Supplier<RuntimeException> failure) {
@@ -597,13 +657,13 @@ public final class Session {
     boolean leaving = connection instanceof Connection current && current.leaving;
     while (!queued.isEmpty() && isOpen() && !leaving && sent.size() < MAX_SENT) {
       Exchange exchange = queued.iterator().next();
-      queued.remove(exchange);
       if (exchange.cache != null && exchange.cache.isVoid()) {
         exchange.failure = DatabaseReplacedException::new;
         exchange.wake();
       } else {
         send(exchange);
       }
+      queued.remove(exchange);
     }
   }
 
@@ -658,25 +718,35 @@ public final class Session {
   }
 
   /** Sets the next tick, in place of any other. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the holder of the lock writes.
   private void scheduleTick(int skipped) {
     long number = ++lastTick;
     resting = skipped > 0;
-    platform.schedule((1 + skipped) * Liveness.TICK_NANOS, () -> onTimer(number));
+    long delayNanos = (1 + skipped) * Liveness.TICK_NANOS;
+    tickDueNanos = platform.nanoTime() + delayNanos;
+    platform.schedule(delayNanos, () -> runInOrder(() -> onTimer(number)));
+  }
+
+  /** Repeats a tick that is overdue, and tells whether to look again. Needs no lock. */
+  private boolean reviveTicks() {
+    long number = lastTick;
+    if (platform.nanoTime() - tickDueNanos > OVERDUE_NANOS) {
+      platform.schedule(0, () -> runInOrder(() -> onTimer(number)));
+    }
+    return !closed;
   }
 
   /** An idle client rests until its next heartbeat or call. */
   private void onTimer(long number) {
-    try (var held = lock()) {
-      if (closed || number != lastTick) {
-        return;
-      }
-      resting = false;
-      try {
-        tick();
-      } finally {
-        boolean quiet = isOpen() && sent.isEmpty() && !cache.hasReaders() && !isRelying();
-        scheduleTick(quiet ? leases.skipIdleTicks() : 0);
-      }
+    if (closed || number != lastTick) {
+      return;
+    }
+    resting = false;
+    try {
+      tick();
+    } finally {
+      boolean quiet = isOpen() && sent.isEmpty() && !cache.hasReaders() && !isRelying();
+      scheduleTick(quiet ? leases.skipIdleTicks() : 0);
     }
   }
 
@@ -685,10 +755,16 @@ public final class Session {
   }
 
   private void tick() {
+    if (failed) {
+      mend();
+    }
     cache.dropUnneededCopies();
     cache.budget.edits.releaseCollected();
     Connection current = connection;
     if (current == null) {
+      if (++unconnectedTicks > UNCONNECTED_TICKS) {
+        connect();
+      }
       return;
     }
     boolean workDue =

@@ -67,7 +67,9 @@ final class Registrar {
       Reply reply = caller.finish(session.submit(cache, new Request.Register(), onReply));
       Caller.expect(reply, Reply.Registered.class);
     } finally {
-      session.runInOrder(() -> endAsking(caller));
+      try (var held = session.lock()) { // Needs no memory, unlike a lambda.
+        endAsking(caller);
+      }
     }
   }
 

@@ -61,8 +61,8 @@ public final class Refiller implements Session.Tenant {
 
   private void startRound() {
     if (!running && session.cache().hasLostValues()) {
-      running = true;
       session.platform.startPreemptible("keelson-refill", this::round);
+      running = true;
     }
   }
 

@@ -58,9 +58,18 @@ final class Watcher {
   private final Reports reports;
   private final Consumer<List<Change>> listener;
 
+  /** Made beforehand, so that a round can end while the heap is full. */
+  private final Runnable endRound = this::endRound;
+
   // Guarded by the client's lock.
   private @Nullable PageMasks suspects;
+
+  /** Whether a round has its turn. */
   private boolean running;
+
+  /** Whether a thread has begun that round. */
+  private boolean begun;
+
   private boolean pollScheduled;
   private volatile boolean stopped;
 
@@ -110,6 +119,12 @@ final class Watcher {
     suspects.addAll(objects);
   }
 
+  /** The last session may have ended with an error, which lost a round before it began. */
+  void onNewSession() {
+    running = begun;
+    suspectAll();
+  }
+
   void checkAll() {
     suspectAll();
     startRound();
@@ -146,6 +161,12 @@ final class Watcher {
   }
 
   private void round() {
+    try (var held = session.lock()) {
+      if (begun) {
+        return;
+      }
+      begun = true;
+    }
     boolean afresh = !tracked;
     tracked = false;
     wantedBytes = 0;
@@ -155,20 +176,22 @@ final class Watcher {
       LOG.log(Level.DEBUG, "A watch will try again", e);
     } finally {
       giveBack(takenBytes);
-      session.runInOrder(
-          () -> {
-            if (!tracked && !pollScheduled) {
-              pollScheduled = true;
-              session.platform.schedule(POLL_NANOS, this::poll);
-            }
-            if (wantedBytes > 0) {
-              reports.await(this, wantedBytes);
-            } else {
-              resume();
-            }
-            reports.wake();
-          });
+      session.runInOrder(endRound);
     }
+  }
+
+  private void endRound() {
+    begun = false;
+    if (!tracked && !pollScheduled) {
+      session.platform.schedule(POLL_NANOS, this::poll);
+      pollScheduled = true;
+    }
+    if (wantedBytes > 0) {
+      reports.await(this, wantedBytes);
+    } else {
+      resume();
+    }
+    reports.wake();
   }
 
   private void poll() {
@@ -197,11 +220,14 @@ final class Watcher {
               taken.addAll(takeSuspects());
               return new PinnedView(session, fetcher, cache);
             });
+    boolean allTracked;
+    List<Change> changes;
+    Place reached;
     try (view) {
       ObjectSet wanted = afresh ? objects : taken.toSet();
       fetcher.track(cache, view.snapshot(), wanted);
       LongStream.Builder candidates = LongStream.builder();
-      boolean allTracked = session.callInOrder(() -> survey(wanted, view.snapshot(), candidates));
+      allTracked = session.callInOrder(() -> survey(wanted, view.snapshot(), candidates));
       List<Place> due =
           candidates
               .build()
@@ -209,18 +235,20 @@ final class Watcher {
               .filter(place -> place.compareTo(reported) > 0)
               .sorted()
               .toList();
-      List<Change> changes = readOldest(view, due);
+      changes = readOldest(view, due);
       List<Place> left = due.subList(changes.size(), due.size());
       if (left.isEmpty()) {
-        reported = Place.endOf(view.snapshot());
+        reached = Place.endOf(view.snapshot());
       } else {
-        reported = changes.isEmpty() ? reported : due.get(changes.size() - 1);
+        reached = changes.isEmpty() ? reported : due.get(changes.size() - 1);
         session.runInOrder(
             () -> left.forEach(next -> suspect(Ids.page(next.id), Ids.bit(next.id))));
       }
-      tracked = allTracked;
-      return changes;
     }
+    // Last, so that a round which fails at any step is made up for by the next.
+    reported = reached;
+    tracked = allTracked;
+    return changes;
   }
 
   /**

@@ -76,7 +76,7 @@ public final class Watches implements Session.Tenant {
   public void onOpened() {
     gatewayTold = watchers.isEmpty();
     onTick();
-    watchers.forEach(Watcher::suspectAll);
+    watchers.forEach(Watcher::onNewSession);
     start(watchers, false);
   }
 
