@@ -140,10 +140,8 @@ final class LoggedWrites {
   }
 
   private boolean areOnVoters(int[] shards) {
-    List<Integer> voters = raft.voters();
     for (int shard : shards) {
-      List<Integer> replicas = placement(shard).replicas();
-      if (replicas.size() != voters.size() || !replicas.containsAll(voters)) {
+      if (!speculative.isCommittedBy(placement(shard).replicas())) {
         return false;
       }
     }

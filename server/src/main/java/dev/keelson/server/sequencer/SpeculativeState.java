@@ -55,6 +55,11 @@ final class SpeculativeState {
   private long batchBytes;
   private long clockMicros;
 
+  /** The last batch with writes that are safe only if the present voters commit it, or 0. */
+  private long batchForTheseVoters;
+
+  private boolean votersAreChanging;
+
   SpeculativeState(CoreContext context, Raft raft, Ledger applied) {
     this.stamps = new CommitStamps(context.clock);
     this.context = context;
@@ -125,6 +130,7 @@ final class SpeculativeState {
       batchIds += commit.written().length + commit.deleted().length;
     } else if (command instanceof Command.Writes writes) {
       batchBytes += Staged.weightOf(writes.writes());
+      batchForTheseVoters = writes.kept() ? batchForTheseVoters : batch;
     } else if (command instanceof Command.Defer defer) {
       batchBytes += Staged.weightOf(defer.writes());
     } else if (command instanceof Command.Lock lock) {
@@ -132,6 +138,24 @@ final class SpeculativeState {
     } else if (command instanceof Command.TakeClaim take) {
       batchIds += take.claim().objects().pageCount();
     }
+  }
+
+  /**
+   * Asks for these voters, and must be called again until they are in force. A change also governs
+   * the entries before it that are not yet committed. So it waits for those whose writes are
+   * durable only because the voters are the replicas, and no more of them are logged meanwhile.
+   */
+  void wantVoters(List<Integer> voters) {
+    if (!voters.equals(raft.voters()) && batchForTheseVoters <= committedBatch) {
+      raft.changeVoters(voters);
+    }
+    votersAreChanging = !voters.equals(raft.voters());
+  }
+
+  /** Whether what is logged now will be committed by a majority of exactly these nodes. */
+  boolean isCommittedBy(List<Integer> nodes) {
+    List<Integer> voters = raft.voters();
+    return !votersAreChanging && nodes.size() == voters.size() && nodes.containsAll(voters);
   }
 
   /** Which of this term's batches is being filled, from 1. */
