@@ -38,7 +38,7 @@ final class InitCommand extends Subcommand {
   @Option(
       names = "--replication",
       paramLabel = "N",
-      description = "Replicas of each shard. Default: 3.")
+      description = "Replicas of each shard, for good. Default: one on each node, up to 3.")
   @Nullable Integer replication;
 
   @Option(
@@ -115,7 +115,7 @@ final class InitCommand extends Subcommand {
     return FoundingTicket.of(
         nodes,
         Objects.requireNonNullElse(shards, Genesis.defaultShards(nodes.size())),
-        Objects.requireNonNullElse(replication, FoundingTicket.defaultReplication(nodes.size())));
+        replication);
   }
 
   private void explain(ClusterFolder cluster, FoundingTicket ticket) {

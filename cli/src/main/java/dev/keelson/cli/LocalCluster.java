@@ -37,7 +37,7 @@ public final class LocalCluster implements AutoCloseable {
   public static final class Spec {
     final int nodes;
     int shards;
-    int replication;
+    @Nullable Integer replication;
     boolean tls;
     int heapMegabytes;
     List<String> jvmOptions;
@@ -60,7 +60,6 @@ public final class LocalCluster implements AutoCloseable {
           ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
       this.nodes = nodes;
       shards = Genesis.defaultShards(nodes);
-      replication = FoundingTicket.defaultReplication(nodes);
       heapMegabytes = Math.clamp((memory >> 20) / 2 / nodes, 512, 8192);
       jvmOptions = List.of();
       diskLimitBytes = NodeConfig.NO_DISK_LIMIT;
@@ -254,9 +253,9 @@ public final class LocalCluster implements AutoCloseable {
             timeout,
             now -> {
               processes.forEach(LocalCluster::checkAlive);
-              return now.isHealthy();
+              return now.settled();
             });
-    if (!health.isHealthy()) {
+    if (!health.settled()) {
       throw new CommandException(
           "The cluster is not ready after %d s. %s"
               .formatted(timeout.toSeconds(), health.summary()));

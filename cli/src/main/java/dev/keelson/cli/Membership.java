@@ -156,7 +156,7 @@ final class Membership {
     }
     IntSummaryStatistics replicas =
         health.nodes().stream().mapToInt(Health.Member::replicas).summaryStatistics();
-    return (health.isHealthy() && replicas.getMax() - replicas.getMin() <= 1)
+    return (health.settled() && replicas.getMax() - replicas.getMin() <= 1)
         || System.nanoTime() - lastMoveNanos > QUIET.toNanos();
   }
 

@@ -35,7 +35,7 @@ final class StatusCommand extends Subcommand {
   @Override
   public Integer call() {
     ClientOptions cluster = connection.clientOptions();
-    Health health = progress().await(cluster, wait, Health::isHealthy);
+    Health health = progress().await(cluster, wait, Health::settled);
     if (json) {
       out().println(health.toJson());
     } else {

@@ -31,7 +31,7 @@ final class VouchCommand extends Subcommand {
     Health before = progress().await(cluster, Duration.ZERO, _ -> true);
     if (before.nodes().isEmpty()) {
       throw new CommandException(before.summary());
-    } else if (before.isHealthy()) {
+    } else if (before.settled()) {
       out().println("The cluster is healthy. Nothing needs vouching for.");
       return 0;
     }

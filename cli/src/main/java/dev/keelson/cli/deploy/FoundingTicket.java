@@ -20,9 +20,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,8 @@ import org.slf4j.LoggerFactory;
  * also expires, so that a stray copy, deployed with the settings months later, founds nothing.
  *
  * @param expires an instant in ISO 8601 form
+ * @param replicationIsFixed whether the operator asked for it. If not, it rises to three as nodes
+ *     are added.
  * @param revoked the names that are shut out from the start
  * @param awaitsRestore whether the database serves nobody until a backup is restored into it
  */
@@ -41,13 +44,13 @@ public record FoundingTicket(
     List<Topology.Node> nodes,
     int shards,
     int replication,
+    boolean replicationIsFixed,
     List<String> revoked,
     boolean awaitsRestore) {
   public static final String FILE = "found-once.json";
 
   private static final Logger LOG = LoggerFactory.getLogger(FoundingTicket.class);
-  private static final int FORMAT = 2;
-  private static final int RELEASED_FORMAT = 1;
+  private static final int FORMAT = 3;
   private static final Duration LIFE = Duration.ofDays(1);
   private static final JsonMapper JSON =
       JsonMapper.builder()
@@ -76,20 +79,19 @@ public record FoundingTicket(
     }
   }
 
-  public static FoundingTicket of(List<Topology.Node> nodes, int shards, int replication) {
+  /** With no replication given, there are three replicas, or as many as there are nodes. */
+  public static FoundingTicket of(
+      List<Topology.Node> nodes, int shards, @Nullable Integer replication) {
     Instant expires = Instant.now().plus(LIFE).truncatedTo(ChronoUnit.SECONDS);
+    int copies = replication != null ? replication : Math.min(Topology.USUAL_COPIES, nodes.size());
     return new FoundingTicket(
-        FORMAT, expires.toString(), nodes, shards, replication, List.of(), false);
+        FORMAT, expires.toString(), nodes, shards, copies, replication != null, List.of(), false);
   }
 
   /** This ticket, for a database that takes over an earlier one's authority. */
   public FoundingTicket succeeding(List<String> revoked, boolean awaitsRestore) {
-    return new FoundingTicket(format, expires, nodes, shards, replication, revoked, awaitsRestore);
-  }
-
-  /** Three replicas, or as many as there are nodes. */
-  public static int defaultReplication(int nodes) {
-    return Math.min(3, nodes);
+    return new FoundingTicket(
+        format, expires, nodes, shards, replication, replicationIsFixed, revoked, awaitsRestore);
   }
 
   void writeBeside(Path configFile) throws IOException {
@@ -137,16 +139,24 @@ public record FoundingTicket(
 
   private static FoundingTicket read(Path file) throws IOException {
     ObjectNode fields = JSON.readValue(file.toFile(), ObjectNode.class);
-    if (fields.path("format").asInt() == RELEASED_FORMAT) {
-      fields.put("format", FORMAT).put("awaitsRestore", false).putArray("revoked");
+    if (fields.path("format").asInt() == 1) {
+      fields.put("format", 2).put("awaitsRestore", false).putArray("revoked");
+    }
+    if (fields.path("format").asInt() == 2) {
+      // Only the operator could have made it less than the number of nodes.
+      boolean asked = fields.path("replication").asInt() < fields.path("nodes").size();
+      fields.put("format", FORMAT).put("replicationIsFixed", asked);
     }
     return JSON.treeToValue(fields, FoundingTicket.class);
   }
 
   private Command[] opening() {
-    return Stream.<Command>concat(
-            revoked.stream().map(Command.Revoke::new),
-            Stream.of(new Command.Restoring(awaitsRestore)))
-        .toArray(Command[]::new);
+    List<Command> commands = new ArrayList<>();
+    revoked.forEach(name -> commands.add(new Command.Revoke(name)));
+    commands.add(new Command.Restoring(awaitsRestore));
+    if (replicationIsFixed) {
+      commands.add(new Command.FixCopies());
+    }
+    return commands.toArray(Command[]::new);
   }
 }

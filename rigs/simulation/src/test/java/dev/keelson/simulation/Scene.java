@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -87,31 +88,41 @@ final class Scene {
   }
 
   Scene(int nodes, int rememberedChanges, Conditions conditions, long retainedLogBytes) {
-    this(
-        nodes,
-        conditions,
-        new Tuning(
-            1 << 20,
-            World.SECONDS,
-            1 << 24,
-            2 * World.SECONDS,
-            rememberedChanges,
-            retainedLogBytes,
-            1 << 24,
-            1 << 20,
-            1 << 30,
-            300 * World.SECONDS,
-            48,
-            nodes > 3 ? 64 << 10 : 0,
-            1));
+    this(nodes, conditions, tuning(nodes, rememberedChanges, retainedLogBytes));
   }
 
   Scene(int nodes, Conditions conditions, Tuning tuning) {
+    this(conditions, tuning, cluster -> cluster.found(nodes, 2, 3));
+  }
+
+  /** A cluster of any shape, in which small writes may go in the log. */
+  Scene(Consumer<Cluster> founder) {
+    this(Conditions.CALM, tuning(5, 1 << 12, 1 << 20), founder);
+  }
+
+  private Scene(Conditions conditions, Tuning tuning, Consumer<Cluster> founder) {
     cluster = new Cluster(world, conditions, tuning);
-    cluster.found(nodes, 2, 3);
+    founder.accept(cluster);
     await(
         "readiness",
         () -> cluster.machines().stream().allMatch(m -> m.status().waiting().isEmpty()));
+  }
+
+  private static Tuning tuning(int nodes, int rememberedChanges, long retainedLogBytes) {
+    return new Tuning(
+        1 << 20,
+        World.SECONDS,
+        1 << 24,
+        2 * World.SECONDS,
+        rememberedChanges,
+        retainedLogBytes,
+        1 << 24,
+        1 << 20,
+        1 << 30,
+        300 * World.SECONDS,
+        48,
+        nodes > 3 ? 64 << 10 : 0,
+        1);
   }
 
   User connect(Machine gateway) {

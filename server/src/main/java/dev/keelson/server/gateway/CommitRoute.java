@@ -34,7 +34,7 @@ final class CommitRoute {
       return false;
     }
     Topology topology = feed.ledger().topology();
-    return topology.nodes().size() <= topology.replication() || changesHotObject(writes);
+    return topology.nodes().size() <= topology.copies() || changesHotObject(writes);
   }
 
   boolean changesHotObject(List<Write> writes) {

@@ -199,7 +199,7 @@ final class Stager {
 
   /** The parts of writes that went in the log, or none if every node is a replica of them all. */
   List<Part> logged(List<Write> writes, Ledger ledger) {
-    if (ledger.topology().nodes().size() <= ledger.topology().replication()) {
+    if (ledger.topology().nodes().size() <= ledger.topology().copies()) {
       return List.of();
     }
     return split(0, 0, writes, false, ledger);

@@ -334,6 +334,7 @@ public final class Ledger {
           shards.add(ShardNotes.NEW);
         }
       }
+      case Command.FixCopies _ -> topology = topology.withFixedCopies();
       case Command.Restoring(boolean begins) -> {
         restoredAt = restoring && !begins ? commitNumber : restoredAt;
         restoring = begins;

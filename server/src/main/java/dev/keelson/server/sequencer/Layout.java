@@ -5,12 +5,14 @@ import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.Topology.Node;
 import dev.keelson.server.wire.Topology.Placement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses nodes for replicas and voters: apart by zone first, then evenly by count. */
@@ -57,18 +59,35 @@ public final class Layout {
     return Math.max(4, 2 * nodes);
   }
 
-  /** An odd number where possible, and no fewer than any shard has replicas. */
+  /** The voters for a cluster in which every node is sound. */
   public static int votersFor(Topology topology) {
-    int nodes = (int) topology.nodes().stream().filter(node -> !node.draining()).count();
-    return Math.min(
-        nodes,
-        Math.max(
-            topology.replication(), nodes >= RaftLimits.MAX_VOTERS ? RaftLimits.MAX_VOTERS : 3));
+    return votersFor(topology, _ -> false);
+  }
+
+  /**
+   * An odd number where possible, and no fewer than any shard has replicas. Five only if that does
+   * not give one zone a majority which it would not have among three.
+   */
+  static int votersFor(Topology topology, IntPredicate isLost) {
+    Collection<Long> zoneSizes =
+        topology.nodes().stream()
+            .filter(node -> !node.draining() && !isLost.test(node.id()))
+            .collect(
+                Collectors.groupingBy(
+                    node -> node.zone().isEmpty() ? node : node.zone(), Collectors.counting()))
+            .values();
+    int most = RaftLimits.MAX_VOTERS;
+    long spread = zoneSizes.stream().mapToLong(size -> Math.min(size, most / 2)).sum();
+    boolean crowdsAZone =
+        zoneSizes.size() >= 3 && spread < most && zoneSizes.stream().anyMatch(size -> size > 1);
+    int nodes = topology.stayingNodes();
+    return Math.min(nodes, Math.max(topology.copies(), nodes >= most && !crowdsAZone ? most : 3));
   }
 
   /** A placement for one more shard, or null if too few nodes are usable. */
   public @Nullable Placement newShard() {
-    List<Integer> replicas = choose(Math.min(topology.replication(), topology.nodes().size()));
+    List<Integer> replicas =
+        choose(Math.clamp(usable.size(), topology.fewestCopies(), topology.copies()));
     return replicas == null ? null : new Placement(1, replicas, 0, 0, 0);
   }
 
@@ -88,7 +107,7 @@ public final class Layout {
   /** A move that makes the shard safer, or null. */
   @Nullable Move mend(Placement placement, IntPredicate isLost) {
     List<Integer> replicas = placement.replicas();
-    if (replicas.size() < topology.replication()) {
+    if (replicas.size() < topology.copies()) {
       int to = bestBeside(replicas, replicas);
       return to == 0 ? null : new Move(0, to);
     }

@@ -67,6 +67,10 @@ public sealed interface Command {
   @Tag(10)
   record Rearrange(Topology topology) implements Command {}
 
+  /** The operator has asked for this many copies of each shard, so they do not rise. */
+  @Tag(90)
+  record FixCopies() implements Command {}
+
   @Tag(11)
   record Revoke(String name) implements Command {}
 

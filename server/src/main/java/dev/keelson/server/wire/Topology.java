@@ -6,8 +6,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Which nodes there are and where each shard lives. A shard's number is its place in the list. */
+/**
+ * Which nodes there are and where each shard lives. A shard's number is its place in the list.
+ *
+ * @param replication as stored: the copies that the database was founded with, negated if the
+ *     operator asked for that many. Read it through {@link #copies} and {@link #fewestCopies}.
+ */
 public record Topology(List<Node> nodes, List<Placement> shards, int replication) {
+  /** The fewest copies with which a shard goes on after the loss of one. */
+  public static final int USUAL_COPIES = 3;
+
   /** A node, numbered from 1. An empty zone is a zone of its own. */
   public record Node(int id, String address, String zone, boolean draining) {}
 
@@ -36,6 +44,28 @@ public record Topology(List<Node> nodes, List<Placement> shards, int replication
     public List<Integer> replicasAnd(int node) {
       return node == 0 ? replicas : Stream.concat(replicas.stream(), Stream.of(node)).toList();
     }
+  }
+
+  /** How many replicas a shard should have. Unless fixed, that follows the nodes up to three. */
+  public int copies() {
+    return replication < 0 || replication >= USUAL_COPIES
+        ? fewestCopies()
+        : Math.clamp(stayingNodes(), replication, USUAL_COPIES);
+  }
+
+  /** No node is drained if that would leave fewer nodes than this. */
+  public int fewestCopies() {
+    return Math.abs(replication);
+  }
+
+  /** This topology, with no more copies however many nodes are added. */
+  public Topology withFixedCopies() {
+    return new Topology(nodes, shards, -fewestCopies());
+  }
+
+  /** How many nodes are not being drained. */
+  public int stayingNodes() {
+    return (int) nodes.stream().filter(node -> !node.draining).count();
   }
 
   public Optional<Node> node(int id) {

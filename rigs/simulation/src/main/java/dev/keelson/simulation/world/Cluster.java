@@ -9,10 +9,12 @@ import dev.keelson.protocol.Request;
 import dev.keelson.server.core.Genesis;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Tuning;
+import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.WalRecord;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -45,16 +47,22 @@ public final class Cluster {
     this.tuning = tuning;
   }
 
-  /** Founds a database on new machines, and starts them. */
+  /** Founds a database on new machines, and starts them. Its copies stay as they are asked for. */
   public void found(int nodes, int shards, int replication) {
+    found(Collections.nCopies(nodes, ""), shards, replication, new Command.FixCopies());
+  }
+
+  /** The same with a machine in each of these zones, and only what is given decided at first. */
+  public void found(List<String> zones, int shards, int replication, Command... opening) {
     List<Topology.Node> members = new ArrayList<>();
-    for (int i = 0; i < nodes; i++) {
+    for (String zone : zones) {
       Machine machine = addMachine();
-      members.add(new Topology.Node(machine.id(), machine.address(), "", false));
+      members.add(new Topology.Node(machine.id(), machine.address(), zone, false));
     }
     long identity = world.random().nextLong(1, Long.MAX_VALUE);
     Disk first = machines.getFirst().disk();
-    first.append(WalRecord.CODEC.encode(Genesis.create(identity, members, shards, replication)));
+    first.append(
+        WalRecord.CODEC.encode(Genesis.create(identity, members, shards, replication, opening)));
     first.sync(1);
     machines.forEach(Machine::start);
   }

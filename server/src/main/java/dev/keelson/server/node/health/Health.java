@@ -22,6 +22,8 @@ import java.util.stream.Stream;
  * What the nodes' answers say about the cluster. This is also the form of {@code status --json} and
  * of the status page.
  *
+ * @param settled whether every group counts every node. It is then healthy, unless it has too few
+ *     nodes, copies or zones ever to be.
  * @param database its identity in hexadecimal, or empty if no node that answered has joined one
  * @param leader the sequencer's leader, or 0 if none answered
  * @param problems in plain words, what keeps it from being healthy
@@ -29,6 +31,7 @@ import java.util.stream.Stream;
  */
 public record Health(
     State state,
+    boolean settled,
     String database,
     int leader,
     long commitNumber,
@@ -166,7 +169,8 @@ public record Health(
                 String.join(" ", says(status.node(), status.waiting()));
           });
     }
-    return new Health(State.UNAVAILABLE, "", 0, 0, List.of(), List.of(), problems, List.of());
+    return new Health(
+        State.UNAVAILABLE, false, "", 0, 0, List.of(), List.of(), problems, List.of());
   }
 
   private static Health of(NodeStatus view, List<Answer> answers) {
@@ -211,12 +215,26 @@ public record Health(
               ? "A new cluster starts once all its voters are up."
               : "The sequencer has no leader, so nothing commits.");
     }
+    long copies = measure(view, "replication");
+    List<Integer> lacking =
+        view.shards().stream()
+            .filter(shard -> shard.replicas().size() < copies)
+            .map(NodeStatus.Shard::shard)
+            .toList();
+    if (!lacking.isEmpty()) {
+      problems.add("There are not yet %d copies of %s.".formatted(copies, some("shard", lacking)));
+    }
+    boolean settled = problems.isEmpty();
+    if (settled) {
+      problems.addAll(Margin.weaknesses(view));
+    }
     State state =
         !led || !stranded.isEmpty() || !full.isEmpty()
             ? State.UNAVAILABLE
             : problems.isEmpty() ? State.HEALTHY : State.DEGRADED;
     return new Health(
         state,
+        settled,
         HexFormat.of().toHexDigits(view.identity()),
         led ? view.leader() : 0,
         view.commitNumber(),
@@ -286,6 +304,13 @@ public record Health(
         latencies);
   }
 
+  private static long measure(NodeStatus status, String name) {
+    return status.gauges().stream()
+        .filter(gauge -> gauge.name().equals(name))
+        .mapToLong(NodeStatus.Measure::value)
+        .sum();
+  }
+
   private static boolean hasDamagedIndex(Map<String, Long> measures) {
     return measures.getOrDefault("store_damaged_indexes", 0L) > 0;
   }
@@ -311,7 +336,7 @@ public record Health(
   }
 
   /** Such as "shard 4", "shards 1, 2" or "40 shards". */
-  private static String some(String noun, List<Integer> numbers) {
+  static String some(String noun, List<Integer> numbers) {
     return numbers.size() > 8
         ? numbers.size() + " " + noun + "s"
         : numbers.stream()

@@ -93,6 +93,77 @@ class HealthTest {
         .containsExactly("Node 1 has an empty disk.", "host2:1 does not answer: refused.");
   }
 
+  @Test
+  void severalNodesWithOneCopyOfAShardAreNeverHealthy() {
+    Health health = whole(List.of("", "", ""), List.of(1, 2, 3), List.of(2), 1);
+    assertThat(health.state()).isEqualTo(Health.State.DEGRADED);
+    assertThat(health.settled()).isTrue();
+    assertThat(health.problems()).singleElement().asString().contains("one copy of shard 0");
+  }
+
+  @Test
+  void twoNodesAreNeverHealthyAndOneIs() {
+    assertThat(whole(List.of("", ""), List.of(1, 2), List.of(1, 2), 2).state())
+        .isEqualTo(Health.State.DEGRADED);
+    assertThat(whole(List.of(""), List.of(1), List.of(1), 1).state())
+        .isEqualTo(Health.State.HEALTHY);
+  }
+
+  @Test
+  void aClusterThatIsStillMakingCopiesHasNotSettled() {
+    Health health = whole(List.of("", "", ""), List.of(1, 2, 3), List.of(1, 2), 3);
+    assertThat(health.state()).isEqualTo(Health.State.DEGRADED);
+    assertThat(health.settled()).isFalse();
+  }
+
+  @Test
+  void oneOfThreeZonesMustNotHoldAMajority() {
+    List<String> zones = List.of("west", "north", "east", "east", "east");
+    List<Integer> spread = List.of(1, 2, 3);
+    assertThat(whole(zones, spread, spread, 3).isHealthy()).isTrue();
+    assertThat(whole(zones, List.of(1, 2, 3, 4, 5), spread, 3).problems())
+        .singleElement()
+        .asString()
+        .contains("Zone east");
+    assertThat(whole(zones, spread, List.of(1, 3, 4), 3).isHealthy()).isFalse();
+    assertThat(whole(List.of("a", "a", "b"), spread, spread, 3).isHealthy()).isTrue();
+  }
+
+  /** A cluster with a node in each of these zones and one shard, in which nothing is amiss. */
+  private static Health whole(
+      List<String> zones, List<Integer> voters, List<Integer> replicas, int replication) {
+    List<NodeStatus.Member> members =
+        IntStream.rangeClosed(1, zones.size())
+            .mapToObj(
+                id ->
+                    new NodeStatus.Member(
+                        id, address(id), zones.get(id - 1), voters.contains(id), false))
+            .toList();
+    var shards = List.of(new NodeStatus.Shard(0, replicas, 0, 2, 0));
+    var gauges = List.of(new NodeStatus.Measure("replication", replication));
+    return Health.of(
+        members.stream()
+            .<Answer>map(
+                one ->
+                    new Answer.Given(
+                        one.address(),
+                        new NodeStatus(
+                            one.node(),
+                            DATABASE,
+                            1,
+                            5,
+                            9,
+                            List.of(),
+                            members,
+                            shards,
+                            List.of(),
+                            gauges,
+                            List.of(),
+                            List.of(),
+                            List.of())))
+            .toList());
+  }
+
   private static Answer up(int node) {
     return given(node, DATABASE);
   }
