@@ -3,6 +3,7 @@ package dev.keelson.cli;
 import dev.keelson.cli.transfer.LineWriter;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
+import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.View;
 import java.io.IOException;
 import java.util.List;
@@ -69,8 +70,10 @@ final class GetCommand extends Subcommand {
     if (version <= 0) {
       return "does not exist";
     }
-    return version > database.history().oldest()
-        ? "was deleted by commit " + version
-        : "was deleted before the history begins";
+    try {
+      return "was deleted by commit " + database.history().commit(version).number();
+    } catch (SnapshotTooOldException e) {
+      return "was deleted before the history begins";
+    }
   }
 }

@@ -69,7 +69,9 @@ final class LogCommand extends Subcommand {
       }
       if (id == 0) {
         printCommits(
-            history, Math.max(after < 0 ? history.oldest() : after, newest - most), newest);
+            history,
+            after < 0 ? keptFrom(history, newest - most) : Math.max(after, newest - most),
+            newest);
       } else {
         printVersions(history, id, after, newest, most);
       }
@@ -90,6 +92,19 @@ final class LogCommand extends Subcommand {
       }
       return 0;
     }
+  }
+
+  /** Asks where the history begins only if it must, since that needs every node's answer. */
+  private static long keptFrom(History history, long wanted) {
+    if (wanted > 0) {
+      try {
+        history.commit(wanted);
+        return wanted;
+      } catch (SnapshotTooOldException ignored) {
+        // It begins later.
+      }
+    }
+    return Math.max(wanted, history.oldest());
   }
 
   private void printCommits(History history, long after, long newest) {

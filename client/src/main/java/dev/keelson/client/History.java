@@ -45,6 +45,8 @@ public interface History {
   /**
    * Where the history begins: the database can be read as of this commit and every later one, and
    * the later ones are all in the log. It is 0 if nothing has been dropped.
+   *
+   * @throws UnavailableException if a node that does not answer may have more
    */
   long oldest();
 
@@ -79,7 +81,8 @@ public interface History {
 
   /**
    * An object's versions, newest first, fetched as they are consumed. They end with the {@link
-   * Revision#first} one, or with the oldest that the nodes which answer have kept.
+   * Revision#first} one, or with the oldest that is kept. If a node that does not answer may have
+   * older ones, the stream throws {@link UnavailableException} instead of ending.
    */
   Stream<Revision> versions(long id);
 

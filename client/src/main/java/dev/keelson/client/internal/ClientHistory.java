@@ -37,8 +37,7 @@ final class ClientHistory implements History {
 
   @Override
   public long oldest() {
-    PastReads reads = reads();
-    return new CommitLog(reads).earliest(reads.newest()).number();
+    return new CommitLog(reads()).oldest();
   }
 
   @Override

@@ -9,6 +9,8 @@ import dev.keelson.client.Database;
 import dev.keelson.client.History;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
@@ -16,14 +18,17 @@ import dev.keelson.simulation.world.Cluster;
 import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Tap;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +100,108 @@ class HistoryTest {
   }
 
   @Test
+  void itSurvivesEveryDiskBeingFullForAMoment() {
+    work(6);
+    settle();
+    founders.forEach(machine -> machine.setDiskFull(true));
+    scene.world.run(10 * SECONDS);
+    founders.forEach(machine -> machine.setDiskFull(false));
+    settle();
+    assertWholeHistory();
+  }
+
+  @Test
+  void whatAFullDiskHadToDropIsFetchedBeforeTheNodeIsHealthy() {
+    work(6);
+    for (Machine machine : founders) {
+      machine.setCrammed(true);
+      machine.setDiskFull(true);
+      scene.world.run(10 * SECONDS);
+      assertThat(machine.measure("history_disk_bytes")).isZero();
+      machine.setDiskFull(false);
+      awaitSafety();
+    }
+    assertWholeHistory();
+  }
+
+  @Test
+  void aDamagedFileOnEveryNodeCostsNothing() {
+    List<byte[]> values = new ArrayList<>();
+    for (int i = 0; i < founders.size(); i++) {
+      byte[] value = ("version " + i).repeat(3000).getBytes(StandardCharsets.UTF_8);
+      values.add(value);
+      user.call(db -> db.write(tx -> tx.put(counters[0], value)));
+      scene.world.run(3 * SECONDS);
+    }
+    user.call(db -> db.write(tx -> tx.put(counters[0], new byte[1])));
+    settle();
+    for (int i = 0; i < founders.size(); i++) {
+      assertThat(founders.get(i).disk().damageHistoryAt(values.get(i))).isTrue();
+    }
+    List<Supplier<Long>> readers =
+        founders.stream().map(scene::connect).toList().stream()
+            .map(reader -> reader.start(db -> db.history().versions(counters[0]).count()))
+            .toList();
+    readers.forEach(_ -> scene.world.run(5 * SECONDS));
+    settle();
+    founders.subList(1, founders.size()).forEach(this::loseHistory);
+    for (int i = 0; i < values.size(); i++) {
+      long number = 2L + i;
+      assertThat(user.<byte[]>call(db -> db.history().asOf(number).get(counters[0])))
+          .isEqualTo(values.get(i));
+    }
+    readers.forEach(count -> assertThat(count.get()).isEqualTo(5));
+  }
+
+  @Test
+  void manyPinsCostANewDiskOneCopyAndTheirDifferences() {
+    scene.cluster.limitHistory(2000, 1 << 20);
+    user.call(db -> db.write(tx -> tx.createApart(new byte[100_000])));
+    states.add(states.getLast());
+    Map<Snapshot, byte[]> pinned = new LinkedHashMap<>();
+    for (int i = 0; i < 10; i++) {
+      work(1);
+      pinned.put(user.call(Database::snapshot), states.getLast());
+      work(2);
+    }
+    work(20);
+    for (Machine machine : founders) {
+      machine.replaceDisk(new Disk());
+      machine.start();
+      settle();
+      assertThat(machine.measure("history_disk_bytes")).isBetween(100_000L, 150_000L);
+    }
+    Snapshot first = pinned.keySet().iterator().next();
+    pinned.remove(first);
+    close(first);
+    founders.forEach(Machine::crash);
+    founders.forEach(Machine::start);
+    settle();
+    pinned.forEach(
+        (snapshot, state) -> {
+          assertThat(scan(snapshot)).hasSize(4);
+          assertThat(read(user, snapshot.commitNumber())).isEqualTo(state);
+        });
+  }
+
+  @Test
+  void aNodeWithNoRoomForAPinIsNotHealthy() {
+    for (int i = 0; i < 5; i++) {
+      user.call(db -> db.write(tx -> tx.createApart(new byte[600_000])));
+      states.add(states.getLast());
+    }
+    pinAndOutlive();
+    Machine small = scene.followers().getFirst();
+    small.setSpareForHistory(0);
+    small.replaceDisk(new Disk());
+    small.start();
+    scene.world.run(40 * SECONDS);
+    assertThat(small.status().waiting()).singleElement().asString().contains("open snapshot");
+    small.setSpareForHistory(1 << 30);
+    awaitSafety();
+  }
+
+  @Test
   void aFetchThatGetsNoAnswerIsNotDone() {
     work(10);
     boolean[] deaf = {true};
@@ -135,11 +242,7 @@ class HistoryTest {
     assertThat(scan(snapshot)).containsExactly((byte) 2, (byte) 2, (byte) 2);
 
     long bytes = scene.total("history_disk_bytes");
-    user.call(
-        _ -> {
-          snapshot.close();
-          return true;
-        });
+    close(snapshot);
     scene.await("release", () -> scene.total("pinned_snapshots") == 0);
     settle();
     assertThat(scene.total("history_disk_bytes")).isLessThan(bytes);
@@ -235,17 +338,57 @@ class HistoryTest {
   }
 
   @Test
-  void versionsEndWithWhatIsKeptWhileANodeIsDead() {
+  void versionsEndOnlyOnceEveryNodeHasSaidThatItHasNoMore() {
     scene.cluster.limitHistory(10_000, 1 << 20);
     work(30);
-    scene.followers().getFirst().crash();
+    Machine dead = scene.followers().getFirst();
+    dead.crash();
+    List<History.Revision> given = new ArrayList<>();
+    assertThatThrownBy(
+            () ->
+                user.call(
+                    db -> {
+                      db.history().versions(counters[0]).forEach(given::add);
+                      return true;
+                    }))
+        .isInstanceOf(UnavailableException.class);
+    assertThat(given).hasSizeBetween(4, 15);
+    dead.start();
+    work(15);
     List<History.Revision> kept = user.call(db -> db.history().versions(counters[0]).toList());
     assertThat(kept).hasSizeBetween(5, 15).noneMatch(History.Revision::first);
   }
 
+  @Test
+  void whatOnlyADeadNodeHasIsUnavailableUntilItReturns() {
+    Instant early = now();
+    work(5);
+    Machine keeper = scene.followers().getFirst();
+    founders.stream().filter(other -> !other.equals(keeper)).forEach(Machine::keepNoHistory);
+    settle();
+    work(1);
+    Instant late = now();
+    keeper.crash();
+    List<Function<History, Object>> calls =
+        List.of(
+            History::oldest,
+            history -> history.commit(2),
+            history -> history.changes(2),
+            history -> history.versions(counters[0]).count(),
+            history -> history.commitAt(early.plusSeconds(1)));
+    assertThat(user.<Long>call(db -> db.history().commitAt(late))).isEqualTo(states.size() - 1);
+    for (Function<History, Object> call : calls) {
+      assertThatThrownBy(() -> user.call(db -> call.apply(db.history())))
+          .isInstanceOf(UnavailableException.class);
+    }
+    keeper.start();
+    settle();
+    assertThat(read(user, 2)).isEqualTo(states.get(2));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void whatWasDroppedIsTooOldWhileANodeIsDead(boolean isNew) {
+  void whatWasDroppedIsTooOldOnlyOnceADeadNodeHasSaidSoToo(boolean isNew) {
     scene.cluster.limitHistory(10_000, 1 << 20);
     Instant early = now();
     work(30);
@@ -267,22 +410,37 @@ class HistoryTest {
             history -> history.commit(history.oldest()),
             history -> history.commitAt(early));
     for (Function<History, Object> call : calls) {
+      boolean goneFromAShard =
+          isNew && List.of(1, 7).contains(calls.indexOf(call)); // The new node has none yet.
+      assertThatThrownBy(() -> user.call(db -> call.apply(db.history())))
+          .isInstanceOf(
+              goneFromAShard ? SnapshotTooOldException.class : UnavailableException.class);
+    }
+    assertThat(read(user, states.size() - 1)).isEqualTo(states.getLast());
+    dead.start();
+    scene.world.run(30 * SECONDS);
+    for (Function<History, Object> call : calls) {
       assertThatThrownBy(() -> user.call(db -> call.apply(db.history())))
           .isInstanceOf(SnapshotTooOldException.class);
     }
-    assertThat(read(user, states.size() - 1)).isEqualTo(states.getLast());
   }
 
   @Test
-  void aShardThatDroppedAnOpenedCommitIsTooOldWhileANodeIsDead() {
+  void aShardThatDroppedAnOpenedCommitIsTooOldUnlessOneOfItsReplicasIsDead() {
     Scene four = new Scene(4, 1 << 12);
     four.cluster.limitHistory(Long.MAX_VALUE, 400_000);
     User writer = four.connect(four.leader());
     long id = writer.create(1)[0];
     outgrowHistory(four, writer, id);
     List<Consumer<Snapshot>> reads = List.of(past -> past.get(id), past -> past.scan((_, _) -> {}));
-    for (Machine dead : four.followers()) {
-      dead.crash();
+    List<NodeStatus.Shard> shards = four.leader().status().shards();
+    Machine dead =
+        four.cluster.machines().stream()
+            .filter(each -> shards.stream().allMatch(shard -> shard.replicas().contains(each.id())))
+            .findFirst()
+            .orElseThrow();
+    dead.crash();
+    for (var failure : List.of(UnavailableException.class, SnapshotTooOldException.class)) {
       for (Consumer<Snapshot> read : reads) {
         assertThatThrownBy(
                 () ->
@@ -293,9 +451,11 @@ class HistoryTest {
                             return true;
                           }
                         }))
-            .isInstanceOf(SnapshotTooOldException.class);
+            .isInstanceOf(failure);
       }
-      dead.start();
+      if (!dead.isUp()) {
+        dead.start();
+      }
       four.world.run(15 * SECONDS);
     }
   }
@@ -416,6 +576,14 @@ class HistoryTest {
     Snapshot snapshot = user.call(Database::snapshot);
     work(20);
     return snapshot;
+  }
+
+  private void close(Snapshot snapshot) {
+    user.call(
+        _ -> {
+          snapshot.close();
+          return true;
+        });
   }
 
   private List<Byte> scan(Snapshot snapshot) {

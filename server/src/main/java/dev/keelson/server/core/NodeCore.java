@@ -326,6 +326,8 @@ public final class NodeCore implements NodeLogic {
     waiting.addAll(shards.waiting());
     if (waiting.isEmpty() && shards.lacksHistory()) {
       waiting.add("is fetching history from the other nodes");
+    } else if (waiting.isEmpty() && shards.lacksRoomForSnapshot()) {
+      waiting.add("has no room for its copy of an open snapshot");
     }
     return waiting;
   }

@@ -5,12 +5,15 @@ package dev.keelson.server.host;
  * room, so a disk is never full merely because they have yet to be cleared.
  *
  * @param headroomBytes what may be stored before writes must wait for the clearing. It is negative
- *     if they have outrun it, and 0 on a full disk
+ *     if they have outrun it, and at most 0 on a full disk
  * @param spareBytes how much more data would fit once all is cleared
  */
 public record DiskSpace(State state, long headroomBytes, long spareBytes) {
   public static final DiskSpace ENOUGH = new DiskSpace(State.ENOUGH, false);
   public static final DiskSpace FULL = new DiskSpace(State.FULL, 0, 0);
+
+  /** Full, and the node needs what its history takes to go on working at all. */
+  public static final DiskSpace CRAMMED = new DiskSpace(State.FULL, -1, 0);
 
   /** A write is in the log, perhaps in it again after a cut, in the history and in the store. */
   private static final int COPIES_ON_THE_WAY = 4;

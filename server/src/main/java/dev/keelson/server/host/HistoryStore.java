@@ -20,7 +20,7 @@ public interface HistoryStore {
    *
    * @param keepMillis how long it is kept
    * @param shareBytes the most that its files and store snapshots may take
-   * @param snapshotBytes what the store holds only for old store snapshots
+   * @param snapshotBytes what the store holds only for the old store snapshots that are charged
    * @param spareBytes the room left before history must give way to new writes; may be negative
    */
   record Budget(long keepMillis, long shareBytes, long snapshotBytes, long spareBytes) {}
@@ -41,6 +41,9 @@ public interface HistoryStore {
   default Budget budget() {
     return new Budget(0, 0, 0, 0);
   }
+
+  /** Store snapshots with a lower name are kept only for pins, and are not charged to the share. */
+  default void chargeFrom(long name) {}
 
   /** Has a store snapshot outlast restarts, from the next checkpoint until it is released. */
   default void keep(long name, StoredObjects storeSnapshot) {}

@@ -1,5 +1,6 @@
 package dev.keelson.server.shard;
 
+import dev.keelson.server.shard.ShardHistory.Patch;
 import dev.keelson.server.shard.past.Ranges;
 import dev.keelson.server.support.CoreContext;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -14,27 +16,58 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds what this node lacks of the history, and has it fetched from peers, one {@link Fetch} at a
  * time: all of it after a rebuild or a move, and a gap after an absence. It goes backwards from
- * what the node has. A pinned snapshot that this does not reach is copied whole.
+ * what the node has. A pinned snapshot that this does not reach is copied. What has a damaged file
+ * counts as lacking.
  *
  * <p>The replica serves and counts meanwhile. But the cluster is not called healthy, and a move
- * does not end, until each want is filled and saved, or all peers have said that they lack it too.
+ * does not end, until each want is filled and saved, all peers have said that they lack it too, or
+ * the disk has no room for it.
  */
 final class Backfill {
-  /** What no peer has, or there is no room for, is asked for again after this long. */
+  /** What no peer has, or there is no room for, is asked about again after this long. */
   private static final long RECHECK_MICROS = 30_000_000;
+
+  /** A move waits this long for a disk that may be full only for a moment. */
+  private static final long MOMENT_MICROS = 15_000_000;
+
+  /** A snapshot that is closed sooner than this costs no copy. */
+  private static final long SHORT_READ_MICROS = 200_000;
 
   /** Something that a shard's history lacks. */
   sealed interface Want {
     ShardHistory shard();
 
     long number();
+
+    /** Whether older history gives way to it where room is short. */
+    default boolean displacesOlder() {
+      return this instanceof Hole && number() > shard().displaced;
+    }
   }
 
   /** The commits that lead up to a number, where the history breaks off. */
   record Hole(ShardHistory shard, long number) implements Want {}
 
   /** The shard as a pinned snapshot shows it. */
-  record Pinned(ShardHistory shard, long number) implements Want {}
+  record Pinned(ShardHistory shard, long number) implements Want {
+    /** The copy that a new one rests on. Any between the two are replaced. */
+    @Nullable Patch base(Pins pins) {
+      return shard.copies.headMap(number, false).descendingMap().values().stream()
+          .filter(copy -> pins.holds(copy.stretch().from()))
+          .findFirst()
+          .orElse(null);
+    }
+
+    /** Whether it has a copy, and neither that nor one which it would replace is damaged. */
+    boolean isCopied(Pins pins) {
+      if (shard.copyAt(number) == null) {
+        return false;
+      }
+      long from = base(pins) instanceof Patch base ? base.stretch().from() + 1 : 0;
+      return shard.copies.subMap(from, true, number, true).values().stream()
+          .noneMatch(Patch::isDamaged);
+    }
+  }
 
   /** What is known of a want. */
   enum State {
@@ -42,6 +75,8 @@ final class Backfill {
     NEEDED,
     /** No peer that answered has it, but some did not answer. */
     UNCONFIRMED,
+    /** A peer has it, but the disk has no room. */
+    NO_ROOM,
     /** No peer has it, or it is older than this node may keep. */
     GONE
   }
@@ -49,16 +84,14 @@ final class Backfill {
   /**
    * How the last fetch of a want ended.
    *
-   * @param filledDisk whether it did not fit. The next try then holds up nothing, or a small disk
-   *     would keep the cluster degraded, and its moves unfinished, for good.
+   * @param sinceMicros since when it has been in that state
+   * @param bytes how much it had fetched when it ran out of room
+   * @param withdrawn whether a peer offered what it could not give. Another offer is not believed.
    */
-  private record Attempt(State state, long retryMicros, boolean filledDisk) {
-    Attempt(State state, long retryMicros) {
-      this(state, retryMicros, false);
-    }
-  }
+  private record Attempt(
+      State state, long sinceMicros, long retryMicros, long bytes, boolean withdrawn) {}
 
-  private static final Attempt UNTRIED = new Attempt(State.NEEDED, Long.MIN_VALUE);
+  private static final Attempt UNTRIED = new Attempt(State.NEEDED, 0, Long.MIN_VALUE, 0, false);
 
   private final CoreContext context;
   private final History history;
@@ -113,9 +146,9 @@ final class Backfill {
     Want next = null;
     long dueMicros = context.now();
     for (Want want : wants) {
-      if (attempt(want).retryMicros < dueMicros && canStart(want)) {
+      if (retryMicros(want) < dueMicros && canStart(want)) {
         next = want;
-        dueMicros = attempt(want).retryMicros;
+        dueMicros = retryMicros(want);
       }
     }
     if (next != null) {
@@ -125,29 +158,38 @@ final class Backfill {
 
   /** Whether it is known to lack part of a shard's history, or of the commit log. */
   boolean lacks(int shard) {
-    return hasWant(shard, state -> state == State.NEEDED);
+    return hasWant(shard, want -> stateOf(want) == State.NEEDED);
   }
 
-  /** Whether it lacks part of it, or has yet to hear that from a peer or a pin's holder. */
+  /** Whether it lacks part of it, or has yet to hear that from a peer. */
   boolean mayLack(int shard) {
-    return hasWant(shard, state -> state != State.GONE) || awaitsPin(history.shard(shard));
+    return hasWant(
+        shard, want -> stateOf(want) == State.NEEDED || stateOf(want) == State.UNCONFIRMED);
+  }
+
+  /** Whether it ran out of room for part of it only a moment ago. */
+  boolean awaitsRoom(int shard) {
+    return hasWant(
+        shard,
+        want ->
+            stateOf(want) == State.NO_ROOM
+                && context.now() - attempt(want).sinceMicros < MOMENT_MICROS);
+  }
+
+  boolean lacksRoomForPin() {
+    return attempts.keySet().stream()
+        .anyMatch(want -> want instanceof Pinned && counts(want) && stateOf(want) == State.NO_ROOM);
   }
 
   /**
-   * Whether a pin that it cannot serve is too young to say if it is worth a copy. Only those that
-   * were held while it caught up count, so a steady run of short reads ends the wait all the same.
+   * A young pin holds things up only if it was held while the shard caught up. So a steady run of
+   * short reads keeps no move unfinished, and no cluster degraded.
    */
-  private boolean awaitsPin(ShardHistory shard) {
-    return caughtUpMicros.get(shard) instanceof Long micros
-        && pins.undecidedSince(micros).anyMatch(pin -> lacksPin(shard, pin));
-  }
-
-  private boolean lacksPin(ShardHistory shard, long pin) {
-    return shard.shard != CommitLog.SHARD
-        && pin >= 0
-        && pin <= applied.applyAsLong(shard.shard)
-        && !shard.ranges(history.spans).covers(pin, pin)
-        && shard.copyAt(pin) == null;
+  private boolean counts(Want want) {
+    return want instanceof Hole
+        || pins.hasLasted(want.number())
+        || (caughtUpMicros.get(want.shard()) instanceof Long micros
+            && pins.wasHeldAbout(want.number(), micros));
   }
 
   boolean hasUnsavedFetches() {
@@ -168,17 +210,28 @@ final class Backfill {
     return () -> savedFetches = fetchesThen;
   }
 
-  private boolean hasWant(int shard, Predicate<State> test) {
-    return wants(history.shard(shard)).stream().anyMatch(want -> test.test(stateOf(want)));
+  private boolean hasWant(int shard, Predicate<Want> test) {
+    return wants(history.shard(shard)).stream().anyMatch(want -> counts(want) && test.test(want));
   }
 
   private State stateOf(Want want) {
-    return fetch != null
-            && fetch.want().equals(want)
-            && fetch.wasOffered()
-            && !attempt(want).filledDisk
-        ? State.NEEDED
-        : attempt(want).state;
+    Attempt last = attempt(want);
+    boolean arriving = fetch != null && fetch.want().equals(want) && fetch.wasOffered();
+    return ((arriving && !last.withdrawn) || hasRoomAgain(want)) ? State.NEEDED : last.state;
+  }
+
+  private long retryMicros(Want want) {
+    return hasRoomAgain(want) ? attempt(want).sinceMicros : attempt(want).retryMicros;
+  }
+
+  private boolean hasRoomAgain(Want want) {
+    return attempt(want).state == State.NO_ROOM && retention.hasPlentyFor(neededBytes(want));
+  }
+
+  /** More than did not fit the last time, or a disk that is too small would fetch for ever. */
+  private long neededBytes(Want want) {
+    return Math.max(attempt(want).bytes, want instanceof Hole ? retention.displacedBytes() : 0)
+        + retention.slackBytes();
   }
 
   private Attempt attempt(Want want) {
@@ -187,20 +240,29 @@ final class Backfill {
 
   /** The holes, newest first, and then the pins. */
   private List<Want> wants(ShardHistory shard) {
-    List<Want> wants = new ArrayList<>(0);
     long newest = applied.applyAsLong(shard.shard);
-    Ranges ranges = shard.ranges(history.spans);
-    for (long number = newest;
-        ranges.atOrBelow(number) instanceof Ranges.Range range && range.from() > shard.forgotten;
-        number = range.from() - 1) {
-      wants.add(new Hole(shard, range.from()));
-    }
-    for (long pin : pins.lasting()) {
-      if (lacksPin(shard, pin)) {
+    Ranges ranges = shard.soundRanges(history.spans);
+    List<Want> wants = holes(shard, ranges);
+    long pin = shard.shard == CommitLog.SHARD ? Long.MAX_VALUE : pins.named(0);
+    while (pin <= newest) {
+      if (ranges.atOrBelow(pin) instanceof Ranges.Range range && pin <= range.through()) {
+        pin = Math.min(range.through(), newest);
+      } else if (!new Pinned(shard, pin).isCopied(pins)) {
         wants.add(new Pinned(shard, pin));
       }
+      pin = pins.named(pin + 1);
     }
     return wants;
+  }
+
+  private List<Want> holes(ShardHistory shard, Ranges ranges) {
+    List<Want> holes = new ArrayList<>(0);
+    for (long number = applied.applyAsLong(shard.shard);
+        ranges.atOrBelow(number) instanceof Ranges.Range range && range.from() > shard.forgotten;
+        number = range.from() - 1) {
+      holes.add(new Hole(shard, range.from()));
+    }
+    return holes;
   }
 
   /**
@@ -212,44 +274,61 @@ final class Backfill {
       case Hole(ShardHistory shard, long number) ->
           !shard.patchesFrom(number).isEmpty() || history.requestOnDisk(shard.shard, number);
       case Pinned(ShardHistory shard, long number) ->
-          wants(shard).stream()
-              .noneMatch(
-                  other ->
-                      other instanceof Hole
-                          && other.number() > number
-                          && attempt(other).equals(UNTRIED));
+          pins.heldMicros(number) >= SHORT_READ_MICROS
+              && holes(shard, shard.soundRanges(history.spans)).stream()
+                  .noneMatch(hole -> hole.number() > number && attempt(hole).equals(UNTRIED));
     };
   }
 
   private void start(Want want) {
-    fetch = new Fetch(context, history, retention, pins, peers, want, end -> onEnd(want, end));
+    fetch =
+        new Fetch(
+            context,
+            history,
+            retention,
+            pins,
+            peers,
+            want,
+            neededBytes(want),
+            end -> onEnd(want, end));
     fetch.tick();
   }
 
   private void onEnd(Want want, Fetch.End end) {
+    Attempt last = attempt(want);
     State before = stateOf(want);
+    long bytes = Math.max(last.bytes, Objects.requireNonNull(fetch).bytes());
     fetchedVersions = fetchedVersions();
     fetch = null;
     // Asking again for what was gone is no catching up, and must not start the wait for pins anew.
-    if (want instanceof Hole && attempt(want).state != State.GONE) {
+    if (want instanceof Hole && last.state != State.GONE && last.state != State.NO_ROOM) {
       caughtUpMicros.put(want.shard(), context.now());
     }
-    long soon = context.now() + Fetch.RETRY_MICROS;
-    switch (end) {
-      case FILLED -> {
-        fetches++;
-        attempts.remove(want);
-      }
-      case GONE -> attempts.put(want, new Attempt(State.GONE, context.now() + RECHECK_MICROS));
-      case NO_ROOM ->
-          attempts.put(want, new Attempt(State.GONE, context.now() + RECHECK_MICROS, true));
-      case FAILED -> attempts.put(want, new Attempt(State.NEEDED, soon));
-      case UNANSWERED ->
-          attempts.put(
-              want,
-              before == State.GONE
-                  ? new Attempt(State.GONE, context.now() + RECHECK_MICROS)
-                  : new Attempt(State.UNCONFIRMED, soon));
+    if (end == Fetch.End.NO_ROOM && want instanceof Hole) {
+      want.shard().displaced = Math.max(want.shard().displaced, want.number());
+    }
+    State state =
+        switch (end) {
+          case FILLED, GONE -> State.GONE;
+          case WITHDRAWN -> last.withdrawn ? State.GONE : State.NEEDED;
+          case NO_ROOM -> State.NO_ROOM;
+          case FAILED -> State.NEEDED;
+          case UNANSWERED -> before == State.NEEDED ? State.UNCONFIRMED : before;
+        };
+    if (end == Fetch.End.FILLED) {
+      fetches++;
+      attempts.remove(want);
+      retention.onFetched();
+    } else {
+      boolean open = state == State.NEEDED || state == State.UNCONFIRMED;
+      attempts.put(
+          want,
+          new Attempt(
+              state,
+              state == last.state ? last.sinceMicros : context.now(),
+              context.now() + (open ? Fetch.RETRY_MICROS : RECHECK_MICROS),
+              state == State.NO_ROOM ? bytes : 0,
+              end == Fetch.End.WITHDRAWN));
     }
     tick();
   }

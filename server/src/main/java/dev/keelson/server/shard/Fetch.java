@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 /** One patch, or one copy for a pin, on its way from the peers into files. One call at a time. */
 final class Fetch {
   static final long RETRY_MICROS = 250_000;
+
+  /** How long it waits for older history to give way. */
+  private static final long CLEARING_MICROS = 3_000_000;
+
   private static final long FILE_BYTES = 8 << 20;
   private static final int VERSION_OVERHEAD_BYTES = 64;
 
@@ -31,7 +35,9 @@ final class Fetch {
     FILLED,
     /** No peer has it, or this node may not keep it. */
     GONE,
-    /** Part of it has filled the disk. */
+    /** A peer offered it, and then none had it. */
+    WITHDRAWN,
+    /** A peer has it, but the disk has no room. */
     NO_ROOM,
     /** No peer offered it, and some did not answer. */
     UNANSWERED,
@@ -45,15 +51,23 @@ final class Fetch {
   private final Pins pins;
   private final ShardReader peers;
   private final Want want;
+
+  /** The room without which it does not begin. */
+  private final long neededBytes;
+
   private final ShardHistory shard;
   private final Consumer<End> then;
   private final List<HistoryFile> files = new ArrayList<>();
+
+  /** For a pin, the copy since which it asks for the changes. */
+  private final @Nullable Patch base;
 
   /** What is being fetched. Null until a peer has offered something. */
   private @Nullable Stretch stretch;
 
   private List<Version> unwritten = new ArrayList<>();
   private long unwrittenBytes;
+  private boolean hasBegun;
   private long versions;
   private long nextId;
   private long nextNumber = Long.MAX_VALUE;
@@ -67,6 +81,7 @@ final class Fetch {
       Pins pins,
       ShardReader peers,
       Want want,
+      long neededBytes,
       Consumer<End> then) {
     this.context = context;
     this.history = history;
@@ -74,9 +89,11 @@ final class Fetch {
     this.pins = pins;
     this.peers = peers;
     this.want = want;
+    this.neededBytes = neededBytes;
     this.then = then;
     shard = want.shard();
     nextId = Ids.firstOf(shard.shard);
+    base = want instanceof Pinned pinned ? pinned.base(pins) : null;
   }
 
   Want want() {
@@ -91,6 +108,10 @@ final class Fetch {
     return versions;
   }
 
+  long bytes() {
+    return HistoryFile.bytesOf(files);
+  }
+
   void tick() {
     if (context.now() >= retryMicros) {
       askNext();
@@ -99,13 +120,21 @@ final class Fetch {
 
   private void askNext() {
     retryMicros = Long.MAX_VALUE;
-    if (wasOffered() && !retention.hasRoom(want instanceof Pinned)) {
-      abandon(End.NO_ROOM);
-    } else if (!isWanted()) {
+    if (!isWanted()) {
       abandon(want instanceof Pinned ? End.FAILED : End.GONE);
+    } else if (wasOffered() && !hasRoom()) {
+      if (want.displacesOlder()
+          && retention.mustMakeRoom()
+          && context.now() - progressMicros < CLEARING_MICROS) {
+        retryMicros = context.now() + RETRY_MICROS;
+      } else {
+        abandon(End.NO_ROOM);
+      }
     } else if (want instanceof Pinned) {
-      ask(new PeerMessage.RangeAt(want.number(), nextId, 0), this::onRange);
+      hasBegun = wasOffered();
+      ask(new PeerMessage.RangeAt(want.number(), nextId, since()), this::onRange);
     } else if (stretch instanceof Stretch known) {
+      hasBegun = true;
       ask(
           new PeerMessage.VersionsIn(known.from(), known.through(), nextId, nextNumber),
           result -> onVersions(known, result));
@@ -114,10 +143,20 @@ final class Fetch {
     }
   }
 
+  private long since() {
+    return base == null ? 0 : base.stretch().from();
+  }
+
+  private boolean hasRoom() {
+    return want.displacesOlder()
+        ? retention.hasRoom()
+        : retention.hasPlentyFor(hasBegun ? 0 : neededBytes);
+  }
+
   private boolean isWanted() {
     return history.shards().contains(shard)
         && switch (want) {
-          case Pinned _ -> pins.lasting().contains(want.number());
+          case Pinned _ -> pins.holds(want.number());
           case Hole _ ->
               want.number() > shard.forgotten
                   && retention.wants(stretch == null ? Long.MAX_VALUE : stretch.closedMillis());
@@ -135,8 +174,9 @@ final class Fetch {
             onAnswer.accept(result);
           } else if (!wasOffered()) {
             abandon(tooOld ? End.GONE : End.UNANSWERED);
-          } else if (tooOld
-              || context.now() - progressMicros > 2 * context.tuning().checkpointMicros()) {
+          } else if (tooOld) {
+            abandon(End.WITHDRAWN);
+          } else if (context.now() - progressMicros > 2 * context.tuning().checkpointMicros()) {
             abandon(End.FAILED);
           } else {
             // A peer gives only what it has saved, which takes it a checkpoint.
@@ -149,8 +189,11 @@ final class Fetch {
     long through = want.number();
     Stretch offered = Stretch.in(result).shiftedBy(history.nowMillis());
     long from = Math.max(offered.from(), shard.forgotten);
-    if (shard.ranges(history.spans).atOrBelow(through - 1) instanceof Ranges.Range own) {
+    if (shard.soundRanges(history.spans).atOrBelow(through - 1) instanceof Ranges.Range own) {
       from = Math.max(from, own.through());
+    }
+    for (Patch older : shard.soundPatches()) {
+      from = older.stretch().through() < through ? Math.max(from, older.stretch().through()) : from;
     }
     if (from >= through) {
       abandon(End.GONE);
@@ -208,17 +251,22 @@ final class Fetch {
               if (file.isPresent()) {
                 goOn.run();
               } else {
-                abandon(End.FAILED);
+                abandon(End.NO_ROOM);
               }
             });
   }
 
   private void finish(Stretch known) {
-    if (history.shards().contains(shard)) {
+    if (!history.shards().contains(shard)) {
+      abandon(End.GONE);
+    } else if (base != null && shard.copyAt(since()) == null) {
+      abandon(End.FAILED);
+    } else {
+      if (want instanceof Pinned) {
+        shard.dropCopies(base == null ? 0 : since() + 1, want.number());
+      }
       shard.add(new Patch(known, List.copyOf(files)));
       then.accept(End.FILLED);
-    } else {
-      abandon(End.GONE);
     }
   }
 

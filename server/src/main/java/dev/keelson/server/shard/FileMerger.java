@@ -37,6 +37,7 @@ final class FileMerger {
   void tick() {
     for (Span span : history.spans) {
       if (context.now() >= notBeforeMicros
+          && !span.isDamaged()
           && span.files.size() > FREE_FILES + span.fileBytes() / BYTES_PER_FILE) {
         merge(smallestNeighbours(span.files));
       }

@@ -283,14 +283,6 @@ final class History {
     copying.remove(shard);
   }
 
-  /**
-   * Every store snapshot so far may hold a damaged block, which the store cannot drop while they
-   * last.
-   */
-  void onRepaired() {
-    spans.forEach(span -> span.storeSnapshotIsDamaged = true);
-  }
-
   /** Whether no write is missing that a snapshot at this number could read. */
   boolean isWholeAt(int shard, long number) {
     ShardHistory history = shard(shard);
@@ -312,12 +304,13 @@ final class History {
 
   /** The same, made of {@link PastObjects} alone, or null if the files do not have it. */
   @Nullable ReadView onDisk(int shard, long number) {
-    if (shard(shard).copyAt(number) instanceof Patch copy) {
-      StoredObjects objects = new CopiedObjects(copy.files());
+    if (shard(shard).copyAt(number) != null) {
+      List<HistoryFile> files = shard(shard).copiedFilesThrough(number);
+      StoredObjects objects = new CopiedObjects(files);
       return new ReadView(
           List.of(),
-          new PastObjects(number, objects, List.of(), List.of(), objects, number),
-          copy.files().stream().map(HistoryFile::references).toList());
+          new PastObjects(number, objects, objects, List.of(), List.of(), objects, number),
+          files.stream().map(HistoryFile::references).toList());
     }
     List<Patch> patches = shard(shard).patchesFrom(number);
     long end = patches.isEmpty() ? number : patches.getLast().stretch().through();
@@ -329,14 +322,16 @@ final class History {
     Span later = span.saved ? spans.get(index + 1) : span;
     List<HistoryFile> patched = patches.stream().flatMap(each -> each.files().stream()).toList();
     List<HistoryFile> files = List.copyOf(span.files.reversed());
-    List<RefCount> held =
-        new ArrayList<>(List.of(span.storeSnapshotReferences(), later.storeSnapshotReferences()));
+    Span newest = current.hasStoreSnapshot() ? current : spans.get(spans.size() - 2);
+    List<RefCount> held = new ArrayList<>();
+    Stream.of(span, later, newest).forEach(each -> held.add(each.storeSnapshotReferences()));
     Stream.concat(patched.stream(), files.stream()).forEach(file -> held.add(file.references()));
     return new ReadView(
         List.of(),
         new PastObjects(
             number,
             later.storeSnapshot(),
+            newest.storeSnapshot(),
             patched,
             files,
             span.storeSnapshot(),
@@ -457,11 +452,15 @@ final class History {
       for (int i = 0; i < listed.gaps().length; i += 2) {
         shard.gaps.add(listed.gaps()[i], listed.gaps()[i + 1]);
       }
+      long lostCopy = Long.MAX_VALUE;
       for (PatchImage patch : listed.patches()) {
         if (take(patch.files(), files)) {
           shard.add(new Patch(patch.stretch(), open(patch.files())));
+        } else if (patch.stretch().from() == patch.stretch().through()) {
+          lostCopy = Math.min(lostCopy, patch.stretch().from());
         }
       }
+      shard.dropCopies(lostCopy, Long.MAX_VALUE);
       shards.put(listed.shard(), shard);
     }
     files.forEach(store::delete);

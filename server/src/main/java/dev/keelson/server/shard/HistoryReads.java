@@ -33,7 +33,9 @@ final class HistoryReads {
   private static final int VERSION_OVERHEAD_BYTES = 32;
 
   /** Bounds the time of an answer that leaves out most of what it visits. */
-  private static final int MAX_VISITS = 1 << 20;
+  private static final long MAX_VISITED_BYTES = 64 << 20;
+
+  private static final int VISIT_BYTES = 64;
 
   /** A peer fetches about this many files' worth as one patch. */
   private static final int PATCH_FILES = 16;
@@ -176,6 +178,13 @@ final class HistoryReads {
             .skip(PATCH_FILES)
             .findFirst()
             .orElse(least);
+    // A damaged file's commits go apart, so that a peer whose damage is elsewhere can give them.
+    for (HistoryFile file : files(shard, Ids.firstOf(shard), from, through)) {
+      if (file.isDamaged()) {
+        HistoryFile.Image image = file.image();
+        from = Math.max(from, image.highest() < through ? image.highest() : image.lowest() - 1);
+      }
+    }
     answer(asked, piece.part(from, through));
   }
 
@@ -225,8 +234,12 @@ final class HistoryReads {
           before,
           () -> {
             Versions versions = new Versions(shard, query, (PastObjects) before.stored());
-            MergedFiles.scan(files, query.fromId(), query.fromNumber(), versions);
-            return versions.finish(asked);
+            try {
+              MergedFiles.scan(files, query.fromId(), query.fromNumber(), versions);
+              return versions.finish(asked);
+            } catch (DamagedBlockException | DamagedHistoryException e) {
+              return versions.beforeDamage(asked);
+            }
           });
     } else {
       decline(asked, Status.TOO_OLD);
@@ -326,12 +339,16 @@ final class HistoryReads {
     private long openId;
 
     private long nextId;
-    private int visits;
+    private long visitedBytes;
+
+    /** All objects below this one are complete. */
+    private long reachedId;
 
     Versions(int shard, PeerMessage.VersionsIn query, PastObjects before) {
       this.shard = shard;
       this.query = query;
       this.before = before.finder();
+      reachedId = query.fromId();
     }
 
     @Override
@@ -342,7 +359,10 @@ final class HistoryReads {
       boolean wanted = number > query.after() && number <= query.through();
       if (Ids.shard(id) != shard) {
         return false;
-      } else if (wanted ? isFull() : ++visits > MAX_VISITS && openId == 0 && id != lastId()) {
+      }
+      reachedId = id;
+      visitedBytes += VISIT_BYTES + Math.max(0, length);
+      if (wanted ? isFull() : (visitedBytes > MAX_VISITED_BYTES && openId == 0 && id != lastId())) {
         nextId = id;
         return false;
       } else if (wanted) {
@@ -357,6 +377,14 @@ final class HistoryReads {
         closeObject();
       }
       return new ReadResult(asked.call, Status.OK, versions, nextId);
+    }
+
+    /** What is complete. If nothing is, only another node can give what comes next. */
+    ReadResult beforeDamage(Asked asked) {
+      versions.removeIf(version -> version.id() >= reachedId);
+      return reachedId == query.fromId()
+          ? new ReadResult(asked.call, Status.TOO_OLD, List.of(), 0)
+          : new ReadResult(asked.call, Status.OK, versions, reachedId);
     }
 
     private long lastId() {

@@ -115,10 +115,7 @@ final class PageRepairs {
     nextId = result.nextId() == 0 ? shardEndId : result.nextId();
     Set<Long> repaired = damaged.subSet(Ids.page(range.fromId()), Ids.page(nextId));
     context.count(Counter.PAGES_REPAIRED, repaired.size());
-    if (!repaired.isEmpty()) {
-      unsaved = true;
-      history.onRepaired();
-    }
+    unsaved |= !repaired.isEmpty();
     repaired.clear();
     if (!damaged.contains(Ids.page(nextId))) {
       nextId = Ids.of(Ids.page(nextId), 0);

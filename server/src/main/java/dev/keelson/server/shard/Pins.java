@@ -4,14 +4,12 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.PeerMessage;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /** The snapshots that clients are still reading, each under a lease that their gateways renew. */
 final class Pins {
@@ -24,7 +22,7 @@ final class Pins {
   private final LedgerView feed;
 
   /** By snapshot, when its pin expires. */
-  private final Map<Long, Long> expiries = new TreeMap<>();
+  private final TreeMap<Long, Long> expiries = new TreeMap<>();
 
   /** By snapshot, when this node first heard of its pin. */
   private final Map<Long, Long> starts = new HashMap<>();
@@ -75,34 +73,32 @@ final class Pins {
     }
   }
 
-  /**
-   * Those that have been held for some seconds, and so are worth a copy of a shard. A steady run of
-   * short reads of old commits would otherwise keep a node copying, and the cluster degraded.
-   */
-  Set<Long> lasting() {
-    return lasting;
+  boolean holds(long snapshot) {
+    return expiries.getOrDefault(snapshot, Long.MIN_VALUE) > unrenewedExpiry()
+        || hasLasted(snapshot);
   }
 
-  /** Those that were held by about this time, and have neither lasted nor expired yet. */
-  Stream<Long> undecidedSince(long micros) {
-    return starts.entrySet().stream()
-        .filter(pin -> pin.getValue() <= micros + RENEWED_MICROS && !lasting.contains(pin.getKey()))
-        .map(Map.Entry::getKey);
+  /** The lowest pin at or above a number, or {@link Long#MAX_VALUE}. */
+  long named(long from) {
+    return Objects.requireNonNullElse(expiries.ceilingKey(from), Long.MAX_VALUE);
+  }
+
+  boolean hasLasted(long snapshot) {
+    return lasting.contains(snapshot);
+  }
+
+  long heldMicros(long snapshot) {
+    return hasLasted(snapshot) ? RENEWED_MICROS : 0;
+  }
+
+  boolean wasHeldAbout(long snapshot, long micros) {
+    return starts.getOrDefault(snapshot, Long.MAX_VALUE) <= micros + RENEWED_MICROS;
   }
 
   void expire() {
     expiries.values().removeIf(expiry -> expiry < context.now());
     starts.keySet().retainAll(expiries.keySet());
     lasting.retainAll(expiries.keySet());
-  }
-
-  /** Those still being renewed come first, and of them the oldest, which has the most to lose. */
-  List<Long> byPriority() {
-    long renewedExpiry = unrenewedExpiry();
-    return expiries.entrySet().stream()
-        .sorted(Comparator.comparing(pin -> pin.getValue() < renewedExpiry))
-        .map(Map.Entry::getKey)
-        .toList();
   }
 
   /** A pin that expires no later than this is no longer being renewed. */

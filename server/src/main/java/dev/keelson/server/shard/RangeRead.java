@@ -2,8 +2,10 @@ package dev.keelson.server.shard;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
+import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.shard.past.DamagedHistoryException;
 import dev.keelson.server.wire.PeerMessage.RangeAt;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Status;
@@ -25,7 +27,9 @@ final class RangeRead {
   private static final int VERSION_OVERHEAD_BYTES = 32;
 
   /** Bounds the time of an answer that leaves out most of what it visits. */
-  private static final int MAX_VISITS = 1 << 20;
+  private static final long MAX_VISITED_BYTES = 64 << 20;
+
+  private static final int VISIT_BYTES = 64;
 
   private final RangeAt range;
   private final StoredObjects stored;
@@ -37,17 +41,33 @@ final class RangeRead {
   private long endId;
 
   private long bytes;
-  private int visits;
+  private long visitedBytes;
+  private long visitedId;
 
   RangeRead(int shard, RangeAt range, History.ReadView view) {
     this.range = range;
     stored = view.stored();
+    visitedId = range.fromId();
     shardEndId = Ids.firstOf(shard + 1);
     recent = view.recentPages(Ids.page(range.fromId()), Ids.page(shardEndId), MAX_RECENT_PAGES + 1);
     endId = recent.size() > MAX_RECENT_PAGES ? Ids.of(recent.getLast().page(), 0) : shardEndId;
   }
 
+  /** Ends before damage if it can, since each replica may have some, in another place. */
   ReadResult gather(long call) {
+    try {
+      addAll();
+    } catch (DamagedBlockException | DamagedHistoryException e) {
+      long reachedId = Math.max(visitedId, versions.isEmpty() ? 0 : versions.getLast().id() + 1);
+      if (reachedId == range.fromId()) {
+        throw e;
+      }
+      endId = Math.min(endId, reachedId);
+    }
+    return new ReadResult(call, Status.OK, versions, endId == shardEndId ? 0 : endId);
+  }
+
+  private void addAll() {
     long nextId = range.fromId();
     for (int i = 0; i < recent.size() && nextId < endId; i++) {
       long pageStart = Ids.of(recent.get(i).page(), 0);
@@ -58,7 +78,6 @@ final class RangeRead {
       nextId = pageStart + Ids.SLOTS;
     }
     addStored(nextId, endId);
-    return new ReadResult(call, Status.OK, versions, endId == shardEndId ? 0 : endId);
   }
 
   private void addStored(long fromId, long toId) {
@@ -72,10 +91,12 @@ final class RangeRead {
   }
 
   private boolean visit(long id, long number, byte[] value, int offset, int length) {
-    if (bytes >= MAX_BYTES || ++visits > MAX_VISITS) {
+    if (id > visitedId && (bytes >= MAX_BYTES || visitedBytes >= MAX_VISITED_BYTES)) {
       endId = id;
       return false;
     }
+    visitedId = id;
+    visitedBytes += VISIT_BYTES + Math.max(0, length);
     if (number > range.since() && number <= range.snapshot()) {
       add(
           length == ObjectVisitor.DELETED

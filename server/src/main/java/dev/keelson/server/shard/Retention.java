@@ -3,16 +3,16 @@ package dev.keelson.server.shard;
 import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Tuning;
+import dev.keelson.server.shard.HistoryImage.Stretch;
 import dev.keelson.server.shard.ShardHistory.Patch;
-import dev.keelson.server.shard.past.HistoryFile;
 import dev.keelson.server.support.CoreContext;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.LongStream;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a {@link History} within its time, its share of the disk and its memory.
@@ -20,6 +20,9 @@ import java.util.stream.LongStream;
  * <p>Every store snapshot splits the store's merges, so spans are joined until each holds up to a
  * quarter of what may be kept, and the oldest is dropped whole. A pinned span is neither joined nor
  * dropped: it costs one store snapshot and usually one file, however much is written later.
+ *
+ * <p>Only what goes for its age or for the share is forgotten. What goes for lack of room is
+ * fetched again, and what is damaged stays until it has been. What pins hold is outside the share.
  */
 final class Retention {
   private static final int PARTS = 4;
@@ -33,48 +36,66 @@ final class Retention {
   /** After a start, gateways may first have to find this node again. */
   private static final long STARTING_MICROS = 10_000_000;
 
+  /** Fetching leaves this fraction of the share free, so that what it brings need not go again. */
+  private static final int SLACK_PARTS = 32;
+
+  private static final long MAX_SLACK_BYTES = 256 << 20;
+
   /** The budget shows what a drop has freed only after this long. */
   private static final long SETTLING_MICROS = 500_000;
 
   private final CoreContext context;
   private final History history;
   private final List<Span> spans;
-  private final long startedMicros;
-  private final Set<Span> pinned = new LinkedHashSet<>();
-  private final Set<Patch> pinnedPatches = Collections.newSetFromMap(new IdentityHashMap<>());
+  private long startedMicros;
+  private PinnedParts pinned;
   private long nextDropMicros = Long.MIN_VALUE;
   private long unpinMicros = Long.MAX_VALUE;
+  private long displacedBytes;
 
   Retention(CoreContext context, History history) {
     this.context = context;
     this.history = history;
     spans = history.spans;
     startedMicros = context.now();
+    pinned = new PinnedParts(history, PinnedParts.NO_PINS);
   }
 
-  /** Does what is due. The pins are snapshots in use, the most important first. */
-  void collect(List<Long> pins) {
-    dropDamaged();
-    findPinned(pins);
+  /** No client could have named its pins to this node yet. */
+  void awaitPins() {
+    startedMicros = context.now();
+  }
+
+  /**
+   * Does what is due.
+   *
+   * @param nextPin see {@link PinnedParts#NO_PINS}
+   */
+  void collect(LongUnaryOperator nextPin) {
+    dropReplacedDamage();
+    pinned = new PinnedParts(history, nextPin);
     freeMemory();
+    unpinIfNeeded(context.host().diskSpace().state());
     HistoryStore.Budget budget = context.host().history().budget();
-    DiskSpace space = context.host().diskSpace();
-    unpinIfNeeded(space.state());
-    if (space.isShort() || context.now() - startedMicros > STARTING_MICROS) {
+    boolean knowsPins = context.now() - startedMicros > STARTING_MICROS;
+    if (knowsPins || mustMakeRoom()) {
       dropUnpinnedCopies();
     }
-    if (space.isShort()) {
-      dropClosedBy(Long.MAX_VALUE);
-    } else if (context.now() - startedMicros > STARTING_MICROS || budget.spareBytes() < 0) {
-      dropClosedBy(history.nowMillis() - budget.keepMillis());
-      while (((context.now() >= nextDropMicros && isOver(budget))
-              || history.fileBytes() > budget.shareBytes())
-          && closingTimes().findAny().isPresent()) {
-        nextDropMicros = context.now() + SETTLING_MICROS;
-        dropClosedBy(closingTimes().min().orElseThrow());
-      }
+    if (knowsPins) {
+      forgetClosedBy(history.nowMillis() - budget.keepMillis());
+      keepWithinShare(budget);
+    }
+    if (mustMakeRoom() && context.now() >= nextDropMicros) {
+      makeRoom(-budget.spareBytes());
     }
     join(budget);
+    context.host().history().chargeFrom(oldestCharged());
+  }
+
+  /** Not on a disk that would be full even so, unless the node has no room left to work in. */
+  boolean mustMakeRoom() {
+    DiskSpace space = context.host().diskSpace();
+    return space.isFull() ? space.overdrawn() : !hasRoom();
   }
 
   /**
@@ -83,19 +104,72 @@ final class Retention {
    */
   boolean wants(long closedMillis) {
     HistoryStore.Budget budget = context.host().history().budget();
-    return hasRoom(false)
-        && budget.shareBytes() > 0
-        && closedMillis > history.nowMillis() - budget.keepMillis();
+    return budget.shareBytes() > 0 && closedMillis > history.nowMillis() - budget.keepMillis();
   }
 
-  boolean hasRoom(boolean forPin) {
+  boolean hasRoom() {
     return !context.host().diskSpace().isShort()
-        && (forPin || context.host().history().budget().spareBytes() >= 0);
+        && context.host().history().budget().spareBytes() >= 0;
   }
 
-  private boolean isOver(HistoryStore.Budget budget) {
-    return budget.spareBytes() < 0
-        || history.fileBytes() + budget.snapshotBytes() > budget.shareBytes();
+  /** Whether so many more bytes would leave slack. */
+  boolean hasPlentyFor(long bytes) {
+    HistoryStore.Budget budget = context.host().history().budget();
+    return hasRoom() && budget.spareBytes() - bytes >= slackBytes();
+  }
+
+  long slackBytes() {
+    return Math.min(MAX_SLACK_BYTES, context.host().history().budget().shareBytes() / SLACK_PARTS);
+  }
+
+  /** The size of the part that last went for lack of room, which is the first to come back. */
+  long displacedBytes() {
+    return displacedBytes;
+  }
+
+  void onFetched() {
+    displacedBytes = 0;
+  }
+
+  private void keepWithinShare(HistoryStore.Budget budget) {
+    while (chargedBytes() + (context.now() >= nextDropMicros ? budget.snapshotBytes() : 0)
+            > budget.shareBytes()
+        && oldestClosing() instanceof Long millis) {
+      nextDropMicros = context.now() + SETTLING_MICROS;
+      forgetClosedBy(millis);
+    }
+  }
+
+  private void makeRoom(long bytes) {
+    long goal = history.fileBytes() - Math.max(1, bytes);
+    while (history.fileBytes() > goal && oldestClosing() instanceof Long millis) {
+      nextDropMicros = context.now() + SETTLING_MICROS;
+      long before = history.fileBytes();
+      dropClosedBy(
+          millis, (shard, through) -> shard.displaced = Math.max(shard.displaced, through));
+      displacedBytes = before - history.fileBytes();
+    }
+  }
+
+  private long chargedBytes() {
+    return spans.stream().filter(this::isCharged).mapToLong(Span::fileBytes).sum()
+        + history
+            .patches()
+            .filter(patch -> !pinned.patches.contains(patch) && !patch.isDamaged())
+            .mapToLong(Patch::bytes)
+            .sum();
+  }
+
+  private boolean isCharged(Span span) {
+    return !pinned.spans.contains(span) && !span.isDamaged();
+  }
+
+  private long oldestCharged() {
+    return spans.stream()
+        .filter(span -> !pinned.spans.contains(span))
+        .findFirst()
+        .orElse(spans.getLast())
+        .first;
   }
 
   /** Pinned history goes only if that makes room, and once the young spans have had their turn. */
@@ -106,30 +180,7 @@ final class Retention {
       case HELD_BY_HISTORY -> {
         unpinMicros = Math.min(unpinMicros, context.now() + YOUNG_MICROS + SETTLING_MICROS);
         if (context.now() >= unpinMicros) {
-          pinned.clear();
-          pinnedPatches.clear();
-        }
-      }
-    }
-  }
-
-  private void findPinned(List<Long> pins) {
-    pinned.clear();
-    pinnedPatches.clear();
-    for (long pin : pins) {
-      for (ShardHistory shard : history.shards()) {
-        if (shard.copyAt(pin) instanceof Patch copy) {
-          pinnedPatches.add(copy);
-        } else if (shard.shard != CommitLog.SHARD) {
-          List<Patch> patches = shard.patchesFrom(pin);
-          pinnedPatches.addAll(patches);
-          int index =
-              patches.isEmpty()
-                  ? history.indexOf(shard.shard, pin)
-                  : history.indexOnDisk(shard.shard, patches.getLast().stretch().through());
-          if (index >= 0) {
-            pinned.add(spans.get(index));
-          }
+          pinned = new PinnedParts(history, PinnedParts.NO_PINS);
         }
       }
     }
@@ -139,7 +190,7 @@ final class Retention {
   private void freeMemory() {
     Tuning tuning = context.tuning();
     for (Span span : closed()) {
-      boolean spared = !span.saved && pinned.contains(span);
+      boolean spared = !span.saved && pinned.spans.contains(span);
       if (span.generation != null
           && (history.memoryBytes() > tuning.historyBytes() * (spared ? 2 : 1)
               || (!spared && context.now() - span.closedMicros > tuning.historyMicros()))) {
@@ -151,47 +202,67 @@ final class Retention {
     }
   }
 
-  private void dropDamaged() {
-    closed().stream().filter(Span::isDamaged).forEach(this::drop);
+  private void dropReplacedDamage() {
+    for (Span span : closed()) {
+      if (span.isDamaged()
+          && history.shards().stream()
+              .allMatch(
+                  shard ->
+                      !span.covers(shard.shard) || isReplaced(shard, span.stretch(shard.shard)))) {
+        drop(span);
+      }
+    }
     for (ShardHistory shard : history.shards()) {
-      for (Patch patch : shard.patchesAndCopies()) {
-        if (patch.files().stream().anyMatch(HistoryFile::isDamaged)) {
+      for (Patch patch : List.copyOf(shard.patches)) {
+        if (patch.isDamaged() && isReplaced(shard, patch.stretch())) {
           shard.drop(patch);
         }
       }
     }
   }
 
+  private boolean isReplaced(ShardHistory shard, Stretch damaged) {
+    return shard.soundRanges(spans).covers(damaged.from(), damaged.through());
+  }
+
+  /** A copy rests on those below it. */
   private void dropUnpinnedCopies() {
     for (ShardHistory shard : history.shards()) {
-      for (Patch copy : List.copyOf(shard.copies)) {
-        if (!pinnedPatches.contains(copy)) {
-          shard.drop(copy);
-        }
+      while (shard.copies.lastEntry() instanceof Map.Entry<Long, Patch> last
+          && !pinned.patches.contains(last.getValue())) {
+        shard.dropCopies(last.getKey(), last.getKey());
       }
     }
   }
 
-  private LongStream closingTimes() {
-    return LongStream.concat(
-        closed().stream().filter(this::mayDrop).mapToLong(span -> span.closedMillis),
-        history
-            .patches()
-            .filter(patch -> !pinnedPatches.contains(patch))
-            .mapToLong(patch -> patch.stretch().closedMillis()));
+  /** When the oldest part that may go was closed. */
+  private @Nullable Long oldestClosing() {
+    return Stream.concat(
+            closed().stream().filter(this::mayDrop).map(span -> span.closedMillis),
+            history
+                .patches()
+                .filter(patch -> !pinned.patches.contains(patch))
+                .map(patch -> patch.stretch().closedMillis()))
+        .min(Long::compare)
+        .orElse(null);
   }
 
-  private void dropClosedBy(long millis) {
+  private void forgetClosedBy(long millis) {
+    dropClosedBy(millis, ShardHistory::forget);
+  }
+
+  /** Tells through which number each shard loses a part. */
+  private void dropClosedBy(long millis, ObjLongConsumer<ShardHistory> onLost) {
     for (Span span : closed()) {
       if (span.closedMillis <= millis && mayDrop(span)) {
-        history.shards().forEach(shard -> shard.forget(span.through.get(shard.shard)));
+        history.shards().forEach(shard -> onLost.accept(shard, span.through.get(shard.shard)));
         drop(span);
       }
     }
     for (ShardHistory shard : history.shards()) {
       for (Patch patch : List.copyOf(shard.patches)) {
-        if (patch.stretch().closedMillis() <= millis && !pinnedPatches.contains(patch)) {
-          shard.forget(patch.stretch().through());
+        if (patch.stretch().closedMillis() <= millis && !pinned.patches.contains(patch)) {
+          onLost.accept(shard, patch.stretch().through());
           shard.drop(patch);
         }
       }
@@ -199,20 +270,22 @@ final class Retention {
   }
 
   private boolean mayDrop(Span span) {
-    return !pinned.contains(span)
+    return !pinned.spans.contains(span)
         && (span.generation == null
             || context.now() - span.closedMicros > YOUNG_MICROS
             || context.host().diskSpace().overdrawn());
   }
 
   private void join(HistoryStore.Budget budget) {
-    List<Span> apart = pinned.stream().limit(MAX_PINNED_APART).toList();
+    List<Span> apart = pinned.spans.stream().limit(MAX_PINNED_APART).toList();
     for (int i = 0; i < spans.size() - 2; ) {
       Span span = spans.get(i);
       Span next = spans.get(i + 1);
       if (span.generation == null
           && next.generation == null
           && span.canAbsorb(next)
+          && !span.isDamaged()
+          && !next.isDamaged()
           && !apart.contains(span)
           && !apart.contains(next)
           && span.fileBytes() + next.fileBytes() <= budget.shareBytes() / PARTS

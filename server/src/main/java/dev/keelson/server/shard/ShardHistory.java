@@ -8,6 +8,9 @@ import dev.keelson.server.shard.past.Ranges;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,10 @@ final class ShardHistory {
       return HistoryFile.bytesOf(files);
     }
 
+    boolean isDamaged() {
+      return files.stream().anyMatch(HistoryFile::isDamaged);
+    }
+
     void release() {
       files.forEach(file -> file.references().release());
     }
@@ -34,13 +41,16 @@ final class ShardHistory {
   final List<Patch> patches = new ArrayList<>();
 
   /**
-   * Copies of the whole shard, each at a pinned number that no span or patch reaches. The stretch
-   * of such a patch begins and ends at that number.
+   * The shard at pinned numbers that no span or patch reaches. The stretch of such a patch begins
+   * and ends at its number. It has only what changed since a lower one, so it rests on all those.
    */
-  final List<Patch> copies = new ArrayList<>();
+  final NavigableMap<Long, Patch> copies = new TreeMap<>();
 
-  /** What came before this number was dropped on purpose, and is not fetched again. */
+  /** What came before this number went for its age or the share, and is not fetched again. */
   long forgotten;
+
+  /** What came before this number went for lack of room, and is fetched once there is plenty. */
+  long displaced;
 
   ShardHistory(int shard) {
     this.shard = shard;
@@ -52,7 +62,7 @@ final class ShardHistory {
 
   void add(Patch patch) {
     if (patch.stretch.from() == patch.stretch.through()) {
-      copies.add(patch);
+      copies.put(patch.stretch.from(), patch);
     } else {
       patches.add(patch);
       patches.sort(Comparator.comparingLong(each -> each.stretch.from()));
@@ -61,21 +71,28 @@ final class ShardHistory {
 
   void drop(Patch patch) {
     patches.remove(patch);
-    copies.remove(patch);
     patch.release();
   }
 
+  /** From one number through another. */
+  void dropCopies(long from, long through) {
+    Map<Long, Patch> dropped = copies.subMap(from, true, through, true);
+    dropped.values().forEach(Patch::release);
+    dropped.clear();
+  }
+
   List<Patch> patchesAndCopies() {
-    return Stream.concat(patches.stream(), copies.stream()).toList();
+    return Stream.concat(patches.stream(), copies.values().stream()).toList();
   }
 
   @Nullable Patch copyAt(long number) {
-    for (Patch copy : copies) {
-      if (copy.stretch.from() == number) {
-        return copy;
-      }
-    }
-    return null;
+    return copies.get(number);
+  }
+
+  List<HistoryFile> copiedFilesThrough(long number) {
+    return copies.headMap(number, true).values().stream()
+        .flatMap(copy -> copy.files.stream())
+        .toList();
   }
 
   /** What each patch, and each of these spans, covers. */
@@ -98,6 +115,19 @@ final class ShardHistory {
 
   /** The stretches in which these spans and the patches have every version. */
   Ranges ranges(List<Span> spans) {
+    return ranges(spans, patches);
+  }
+
+  /** The same, without what has a damaged file. */
+  Ranges soundRanges(List<Span> spans) {
+    return ranges(spans.stream().filter(span -> !span.isDamaged()).toList(), soundPatches());
+  }
+
+  List<Patch> soundPatches() {
+    return patches.stream().filter(patch -> !patch.isDamaged()).toList();
+  }
+
+  private Ranges ranges(List<Span> spans, List<Patch> patches) {
     Ranges ranges = new Ranges();
     spans.forEach(span -> ranges.add(span.from.get(shard), span.through.get(shard)));
     long[] ends = gaps.toArray();

@@ -40,8 +40,6 @@ final class Span {
   /** Whether the files hold all its versions. */
   boolean saved;
 
-  boolean storeSnapshotIsDamaged;
-
   /** Null while the checkpoint that makes it is being written. */
   private @Nullable StoredObjects storeSnapshot;
 
@@ -138,7 +136,7 @@ final class Span {
   }
 
   boolean isDamaged() {
-    return storeSnapshotIsDamaged || files.stream().anyMatch(HistoryFile::isDamaged);
+    return files.stream().anyMatch(HistoryFile::isDamaged);
   }
 
   /** Not across a copy of a shard that both cover, since no file has the copied versions. */

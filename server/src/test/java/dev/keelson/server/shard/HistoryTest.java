@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
+import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.ObjectVisitor;
@@ -13,7 +14,9 @@ import dev.keelson.server.host.Tuning;
 import dev.keelson.server.shard.past.DamagedHistoryException;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.ManualHost;
+import dev.keelson.server.wire.PeerMessage;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -142,7 +145,7 @@ class HistoryTest {
     for (long written = 0; written < 2 * allowed; written += 8 << 20) {
       history.add(ID, ++number, false, new byte[8 << 20]);
       checkpoint();
-      retention.collect(LongStream.rangeClosed(1, number).boxed().toList());
+      retention.collect(from -> from <= number ? Math.max(1, from) : Long.MAX_VALUE);
       assertThat(history.memoryBytes()).isLessThanOrEqualTo(allowed);
     }
     for (long pin = 1; pin <= number; pin++) {
@@ -153,8 +156,9 @@ class HistoryTest {
   @Test
   void onAFullDiskAPinGivesWayOnlyIfThatMakesRoom() {
     writeGenerations(3, 7);
-    for (var state : List.of(DiskSpace.State.FULL, DiskSpace.State.CLEARING)) {
-      host.space = new DiskSpace(state, false);
+    disk.budget = new HistoryStore.Budget(ROOMY, ROOMY, 0, -ROOMY);
+    for (var space : List.of(DiskSpace.CRAMMED, new DiskSpace(DiskSpace.State.CLEARING, false))) {
+      host.space = space;
       writeGenerations(3, 7);
       assertReadsAsItWas(7);
       assertThat(disk.files).hasSize(1);
@@ -172,10 +176,10 @@ class HistoryTest {
     write(ID, 1000);
     checkpoint();
     host.space = new DiskSpace(DiskSpace.State.CLEARING, false);
-    retention.collect(List.of());
+    retention.collect(PinnedParts.NO_PINS);
     assertReadsAsItWas(1);
     host.space = new DiskSpace(DiskSpace.State.CLEARING, true);
-    retention.collect(List.of());
+    retention.collect(PinnedParts.NO_PINS);
     assertThat(disk.files).isEmpty();
   }
 
@@ -192,13 +196,75 @@ class HistoryTest {
   }
 
   @Test
-  void aDamagedFileIsNoticedAndGivenUp() {
+  void aDamagedFileIsNoticedAndCountsAsLackingButIsKept() {
     writeGenerations(1);
     disk.files.values().forEach(bytes -> bytes[30] ^= 1);
     assertThatThrownBy(() -> assertReadsAsItWas(3)).isInstanceOf(DamagedHistoryException.class);
     collect();
-    assertThat(history.at(0, 3)).isNull();
+    assertThat(history.shard(0).soundRanges(history.spans).covers(3, 3)).isFalse();
+    assertThat(history.at(0, 3)).isNotNull();
     assertThat(history.shard(0).forgotten).isZero();
+  }
+
+  @Test
+  void thePastIsReadAroundAPageThatWasRepairedSince() {
+    long quiet = Ids.of(1, 0);
+    write(quiet, 10);
+    writeGenerations(3);
+    stored.damagedPage = 1;
+    history.add(quiet, 1, false, model.get(quiet).get(1L).bytes());
+    writeGenerations(1, 18);
+    LongStream.rangeClosed(1, number).forEach(this::assertReadsAsItWas);
+  }
+
+  @Test
+  void lackOfRoomTakesOnlyAsMuchAsItNeedsAndForgetsNothing() {
+    disk.budget = new HistoryStore.Budget(ROOMY, 200_000, 0, ROOMY);
+    writeGenerations(30);
+    disk.budget = new HistoryStore.Budget(ROOMY, 200_000, 0, -20_000);
+    host.space = new DiskSpace(DiskSpace.State.CLEARING, false);
+    collect();
+    assertThat(history.at(0, 1)).isNull();
+    assertReadsAsItWas(60);
+    assertThat(history.shard(0).forgotten).isZero();
+  }
+
+  @Test
+  void whatAPinHoldsTakesNoneOfTheShare() {
+    write(ID, 500_000);
+    writeGenerations(1, 1);
+    disk.budget = new HistoryStore.Budget(ROOMY, 200_000, 0, ROOMY);
+    writeGenerations(10, 1);
+    LongStream.rangeClosed(1, number).forEach(this::assertReadsAsItWas);
+  }
+
+  @Test
+  void aReadLoadsNoLargeValueThatItPassesBy() {
+    for (int i = 0; i < 5; i++) {
+      write(ID - 1, 1);
+      write(ID + 1, 1 << 20);
+      checkpoint();
+      collect();
+    }
+    write(ID, 1);
+    checkpoint();
+    collect();
+    assertThat(history.at(0, number - 1).page(Ids.page(ID)).readOne(ID, number - 1)).isNull();
+    assertThat(disk.longestRead).isBetween(1, 20_000);
+  }
+
+  @Test
+  void anAnswerEndsAmidManyObjectsThatWereCreatedLater() {
+    write(ID, 1);
+    for (int page = 3; page < 103; page++) {
+      history.add(Ids.of(page, 0), ++number, false, new byte[1 << 20]);
+    }
+    checkpoint();
+    collect();
+    var range = new PeerMessage.RangeAt(1, 0, 0);
+    PeerMessage.ReadResult first = new RangeRead(0, range, history.at(0, 1)).gather(1);
+    assertThat(first.versions()).map(Version::id).containsExactly(ID);
+    assertThat(first.nextId()).isBetween(Ids.of(4, 0), Ids.of(102, 0));
   }
 
   @Test
@@ -274,7 +340,8 @@ class HistoryTest {
 
   private void collect(long... pins) {
     host.now += 10 * SECOND;
-    retention.collect(LongStream.of(pins).boxed().toList());
+    retention.collect(
+        from -> LongStream.of(pins).filter(pin -> pin >= from).min().orElse(Long.MAX_VALUE));
   }
 
   private void checkpoint() {
@@ -330,6 +397,7 @@ class HistoryTest {
   private final class Stored implements StoredObjects {
     final TreeMap<Long, Version> objects = new TreeMap<>();
     boolean released;
+    long damagedPage = -1;
 
     Stored copy() {
       Stored copy = new Stored();
@@ -341,6 +409,9 @@ class HistoryTest {
     public void scan(long fromId, long toId, ObjectVisitor visitor) {
       assertThat(released).isFalse();
       for (Version version : objects.subMap(fromId, toId).values()) {
+        if (Ids.page(version.id()) == damagedPage) {
+          throw new DamagedBlockException(damagedPage, new IOException());
+        }
         int length =
             version.kind() == Version.Kind.DELETED ? ObjectVisitor.DELETED : version.bytes().length;
         if (!visitor.visit(version.id(), version.number(), version.bytes(), 0, length)) {
@@ -361,6 +432,7 @@ class HistoryTest {
     final Map<Long, StoredObjects> views = new HashMap<>();
     Budget budget = new Budget(ROOMY, ROOMY, 0, ROOMY);
     boolean refusesWrites;
+    int longestRead;
 
     @Override
     public Found recover() {
@@ -400,6 +472,7 @@ class HistoryTest {
 
     @Override
     public boolean read(long file, long offset, byte[] into) {
+      longestRead = Math.max(longestRead, into.length);
       System.arraycopy(files.get(file), (int) offset, into, 0, into.length);
       return true;
     }

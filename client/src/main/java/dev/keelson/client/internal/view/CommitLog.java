@@ -61,8 +61,20 @@ public record CommitLog(PastReads reads) {
     return new Follower(this, after);
   }
 
-  /** Each node may have a different part, so it asks until none has more. */
+  /** Where the history begins, once every node that may have more has said that it does not. */
+  public long oldest() {
+    long[] found = {reads.newest()};
+    reads.persist(() -> found[0] = earliest(found[0], true).number());
+    return found[0];
+  }
+
+  /** Where it begins on the nodes that answer. */
   public Reply.Earliest earliest(long newest) {
+    return earliest(newest, false);
+  }
+
+  /** Each node may have a different part, so it asks until none has more. */
+  private Reply.Earliest earliest(long newest, boolean ofAllNodes) {
     Reply.Earliest earliest = new Reply.Earliest(newest, Long.MAX_VALUE, 0);
     for (long atMost = newest; atMost >= 0; atMost = earliest.number() - 1) {
       Reply reply =
@@ -70,7 +82,7 @@ public record CommitLog(PastReads reads) {
               .call(reads.cache(), new Request.Earliest(earliest.number(), atMost));
       if (reply instanceof Reply.Refused refused
           && (refused.reason() == Reply.Reason.TOO_OLD
-              || refused.reason() == Reply.Reason.OUT_OF_REACH)) {
+              || (refused.reason() == Reply.Reason.OUT_OF_REACH && !ofAllNodes))) {
         break;
       }
       earliest = Caller.expect(reply, Reply.Earliest.class);

@@ -4,7 +4,6 @@ import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.session.Caller;
-import dev.keelson.client.internal.session.OutOfReachException;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
@@ -73,11 +72,8 @@ public record PastReads(Session session, Fetcher fetcher, Cache cache) {
   /** Makes a call about this commit. */
   public <R extends Reply> R call(long commit, Request request, Class<R> expected) {
     List<R> reply = new ArrayList<>(1);
-    // A commit's record is dropped with the state before it.
-    boolean isOfRecords = request instanceof Request.Log || request instanceof Request.Commits;
     try {
       persist(
-          isOfRecords ? commit - 1 : commit,
           () ->
               reply.add(new Caller(session, fetcher.newDeadline()).call(cache, request, expected)));
     } catch (SnapshotTooOldException e) {
@@ -86,21 +82,9 @@ public record PastReads(Session session, Fetcher fetcher, Cache cache) {
     return reply.getFirst();
   }
 
-  /**
-   * Repeats a read that needs the history back to this commit. A dead node never says that it lacks
-   * it too, so the history begins where that of the nodes which answer does.
-   */
-  void persist(long commit, Runnable read) {
-    fetcher.persist(
-        () -> {
-          try {
-            read.run();
-          } catch (OutOfReachException e) {
-            throw commit < new CommitLog(this).earliest(newest()).number() ? tooOld(commit) : e;
-          }
-        },
-        fetcher::newDeadline,
-        () -> false);
+  /** Repeats a read while a node that does not answer may have what the others lack. */
+  void persist(Runnable read) {
+    fetcher.persist(read, fetcher::newDeadline, () -> false);
   }
 
   private static SnapshotTooOldException tooOld(long commit) {

@@ -122,7 +122,7 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
   @Override
   public void scan(Visitor visitor) {
     checkOpen();
-    new Scan(reads, commit).visitAll(visitor);
+    new Scan(session, reads.fetcher(), cache, commit).visitAll(visitor);
   }
 
   @Override

@@ -19,7 +19,6 @@ public final class Scan {
   private final Fetcher fetcher;
   private final Cache cache;
   private final long snapshot;
-  private final Consumer<Runnable> persist;
   private List<Version> versions = List.of();
   private long nextId;
   private long toId;
@@ -27,31 +26,10 @@ public final class Scan {
   private @Nullable Exchange ahead;
 
   public Scan(Session session, Fetcher fetcher, Cache cache, long snapshot) {
-    this(
-        session,
-        fetcher,
-        cache,
-        snapshot,
-        read -> fetcher.persist(read, fetcher::newDeadline, () -> false));
-  }
-
-  /** Scans a commit of the history, which may have been dropped before it was pinned. */
-  Scan(PastReads reads, long commit) {
-    this(
-        reads.session(),
-        reads.fetcher(),
-        reads.cache(),
-        commit,
-        read -> reads.persist(commit, read));
-  }
-
-  private Scan(
-      Session session, Fetcher fetcher, Cache cache, long snapshot, Consumer<Runnable> persist) {
     this.session = session;
     this.fetcher = fetcher;
     this.cache = cache;
     this.snapshot = snapshot;
-    this.persist = persist;
   }
 
   void visitAll(Snapshot.Visitor visitor) {
@@ -72,7 +50,7 @@ public final class Scan {
     this.toId = toId;
     this.since = since;
     while (hasMore()) {
-      persist.accept(this::awaitNext);
+      fetcher.persist(this::awaitNext, fetcher::newDeadline, () -> false);
       visitor.accept(versions);
     }
   }

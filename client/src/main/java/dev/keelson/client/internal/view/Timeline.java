@@ -63,6 +63,9 @@ public record Timeline(PastReads reads) {
     if (isKept && found.size() == 1 && !beginsBefore(runs, foundIn + 1, time)) {
       return found.first();
     } else if (!isKept && found.isEmpty()) {
+      if (new CommitLog(reads).oldest() < earliest.number()) {
+        return commitAt(asked); // A node that has more has only now answered.
+      }
       throw new SnapshotTooOldException(
           "The history does not reach back to %s. It begins after commit %d."
               .formatted(time, earliest.number()));

@@ -8,6 +8,7 @@ import dev.keelson.server.host.PageLookup;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.wire.WalRecord;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -73,6 +74,20 @@ public final class Disk {
   /** Deletes the files of the history, as an operator in need of room might. */
   public void loseHistory() {
     historyFiles.clear();
+  }
+
+  /** Flips a bit in the history file that has this value, and tells whether one has. */
+  public boolean damageHistoryAt(byte[] value) {
+    String wanted = new String(value, StandardCharsets.ISO_8859_1);
+    for (Map.Entry<Long, byte[]> file : historyFiles.entrySet()) {
+      int at = new String(file.getValue(), StandardCharsets.ISO_8859_1).indexOf(wanted);
+      if (at >= 0) {
+        file.setValue(file.getValue().clone());
+        file.getValue()[at] ^= 1;
+        return true;
+      }
+    }
+    return false;
   }
 
   Recovered recover() {

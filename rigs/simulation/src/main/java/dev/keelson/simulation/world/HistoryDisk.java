@@ -28,9 +28,9 @@ final class HistoryDisk implements HistoryStore {
   @Override
   public Budget budget() {
     Budget budget = cluster.historyBudget();
-    return machine.diskIsFull()
-        ? new Budget(budget.keepMillis(), budget.shareBytes(), 0, -budget.spareBytes())
-        : budget;
+    long spareBytes = machine.diskIsFull() ? -budget.spareBytes() : machine.spareForHistory();
+    return new Budget(
+        budget.keepMillis(), machine.keepsHistory() ? budget.shareBytes() : 0, 0, spareBytes);
   }
 
   @Override

@@ -23,6 +23,9 @@ public final class Machine {
   private int diskSlowness = 1;
   private boolean diskIsStuck;
   private boolean diskIsFull;
+  private boolean isCrammed;
+  private boolean keepsHistory = true;
+  private long spareForHistory = 1L << 30;
   private long capacityBytes = Long.MAX_VALUE;
   private long reserveBytes = RESERVE_BYTES;
   private long clockErrorMillis;
@@ -178,6 +181,29 @@ public final class Machine {
     return diskSlowness;
   }
 
+  /** Whether the disk, while it is full, leaves the node no room to work in. */
+  public void setCrammed(boolean crammed) {
+    isCrammed = crammed;
+  }
+
+  /** The room that is left before the history must give way to new writes. */
+  public void setSpareForHistory(long bytes) {
+    spareForHistory = bytes;
+  }
+
+  /** Gives this node's history no share of its disk. */
+  public void keepNoHistory() {
+    keepsHistory = false;
+  }
+
+  boolean keepsHistory() {
+    return keepsHistory;
+  }
+
+  long spareForHistory() {
+    return spareForHistory;
+  }
+
   boolean diskIsStuck() {
     return diskIsStuck;
   }
@@ -188,7 +214,7 @@ public final class Machine {
 
   DiskSpace diskSpace() {
     if (diskIsFull()) {
-      return DiskSpace.FULL;
+      return isCrammed ? DiskSpace.CRAMMED : DiskSpace.FULL;
     } else if (capacityBytes == Long.MAX_VALUE) {
       return DiskSpace.ENOUGH;
     }

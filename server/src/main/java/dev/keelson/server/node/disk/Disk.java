@@ -191,7 +191,7 @@ public final class Disk implements Closeable {
   }
 
   public DiskSpace space() {
-    return store.isCrowded() ? DiskSpace.FULL : verdict;
+    return store.isCrowded() ? DiskSpace.CRAMMED : verdict;
   }
 
   public long storedBytes(int shard) {

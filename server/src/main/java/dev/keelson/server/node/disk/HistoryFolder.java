@@ -36,6 +36,9 @@ final class HistoryFolder implements HistoryStore, Closeable {
   /** History gives way once less than this share of the disk is left for writes. */
   private static final int MARGIN_SHARE = 20;
 
+  private static final int OVERDRAFT_SHARE = 200;
+  private static final long MAX_OVERDRAFT_BYTES = 64 << 20;
+
   private final Path folder;
   private final ObjectStore store;
   private final HistoryLimits limits;
@@ -44,7 +47,9 @@ final class HistoryFolder implements HistoryStore, Closeable {
   private final Queue<Long> unwanted = new ConcurrentLinkedQueue<>();
   private final Queue<ByteBuffer> buffers = new ConcurrentLinkedQueue<>();
   private volatile Budget budget = new Budget(Long.MAX_VALUE, Long.MAX_VALUE, 0, 0);
-  private volatile boolean isShort;
+
+  /** On a disk that is short of room, no file is begun once the history has this size. */
+  private volatile long mostBytes = Long.MAX_VALUE;
 
   HistoryFolder(Path folder, ObjectStore store, HistoryLimits limits, int mostOpen)
       throws IOException {
@@ -70,7 +75,12 @@ final class HistoryFolder implements HistoryStore, Closeable {
   public Budget budget() {
     Budget last = budget;
     return new Budget(
-        last.keepMillis(), last.shareBytes(), store.snapshotBytes(), last.spareBytes());
+        last.keepMillis(), last.shareBytes(), store.chargedSnapshotBytes(), last.spareBytes());
+  }
+
+  @Override
+  public void chargeFrom(long name) {
+    store.chargeFrom(name);
   }
 
   @Override
@@ -86,7 +96,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
 
   @Override
   public boolean write(long file, Consumer<Sink> contents) {
-    if (isShort) {
+    if (mostBytes != Long.MAX_VALUE && bytes() >= mostBytes) {
       return false;
     }
     try {
@@ -116,7 +126,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
       return true;
     } catch (IOException e) {
       if (!Thread.currentThread().isInterrupted()) {
-        LOG.warn("Part of the history cannot be read, and is given up: {}", e.getMessage());
+        LOG.warn("Part of the history cannot be read, and is fetched again: {}", e.getMessage());
       }
       return false;
     }
@@ -147,7 +157,12 @@ final class HistoryFolder implements HistoryStore, Closeable {
 
   /** Sets the budget, given what the folder may take in all. */
   void adjust(Space space, long totalBytes) {
-    isShort = space.isShort();
+    // The commits that were made while there was room are still saved, from the reserve.
+    mostBytes =
+        space.isShort()
+            ? Math.min(
+                mostBytes, bytes() + Math.min(MAX_OVERDRAFT_BYTES, totalBytes / OVERDRAFT_SHARE))
+            : Long.MAX_VALUE;
     budget =
         new Budget(
             limits.keepMillis(),

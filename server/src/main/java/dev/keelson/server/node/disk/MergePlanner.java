@@ -4,15 +4,18 @@ import static dev.keelson.server.node.disk.Run.bytesOf;
 import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Chooses the next merge: the sets of runs that each become one run, in order of extent. A merge
@@ -59,12 +62,22 @@ final class MergePlanner {
   /** By tier, what a merge would drop of each run. Most tiers stay the same from plan to plan. */
   private final Map<List<Run>, long[]> wastedBytes;
 
+  /**
+   * Tiers in which a merge has met damage. They and their tables are left alone until they change.
+   * A repair goes on top, so below a snapshot that takes until the snapshot goes.
+   */
+  private final Set<List<Run>> stuckTiers;
+
+  private final Set<Table> stuckTables = new HashSet<>();
+
   /** Takes over, and updates, what earlier plans worked out. */
   MergePlanner(
       Manifest manifest,
       Collection<Manifest> snapshots,
       Space space,
-      Map<List<Run>, long[]> wastedBytes) {
+      Map<List<Run>, long[]> wastedBytes,
+      Set<List<Run>> stuckTiers) {
+    this.stuckTiers = stuckTiers;
     this.wastedBytes = wastedBytes;
     this.manifest = manifest;
     this.space = space;
@@ -86,7 +99,10 @@ final class MergePlanner {
     tables = used.stream().collect(groupingBy(Run::table));
     stacks = manifest.stacks();
     Set<List<Run>> wanted = new HashSet<>(tiers);
+    stuckTiers.retainAll(wanted);
+    stuckTiers.forEach(tier -> tier.forEach(run -> stuckTables.add(run.table())));
     wanted.addAll(stacks);
+    snapshots.forEach(snapshot -> wanted.addAll(snapshot.stacks()));
     wastedBytes.keySet().retainAll(wanted);
   }
 
@@ -98,6 +114,28 @@ final class MergePlanner {
         - tiers.stream().mapToLong(tier -> bytesOf(tier) - mergedBytes(tier)).sum();
   }
 
+  /** The same, if the snapshots before this one were gone. */
+  long snapshotBytesFrom(Manifest oldest) {
+    Set<Run> below = oldest.runs().collect(toSet());
+    return oldest.stacks().stream()
+            .filter(stack -> manifest.hasShard(Manifest.shardOf(stack.getFirst().extent())))
+            .mapToLong(this::mergedBytes)
+            .sum()
+        + tiers.stream()
+            .filter(tier -> !below.contains(tier.getFirst()))
+            .mapToLong(this::mergedBytes)
+            .sum()
+        - liveBytes();
+  }
+
+  /** These merges have met damage in an extent. */
+  void onDamage(List<Merge> merges, long extent) {
+    Set<Run> merged = merges.stream().flatMap(merge -> merge.runs().stream()).collect(toSet());
+    tiers.stream()
+        .filter(tier -> tier.getFirst().extent() == extent && !Collections.disjoint(tier, merged))
+        .forEach(stuckTiers::add);
+  }
+
   /** What the newest version of each object takes. */
   long liveBytes() {
     return stacks.stream().mapToLong(this::mergedBytes).sum();
@@ -105,7 +143,7 @@ final class MergePlanner {
 
   /** How many runs too many the deepest tier has. */
   int lag() {
-    return Math.max(0, tiers.stream().mapToInt(List::size).max().orElse(0) - TIER_RUNS);
+    return Math.max(0, mergeable().mapToInt(List::size).max().orElse(0) - TIER_RUNS);
   }
 
   /** Rises with the lag, and as the waste beyond the budget nears the room that is left. */
@@ -143,6 +181,7 @@ final class MergePlanner {
     return left.entrySet().stream()
         .filter(table -> table.getValue() <= table.getKey().bytes() * (1 - RECLAIMED_WASTE))
         .filter(table -> table.getValue() <= space.freeBytes())
+        .filter(table -> !stuckTables.contains(table.getKey()))
         .min(comparingDouble(table -> (double) table.getValue() / table.getKey().bytes()))
         .map(table -> rewrite(Set.of(table.getKey())))
         .orElse(List.of());
@@ -150,11 +189,16 @@ final class MergePlanner {
 
   /** Copies what is left of the emptiest table, so that it can be deleted. */
   private List<Merge> clearTable() {
-    if (tables.keySet().stream().mapToLong(Table::bytes).sum() <= bytesOf(used) * (1 + waste)) {
+    List<List<Run>> movable =
+        tables.values().stream()
+            .filter(runs -> !stuckTables.contains(runs.getFirst().table()))
+            .toList();
+    if (movable.stream().mapToLong(runs -> runs.getFirst().table().bytes()).sum()
+        <= movable.stream().mapToLong(Run::bytesOf).sum() * (1 + waste)) {
       return List.of();
     }
     List<Run> left =
-        tables.values().stream()
+        movable.stream()
             .min(comparingDouble(runs -> (double) bytesOf(runs) / runs.getFirst().table().bytes()))
             .orElseThrow();
     return fits(bytesOf(left)) ? rewrite(Set.of(left.getFirst().table())) : List.of();
@@ -164,7 +208,7 @@ final class MergePlanner {
   private List<Merge> gatherSmallTables() {
     List<Table> small =
         tables.keySet().stream()
-            .filter(table -> table.bytes() < SMALL_TABLE_BYTES)
+            .filter(table -> table.bytes() < SMALL_TABLE_BYTES && !stuckTables.contains(table))
             .sorted(comparingLong(Table::bytes))
             .toList();
     if (small.size() <= MAX_SMALL_TABLES) {
@@ -208,7 +252,7 @@ final class MergePlanner {
       return 1 + MAX_WASTE;
     }
     double worst =
-        tiers.stream()
+        mergeable()
             .filter(tier -> fits(mergedBytes(tier)))
             .mapToDouble(this::bloat)
             .max()
@@ -221,7 +265,7 @@ final class MergePlanner {
     List<Merge> merge = new ArrayList<>();
     long bytes = 0;
     long extent = lastExtent;
-    for (List<Run> tier : tiers) {
+    for (List<Run> tier : mergeable().toList()) {
       List<Run> due = tier.getFirst().extent() > extent ? dueIn(tier, bloat) : List.of();
       if (!due.isEmpty()) {
         bytes += mergedBytes(due);
@@ -255,6 +299,10 @@ final class MergePlanner {
       above += tier.get(i).bytes();
     }
     return tier.subList(0, count);
+  }
+
+  private Stream<List<Run>> mergeable() {
+    return tiers.stream().filter(tier -> stuckTiers.isEmpty() || !stuckTiers.contains(tier));
   }
 
   /** The other half is left to the log and the checkpoints. */

@@ -59,7 +59,7 @@ final class ObjectStore implements Closeable {
   /** Free room changes without notice, so even a quiet store is looked at this often. */
   private static final int QUIET_SECONDS = 5;
 
-  /** What the snapshots cost when this was the oldest. */
+  /** What the snapshots from one on cost, when it was the oldest of those asked about. */
   private record SnapshotCost(@Nullable StoreSnapshot oldest, long bytes) {}
 
   private final Path folder;
@@ -83,6 +83,8 @@ final class ObjectStore implements Closeable {
   private volatile CheckpointRecord last = CheckpointRecord.NONE;
   private volatile Manifest manifest = Manifest.EMPTY;
   private volatile SnapshotCost snapshotCost = new SnapshotCost(null, 0);
+  private volatile SnapshotCost chargedCost = snapshotCost;
+  private volatile long chargedFrom;
   private volatile long liveBytes;
   private final Map<Long, StoredObjects> recovered = new HashMap<>();
 
@@ -105,6 +107,7 @@ final class ObjectStore implements Closeable {
   // The merging thread's.
   private final TableWriter mergeWriter;
   private final Map<List<Run>, long[]> wastedBytes = new HashMap<>();
+  private final Set<List<Run>> stuckTiers = new HashSet<>();
   private long mergedExtent = -1;
 
   /** Whether the disk has been full, and there may still be waste to clear. */
@@ -172,6 +175,23 @@ final class ObjectStore implements Closeable {
   long snapshotBytes() {
     SnapshotCost cost = snapshotCost;
     return cost.oldest != null && snapshots.contains(cost.oldest) ? cost.bytes : 0;
+  }
+
+  void chargeFrom(long name) {
+    if (name != chargedFrom) {
+      chargedFrom = name;
+      wakeMerging();
+    }
+  }
+
+  /** The same as {@link #snapshotBytes}, as if those that are not charged were gone. */
+  long chargedSnapshotBytes() {
+    SnapshotCost cost = chargedCost;
+    return cost.oldest != null
+            && cost.oldest.name() >= chargedFrom
+            && snapshots.contains(cost.oldest)
+        ? cost.bytes
+        : 0;
   }
 
   /** Any thread may ask. Until merging has run out of work, it errs on the high side. */
@@ -351,9 +371,14 @@ final class ObjectStore implements Closeable {
   }
 
   private boolean merge(Space space) throws IOException, InterruptedException {
-    StoreSnapshot oldest = kept().min(Comparator.comparingLong(StoreSnapshot::name)).orElse(null);
+    StoreSnapshot oldest = oldestFrom(0);
+    StoreSnapshot charged = oldestFrom(chargedFrom);
     MergePlanner planner = planner(space);
     snapshotCost = new SnapshotCost(oldest, planner.snapshotBytes());
+    chargedCost =
+        charged == null || charged.equals(oldest)
+            ? new SnapshotCost(charged, snapshotCost.bytes)
+            : new SnapshotCost(charged, planner.snapshotBytesFrom(charged.manifest()));
     List<Merge> due = planner.next(mergedExtent);
     liveBytes = planner.liveBytes();
     List<Merge> merges = due.isEmpty() && reclaiming ? planner.reclaim() : due;
@@ -365,8 +390,13 @@ final class ObjectStore implements Closeable {
     lag = planner.lag();
     List<List<Run>> made = new ArrayList<>();
     IoRateLimiter rateLimiter = new IoRateLimiter(planner.haste());
-    for (List<Place> places : mergeWriter.write(tables.newNumber(), merges, rateLimiter)) {
-      made.add(load(places));
+    try {
+      for (List<Place> places : mergeWriter.write(tables.newNumber(), merges, rateLimiter)) {
+        made.add(load(places));
+      }
+    } catch (DamagedBlockException e) {
+      planner.onDamage(merges, e.page() / Run.EXTENT_PAGES);
+      throw e;
     }
     FullDisk.outlast("a merge", () -> commit(merges, made));
     warm(made.stream().flatMap(List::stream).toList());
@@ -385,7 +415,7 @@ final class ObjectStore implements Closeable {
   }
 
   private synchronized MergePlanner planner(Space space) {
-    return new MergePlanner(manifest, snapshotManifests(), space, wastedBytes);
+    return new MergePlanner(manifest, snapshotManifests(), space, wastedBytes, stuckTiers);
   }
 
   private List<Manifest> snapshotManifests() {
@@ -416,6 +446,13 @@ final class ObjectStore implements Closeable {
     Manifest next = manifest.archiving(archiving.stacks(), archive);
     publish(next, UnaryOperator.identity(), last.cut(), last.state());
     mergedBytes.addAndGet(archive.place().bytes());
+  }
+
+  private @Nullable StoreSnapshot oldestFrom(long name) {
+    return kept()
+        .filter(snapshot -> snapshot.name() >= name)
+        .min(Comparator.comparingLong(StoreSnapshot::name))
+        .orElse(null);
   }
 
   private Stream<StoreSnapshot> kept() {

@@ -38,6 +38,9 @@ record Space(long usedBytes, long freeBytes, long roomBytes) {
 
   private static final long MAX_RESERVE_BYTES = 2L << 30;
 
+  /** With less than this fraction of its reserve free, a node cannot even store deletions. */
+  private static final int WORKING_SHARE = 4;
+
   /**
    * Keeps a reserve for the log and the checkpoints, and for rewriting the largest table, without
    * which deleting could not make room.
@@ -80,7 +83,9 @@ record Space(long usedBytes, long freeBytes, long roomBytes) {
     if (!isShort()) {
       return new DiskSpace(DiskSpace.State.ENOUGH, headroomBytes, spareBytes);
     } else if (spareBytes < 0 || (last.isFull() && !clearable.onlyHistory)) {
-      return DiskSpace.FULL;
+      return freeBytes < leastReserve(totalBytes) / WORKING_SHARE
+          ? DiskSpace.CRAMMED
+          : DiskSpace.FULL;
     }
     return new DiskSpace(
         clearable.onlyHistory ? DiskSpace.State.HELD_BY_HISTORY : DiskSpace.State.CLEARING,

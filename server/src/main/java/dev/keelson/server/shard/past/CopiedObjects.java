@@ -4,20 +4,29 @@ import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.StoredObjects;
 import java.util.List;
 
-/** History files that have one version of each of a shard's objects, read as a store snapshot. */
+/**
+ * A shard at one commit, read as a store snapshot from history files that have each object's
+ * version then, and perhaps older ones.
+ */
 public record CopiedObjects(List<HistoryFile> files) implements StoredObjects {
   @Override
   public void scan(long fromId, long toId, ObjectVisitor visitor) {
-    for (HistoryFile file : files) {
-      if (file.mayHold(fromId, toId, 0, Long.MAX_VALUE)) {
-        HistoryCursor cursor = new HistoryCursor(file);
-        for (boolean more = cursor.seek(fromId, Long.MAX_VALUE); more; more = cursor.next()) {
-          if (cursor.id() >= toId || !cursor.visit(visitor)) {
-            return;
-          }
-        }
-      }
-    }
+    scanNewer(fromId, toId, 0, visitor);
+  }
+
+  @Override
+  public void scanNewer(long fromId, long toId, long since, ObjectVisitor visitor) {
+    long[] lastId = {-1};
+    MergedFiles.scan(
+        files.stream().filter(file -> file.mayHold(fromId, toId, since, Long.MAX_VALUE)).toList(),
+        fromId,
+        Long.MAX_VALUE,
+        toId,
+        (id, number, bytes, offset, length) -> {
+          boolean outdated = id == lastId[0];
+          lastId[0] = id;
+          return outdated || visitor.visit(id, number, bytes, offset, length);
+        });
   }
 
   /** The files belong to the history. */

@@ -1,6 +1,8 @@
 package dev.keelson.server.shard.past;
 
-/** A history file cannot be read. The node gives it up, and fetches its versions from a peer. */
+/**
+ * A history file cannot be read. The node fetches its versions from a peer, and then gives it up.
+ */
 public final class DamagedHistoryException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

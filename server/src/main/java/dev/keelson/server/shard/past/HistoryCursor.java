@@ -5,14 +5,25 @@ import static dev.keelson.server.shard.past.HistoryFile.NUMBER;
 
 import dev.keelson.server.host.ObjectVisitor;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
-/** Goes forward through a {@link HistoryFile}, and reads only the blocks that it stops in. */
+/**
+ * Goes forward through a {@link HistoryFile}, and reads only the blocks that it stops in. A read
+ * has a cursor for each of many files, so none keeps a large block. Such a block has one version,
+ * which the index names, and is read only while that is visited.
+ */
 final class HistoryCursor {
   private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
 
   private final HistoryFile file;
   private ByteBuffer leaf = NOTHING;
-  private ByteBuffer block = NOTHING;
+
+  /** Where the leaf has the block at hand. */
+  private int entry;
+
+  /** Null if it is large. */
+  private @Nullable ByteBuffer block;
+
   private int at;
 
   // The last version of the block at hand.
@@ -31,7 +42,7 @@ final class HistoryCursor {
     if (HistoryFile.compare(id, number, blockId, blockNumber) > 0 && !loadBlock(id, number)) {
       return false;
     }
-    while (HistoryFile.compare(id(), number(), id, number) < 0) {
+    while (block != null && HistoryFile.compare(id(), number(), id, number) < 0) {
       at += HistoryFile.VALUE + Math.max(0, block.getInt(at + HistoryFile.VALUE_LENGTH));
     }
     return true;
@@ -42,21 +53,22 @@ final class HistoryCursor {
   }
 
   long id() {
-    return block.getLong(at);
+    return block == null ? blockId : block.getLong(at);
   }
 
   long number() {
-    return block.getLong(at + NUMBER);
+    return block == null ? blockNumber : block.getLong(at + NUMBER);
   }
 
   @SuppressWarnings("ByteBufferBackingArray") // A section is a whole array.
   boolean visit(ObjectVisitor visitor) {
-    int length = block.getInt(at + HistoryFile.VALUE_LENGTH);
-    return visitor.visit(id(), number(), block.array(), at + HistoryFile.VALUE, length);
+    ByteBuffer bytes = block == null ? child(leaf, entry) : block;
+    int length = bytes.getInt(at + HistoryFile.VALUE_LENGTH);
+    return visitor.visit(id(), number(), bytes.array(), at + HistoryFile.VALUE, length);
   }
 
   private boolean loadBlock(long id, long number) {
-    int entry = search(leaf, id, number);
+    entry = search(leaf, id, number);
     if (entry == leaf.limit()) {
       ByteBuffer root = file.root();
       int rootEntry = search(root, id, number);
@@ -66,7 +78,8 @@ final class HistoryCursor {
       leaf = child(root, rootEntry);
       entry = search(leaf, id, number);
     }
-    block = child(leaf, entry);
+    boolean large = leaf.getInt(entry + HistoryFile.CHILD_LENGTH) > HistoryFile.SHARED_BLOCK_BYTES;
+    block = large ? null : child(leaf, entry);
     blockId = leaf.getLong(entry);
     blockNumber = leaf.getLong(entry + NUMBER);
     at = 0;

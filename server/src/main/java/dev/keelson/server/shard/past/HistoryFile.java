@@ -28,6 +28,12 @@ public final class HistoryFile {
   static final int CHILD_BYTES = 28;
   static final int CHECKSUM_BYTES = Integer.BYTES;
 
+  /** A block ends before a value that would take it past this. */
+  static final int BLOCK_BYTES = 16 << 10;
+
+  /** So a longer block than this holds one version. */
+  static final int SHARED_BLOCK_BYTES = BLOCK_BYTES + VALUE + CHECKSUM_BYTES;
+
   /**
    * What a checkpoint records of a file.
    *

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes one {@link HistoryFile}. */
 public final class HistoryFileWriter implements ObjectVisitor {
-  private static final int BLOCK_BYTES = 16 << 10;
   private static final int LEAF_BYTES = 128 * CHILD_BYTES;
 
   /** A block, a leaf of the index or its root, while it is filled. */
@@ -72,7 +71,7 @@ public final class HistoryFileWriter implements ObjectVisitor {
       return true;
     }
     int size = Math.max(0, length);
-    if (block.bytes.position() + size > BLOCK_BYTES) {
+    if (block.bytes.position() + size > HistoryFile.BLOCK_BYTES) {
       end(block, leaf);
       if (leaf.bytes.position() >= LEAF_BYTES) {
         end(leaf, root);

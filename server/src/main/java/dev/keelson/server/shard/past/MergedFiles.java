@@ -10,6 +10,12 @@ public final class MergedFiles {
 
   /** Visits each version once, in the files' order, from an object's newest up to a number. */
   public static void scan(List<HistoryFile> files, long id, long number, ObjectVisitor visitor) {
+    scan(files, id, number, Long.MAX_VALUE, visitor);
+  }
+
+  /** The same, up to but not including an id. */
+  static void scan(
+      List<HistoryFile> files, long id, long number, long toId, ObjectVisitor visitor) {
     PriorityQueue<HistoryCursor> cursors =
         new PriorityQueue<>((a, b) -> HistoryFile.compare(a.id(), a.number(), b.id(), b.number()));
     for (HistoryFile file : files) {
@@ -20,7 +26,7 @@ public final class MergedFiles {
     }
     long lastId = -1;
     long lastNumber = 0;
-    while (cursors.poll() instanceof HistoryCursor cursor) {
+    while (cursors.poll() instanceof HistoryCursor cursor && cursor.id() < toId) {
       if ((cursor.id() != lastId || cursor.number() != lastNumber) && !cursor.visit(visitor)) {
         return;
       }

@@ -2,6 +2,7 @@ package dev.keelson.server.shard.past;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
+import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.StoredObjects;
 import java.util.Arrays;
@@ -13,8 +14,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A later store snapshot lists every id, since deleted ids are kept, and most of its objects
  * have not changed since. Only the others are looked for in the files, and then in an earlier store
- * snapshot.
+ * snapshot. A scan shows such an object's later version first, so that the visitor, which must
+ * leave that out, can bound its work.
  *
+ * @param newest stands in for the later store snapshot where that has a page which was repaired
+ *     since
  * @param patches in the order in which they are searched. The first version found that is not after
  *     the snapshot is the right one.
  * @param files searched next, in the same way
@@ -24,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public record PastObjects(
     long snapshot,
     StoredObjects later,
+    StoredObjects newest,
     List<HistoryFile> patches,
     List<HistoryFile> files,
     StoredObjects earlier,
@@ -31,12 +36,26 @@ public record PastObjects(
     implements StoredObjects {
   @Override
   public void scan(long fromId, long toId, ObjectVisitor visitor) {
-    later.scan(fromId, toId, rewinding(visitor));
+    scanNewer(fromId, toId, -1, visitor);
   }
 
   @Override
   public void scanNewer(long fromId, long toId, long since, ObjectVisitor visitor) {
-    later.scanNewer(fromId, toId, since, rewinding(visitor));
+    Finder finder = finder();
+    long[] nextId = {fromId};
+    ObjectVisitor rewinding =
+        (id, number, bytes, offset, length) -> {
+          boolean more =
+              visitor.visit(id, number, bytes, offset, length)
+                  && (number <= snapshot || finder.visit(id, visitor));
+          nextId[0] = id + 1;
+          return more;
+        };
+    try {
+      later.scanNewer(fromId, toId, since, rewinding);
+    } catch (DamagedBlockException e) {
+      newest.scanNewer(nextId[0], toId, since, rewinding);
+    }
   }
 
   /** Its parts belong to the history. */
@@ -45,14 +64,6 @@ public record PastObjects(
 
   public Finder finder() {
     return new Finder(this);
-  }
-
-  private ObjectVisitor rewinding(ObjectVisitor visitor) {
-    Finder finder = finder();
-    return (id, number, bytes, offset, length) ->
-        number <= snapshot
-            ? visitor.visit(id, number, bytes, offset, length)
-            : finder.visit(id, visitor);
   }
 
   /** Finds objects that have changed since the snapshot, in ascending order of id. */
@@ -99,9 +110,9 @@ public record PastObjects(
     /** The object in the earlier store snapshot, unless that version is after the snapshot. */
     private @Nullable Copy earlier(long id) {
       if (Ids.page(id) != page) {
-        page = Ids.page(id);
         Arrays.fill(bySlot, null);
-        past.earlier.scan(id, Ids.of(page + 1, 0), this::remember);
+        past.earlier.scan(id, Ids.of(Ids.page(id) + 1, 0), this::remember);
+        page = Ids.page(id);
       }
       return (bySlot[Ids.slot(id)] instanceof Copy copy && copy.number <= past.snapshot)
           ? copy

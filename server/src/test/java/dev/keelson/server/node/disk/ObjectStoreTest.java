@@ -784,6 +784,39 @@ class ObjectStoreTest {
     assertShows(store.snapshot(), newest);
   }
 
+  @Test
+  void damageBelowASnapshotStopsNoOtherMerge() throws Exception {
+    store.store(checkpoint("", List.of(), ship(1, 1, 1)), CUT);
+    store.store(checkpoint("", List.of(), ship(2, 1, 1)), CUT);
+    flip(folder.resolve("table-2"), 100);
+    StoreSnapshot old = store.snapshot();
+    NavigableMap<Long, Row> newest = ship(4, 1, 1);
+    store.store(checkpoint("", List.of(), ship(3, 1, 1)), CUT);
+    store.store(checkpoint("", List.of(), newest), CUT);
+    assertThatThrownBy(() -> mergeAll(FULL)).hasMessageContaining("is damaged");
+    mergeAll(FULL);
+    assertThat(tables()).hasSize(3);
+    old.release();
+    mergeAll(FULL);
+    assertThat(tables()).hasSize(1);
+    assertShows(store.snapshot(), newest);
+  }
+
+  @Test
+  void snapshotsBeforeTheChargedOnesAreNotCharged() throws Exception {
+    for (long round = 1; round <= 3; round++) {
+      store.store(checkpoint("", List.of(), ship(round, 1, 1)), CUT);
+      store.snapshot().keepAs(round);
+    }
+    mergeAll(ROOMY);
+    long all = store.chargedSnapshotBytes();
+    store.chargeFrom(2);
+    assertThat(store.chargedSnapshotBytes()).isZero();
+    mergeAll(ROOMY);
+    assertThat(store.chargedSnapshotBytes()).isBetween(all * 4 / 10, all * 6 / 10);
+    assertThat(store.snapshotBytes()).isEqualTo(all);
+  }
+
   /** Ids crowd around the border of two extents, in three shards. */
   private long anyId() {
     return Ids.firstOf(random.nextInt(3)) + EXTENT + random.nextInt(-150, 150);
