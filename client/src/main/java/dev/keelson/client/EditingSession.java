@@ -119,6 +119,14 @@ public interface EditingSession {
     return save(tx -> {});
   }
 
-  /** Like {@link #save()}, and runs a body after the edits, as {@link Database#write} does. */
+  /**
+   * Like {@link #save()}, and runs a body after the edits, as {@link Database#write} does.
+   *
+   * <p>If a save in doubt has committed and no edit has been made since, the next save with the
+   * same body, or with none, returns that commit's number and runs nothing. A lambda is the same if
+   * it comes of the same expression and has captured equal values.
+   *
+   * @throws KeelsonException once, if that next save has another body. It is not run.
+   */
   long save(Consumer<Transaction> last);
 }

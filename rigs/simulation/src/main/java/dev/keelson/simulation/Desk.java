@@ -120,7 +120,7 @@ final class Desk {
 
   private long saveAgain(Operation operation, InDoubtException doubt) {
     try {
-      return session.raw().save(_ -> gather(operation).end());
+      return saveOnce(operation);
     } catch (InDoubtException e) {
       throw e;
     } catch (KeelsonException e) {

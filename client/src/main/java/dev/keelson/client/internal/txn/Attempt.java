@@ -18,6 +18,7 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,8 @@ class Attempt extends OnlineView {
   private boolean numberShown;
   private boolean mayRunAgain = true;
   private boolean interrupted;
+  private BooleanSupplier mayMove = () -> true;
+  private boolean leftBehind;
   private volatile boolean pinned;
 
   Attempt(Session session, Fetcher fetcher, Cache cache, long present, ObjectSet hotObjects) {
@@ -188,7 +191,26 @@ class Attempt extends OnlineView {
   }
 
   final boolean isKnownStale() {
-    return !conflicts.isEmpty() || lostWithoutNumber.pageCount() > 0;
+    return !conflicts.isEmpty() || lostWithoutNumber.pageCount() > 0 || leftBehind;
+  }
+
+  /** Forgets what was read and moves to where the cache stands. The body must have seen nothing. */
+  final void startAfresh() {
+    for (int i = 0; i < reads.pageCount(); i++) {
+      for (long rest = reads.mask(i); rest != 0; rest &= rest - 1) {
+        reads.remove(Ids.of(reads.page(i), Long.numberOfTrailingZeros(rest)));
+      }
+    }
+    conflicts.clear();
+    advance(false);
+  }
+
+  /**
+   * For a body that is given something which goes with the snapshot and is not in the read set.
+   * Once the condition fails, the snapshot stands still, as after a change to what was read.
+   */
+  final void moveOnlyWhile(BooleanSupplier condition) {
+    mayMove = condition;
   }
 
   /** Ends the reading. All waits from here on share this deadline. */
@@ -235,6 +257,7 @@ class Attempt extends OnlineView {
    */
   final boolean advance(boolean mayAsk) {
     long target = cache.through();
+    leftBehind |= target != snapshot() && !mayMove.getAsBoolean();
     if (isKnownStale() || target == snapshot()) {
       return !isKnownStale();
     }
@@ -337,9 +360,9 @@ class Attempt extends OnlineView {
 
   @Override
   public final boolean escape() {
-    boolean mayMove = !numberShown || gainsByAdvancing();
+    boolean isFree = !numberShown || gainsByAdvancing();
     onReadIndex(fetcher.readIndex(cache, deadline()));
-    if (mayMove && advance(true)) {
+    if (isFree && advance(true)) {
       return true;
     } else if (!mayRunAgain) {
       return false;

@@ -30,8 +30,6 @@ final class Draft extends Tx implements EditingSession.Structures {
   /** By the root of a structure, the snapshot that its unsaved parts were last found to fit. */
   private final Map<Long, Long> wholeAt = new HashMap<>();
 
-  private final PageMasks bucketsRead = new PageMasks();
-
   Draft(Transactions shared, EditLog earlier, long present) {
     super(shared, earlier.cache, present, Start.FRESH, false);
     this.earlier = earlier;
@@ -53,7 +51,9 @@ final class Draft extends Tx implements EditingSession.Structures {
         super.locate(id, need); // The earlier write may have been blind.
       }
       if (!isObject(id)) {
-        bucketsRead.add(id);
+        // Unrelated roots share a bucket. This read keeps the snapshot where the bucket fits.
+        super.locate(id, Need.VERSION);
+        unsaved.state().checkFits(id, at.number());
       }
       unsaved.state().showIn(at);
     } else if (unsaved.created()) {
@@ -94,15 +94,6 @@ final class Draft extends Tx implements EditingSession.Structures {
         checkParts(unsaved);
         wholeAt.put(root, checked);
       }
-    }
-  }
-
-  /** Refuses what the body made of roots that the earlier edits no longer fit. It is asked last. */
-  void checkRoots() {
-    try (var guard = viewLock.acquire()) {
-      PageMasks onlyRead = new PageMasks();
-      onlyRead.addAll(bucketsRead.without(writes.ids()));
-      checkParts(onlyRead);
     }
   }
 

@@ -8,11 +8,12 @@ import dev.keelson.client.internal.view.OverlayView;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Write;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,8 +75,21 @@ final class EditLog {
   }
 
   /** The objects that the edits have written. */
-  Set<Long> written() {
-    return Collections.unmodifiableSet(latest.keySet());
+  long[] written() {
+    return latest.keySet().stream().mapToLong(id -> id).toArray();
+  }
+
+  /**
+   * One of them, or 0. Best is one that was read: it is cached, and no save commits after a
+   * colleague has changed it.
+   */
+  long witness() {
+    return LongStream.of(written())
+        .boxed()
+        .max(
+            Comparator.comparing((Long id) -> reads.contains(id))
+                .thenComparing(id -> latest.get(id) instanceof Unsaved state && !state.created))
+        .orElse(0L);
   }
 
   /** The committed parts of a structure that the edits have replaced or deleted. */
@@ -131,9 +145,12 @@ final class EditLog {
   /** Reads all that the edits read through this view, and lists what has changed. */
   List<EditingSession.Clash> clashes(Attempt now) {
     List<EditingSession.Clash> clashes = new ArrayList<>();
+    List<RecordedEdit> soFar = edits(); // A display asks while another thread may add one.
+    PageMasks read = new PageMasks();
+    soFar.forEach(edit -> read.addAll(edit.reads));
     try (var guard = now.viewLock.acquire()) {
-      now.prefetch(reads);
-      edits.forEach(edit -> edit.findClashes(now, clashes::add));
+      now.prefetch(read);
+      soFar.forEach(edit -> edit.findClashes(now, clashes::add));
     }
     return clashes;
   }

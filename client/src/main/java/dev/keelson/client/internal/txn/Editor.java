@@ -13,16 +13,16 @@ import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.heap.Holdings;
+import dev.keelson.client.internal.platform.Platform;
+import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.view.OfflineView;
 import dev.keelson.client.internal.view.OverlayView;
-import dev.keelson.protocol.Write;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Editor implements EditingSession {
   private static final int REDO_ATTEMPTS = 10;
+  private static final long POLL_NANOS = 1_000_000;
+  private static final Consumer<Transaction> NO_BODY = tx -> {};
 
   private enum Run {
     FIRST,
@@ -44,8 +46,19 @@ public final class Editor implements EditingSession {
     AGAIN
   }
 
+  /**
+   * The edits that a display shows.
+   *
+   * @param save the last attempt to save that had been made when they were taken
+   */
+  private record Unsaved(EditLog log, OverlayView.Overlay overlay, SaveAttempt save) {}
+
   /** A run of a display's body. Only the one that stands has shown anything. */
-  private record Sight<T extends @Nullable Object>(T result, ShownVersions shown, long snapshot) {}
+  private record Sight<T extends @Nullable Object>(
+      T result, ShownVersions shown, long snapshot, SaveAttempt save) {}
+
+  /** A save that threw {@link InDoubtException}, until a later one has told its outcome. */
+  private record Untold(SaveAttempt save, Consumer<Transaction> last) {}
 
   private final Transactions shared;
   private final Runner runner;
@@ -63,8 +76,10 @@ public final class Editor implements EditingSession {
 
   private volatile EditLog log;
 
-  /** The transaction id of a save whose outcome is not known. */
-  private @Nullable String doubt;
+  /** While it is undecided, {@link #log} holds the edits that it saves. */
+  private volatile SaveAttempt lastSave = new SaveAttempt();
+
+  private @Nullable Untold untold;
 
   public Editor(Transactions shared, Runner runner, References references) {
     this.shared = shared;
@@ -88,9 +103,11 @@ public final class Editor implements EditingSession {
         () -> {
           long present = readIndex();
           try {
-            return append(log, label, body, present, abandoned, Run.FIRST);
+            Edit edit = append(log, label, body, present, abandoned, Run.FIRST);
+            untold = null;
+            return edit;
           } catch (NoSuchObjectException e) {
-            throw explained(e);
+            throw explained(e, log.isEmpty() ? List.of() : findClashes());
           }
         });
   }
@@ -99,31 +116,74 @@ public final class Editor implements EditingSession {
   public <T extends @Nullable Object> T read(Function<View, T> body) {
     shared.bodies.checkOutside("An editing session");
     while (true) {
-      EditLog shown = log;
-      Cache cache = cacheOf(shown);
-      OverlayView.Overlay overlay = shown.overlay();
+      Cache cache = cacheOf(log);
       try {
-        Sight<T> sight =
-            runner.read(
-                cache,
-                view -> {
-                  Attempt attempt = (Attempt) view;
-                  ShownVersions seen = new ShownVersions();
-                  T result = body.apply(new Display(attempt, shown, overlay, displayed, seen));
-                  return new Sight<T>(result, seen, attempt.snapshot());
-                });
-        displayed.putAll(sight.shown, sight.snapshot);
+        Sight<T> sight = runner.read(cache, view -> display((Attempt) view, body));
+        noteShown(sight);
         return sight.result;
-      } catch (ConflictException e) {
-        // What has overtaken the edits may be their own save, on another thread.
-        if (exclusively(() -> log).equals(shown)) {
+      } catch (DatabaseReplacedException e) {
+        if (!cache.isVoid() || (!log.isEmpty() && log.cache.isVoid())) {
           throw e;
         }
-      } catch (NoSuchObjectException e) {
-        throw shown.isEmpty() ? e : exclusively(() -> explained(e));
-      } catch (DatabaseReplacedException e) {
-        if (!shown.isEmpty() || !cache.isVoid()) {
-          throw e;
+      }
+    }
+  }
+
+  private <T extends @Nullable Object> Sight<T> display(Attempt attempt, Function<View, T> body) {
+    Unsaved unsaved = unsavedAt(attempt);
+    ShownVersions seen = new ShownVersions();
+    try {
+      T result = body.apply(new Display(attempt, unsaved.log, unsaved.overlay, displayed, seen));
+      return new Sight<T>(result, seen, attempt.snapshot(), unsaved.save);
+    } catch (NoSuchObjectException e) {
+      throw explained(e, unsaved.log.clashes(attempt));
+    }
+  }
+
+  /**
+   * Takes the edits for an attempt that has not begun to read, and keeps its snapshot before any
+   * save of them. An earlier attempt to save is kept out by reading its witness, and a later one by
+   * standing still.
+   */
+  private Unsaved unsavedAt(Attempt attempt) {
+    try (var guard = attempt.viewLock.acquire()) {
+      while (true) {
+        SaveAttempt save = lastSave;
+        boolean undecided = save.mayHaveWritten();
+        EditLog shown = log;
+        OverlayView.Overlay overlay = shown.overlay();
+        if (!cacheOf(shown).equals(attempt.cache)) {
+          throw new DatabaseReplacedException();
+        }
+        attempt.startAfresh();
+        if (undecided && !shown.isEmpty() && attempt.committedVersion(save.witness) > save.after) {
+          awaitOutcome(save);
+        } else if (save.equals(lastSave)) {
+          attempt.moveOnlyWhile(() -> shown.isEmpty() || save.equals(lastSave));
+          return new Unsaved(shown, overlay, save);
+        }
+      }
+    }
+  }
+
+  /** For a save that has committed, or that a colleague has overtaken. Its answer is on the way. */
+  private void awaitOutcome(SaveAttempt save) {
+    Platform platform = shared.session.platform;
+    Caller caller = new Caller(shared.session, shared.fetcher.newDeadline());
+    while (save.state instanceof SaveAttempt.Sent) {
+      caller.checkTime();
+      platform.newSignal().await(platform.nanoTime() + POLL_NANOS);
+    }
+    resolve(save);
+  }
+
+  /** The session's own saves are no news to a display, also to one that ends after them. */
+  private void noteShown(Sight<?> sight) {
+    synchronized (displayed) {
+      displayed.putAll(sight.shown, sight.snapshot);
+      for (SaveAttempt save = sight.save; save != null; save = save.next) {
+        if (save.state instanceof SaveAttempt.Committed done && done.number() > sight.snapshot) {
+          displayed.onSaved(done.written(), done.number());
         }
       }
     }
@@ -131,10 +191,19 @@ public final class Editor implements EditingSession {
 
   @Override
   public View offline() {
-    EditLog shown = log;
-    OverlayView.Overlay overlay = shown.overlay();
-    OfflineView cached = new OfflineView(shared.session, cacheOf(shown));
-    return new Display(cached, shown, overlay, displayed, displayed);
+    while (true) {
+      SaveAttempt save = lastSave;
+      boolean undecided = save.mayHaveWritten();
+      EditLog shown = log;
+      OverlayView.Overlay overlay = shown.overlay();
+      OfflineView cached = new OfflineView(shared.session, cacheOf(shown));
+      if (undecided && !shown.isEmpty()) {
+        cached.stayBeforeChangeOf(save.witness, save.after);
+      }
+      if (save.equals(lastSave)) {
+        return new Display(cached, shown, overlay, displayed, displayed);
+      }
+    }
   }
 
   @Override
@@ -181,59 +250,112 @@ public final class Editor implements EditingSession {
   }
 
   @Override
+  public long save() {
+    return save(NO_BODY);
+  }
+
+  @Override
   public long save(Consumer<Transaction> last) {
-    shared.bodies.checkOutside("An editing session");
-    lock.lock();
-    try {
-      return resolveDoubt().orElseGet(() -> commit(last));
-    } finally {
-      unlock();
-    }
+    return exclusively(
+        () -> {
+          Untold earlier = untold;
+          untold = null;
+          if (earlier == null || !(earlier.save.state instanceof SaveAttempt.Committed done)) {
+            return commit(last);
+          } else if (last.equals(NO_BODY) || SameBody.holds(last, earlier.last)) {
+            return done.number();
+          } else if (earlier.last.equals(NO_BODY)) {
+            return commit(last);
+          }
+          throw new KeelsonException(
+              ("The save that was in doubt is commit %d, with its edits and its body. This call has"
+                      + " another body, which was not run. If that is new work, save again.")
+                  .formatted(done.number()));
+        });
   }
 
   private long commit(Consumer<Transaction> last) {
     Function<Tx, Boolean> body =
         tx -> {
+          onLost();
           List<Clash> clashes = log.clashes(tx);
           if (!clashes.isEmpty()) {
             throw conflict(clashes);
           }
           log.writeIn(tx);
           last.accept(tx);
+          if (!last.equals(NO_BODY) && abandoned.pageCount() > 0) {
+            tx.forEachReference(references, id -> checkNotGone(abandoned, id));
+          }
+          SaveAttempt save = new SaveAttempt(tx.snapshot(), log.witness());
+          lastSave.next = save;
+          lastSave = save;
           return true;
         };
     try {
       long number = runner.update(log.cache, body).commitNumber();
-      onSaved(number);
+      onSaved(lastSave, number);
       return number;
     } catch (InDoubtException e) {
-      doubt = e.transactionId();
-      throw e;
-    }
-  }
-
-  private void onSaved(long number) {
-    log.written().forEach(id -> displayed.onSaved(id, number));
-    log = new EditLog(log.cache);
-  }
-
-  /** Returns the commit number of a save that was in doubt and has committed. */
-  private OptionalLong resolveDoubt() {
-    OptionalLong number = OptionalLong.empty();
-    if (doubt != null) {
-      Outcome outcome = shared.committer.resolve(log.cache, Doubt.parse(doubt));
-      if (outcome instanceof Outcome.Unknown) {
-        throw new InDoubtException(doubt);
-      } else if (outcome instanceof Outcome.Committed committed) {
-        number = OptionalLong.of(committed.commitNumber());
-        onSaved(committed.commitNumber());
+      // One that the last body throws is about some other commit.
+      if (lastSave.state instanceof SaveAttempt.Sent) {
+        lastSave.state = new SaveAttempt.InDoubt(e.transactionId());
+        untold = new Untold(lastSave, last);
       }
-      doubt = null;
+      throw e;
+    } finally {
+      onLost();
     }
-    if (log.isEmpty() && log.cache.isVoid()) {
+  }
+
+  /** Ends the attempt to save that was last sent, if nothing else has. */
+  private void onLost() {
+    if (lastSave.state instanceof SaveAttempt.Sent) {
+      lastSave.state = new SaveAttempt.Lost();
+    }
+  }
+
+  /** A display may resolve a doubt at the same time as the holder of the lock. */
+  private void onSaved(SaveAttempt save, long number) {
+    synchronized (displayed) {
+      if (save.isUndecided()) {
+        long[] written = log.written();
+        displayed.onSaved(written, number);
+        log = new EditLog(log.cache);
+        save.state = new SaveAttempt.Committed(number, written);
+      }
+    }
+  }
+
+  private void resolve(SaveAttempt save) {
+    if (save.state instanceof SaveAttempt.InDoubt(String id)) {
+      Cache cache = log.cache;
+      switch (shared.committer.resolve(cache, Doubt.parse(id))) {
+        case Outcome.Committed(long number) -> {
+          if (cache.through() < number) {
+            readIndex(); // Without its edits, a display needs a snapshot that has them.
+          }
+          onSaved(save, number);
+        }
+        case Outcome.Aborted aborted -> save.state = new SaveAttempt.Lost();
+        case Outcome.Unknown unknown -> {
+          if (save.isUndecided()) {
+            throw new InDoubtException(id);
+          }
+        }
+      }
+    }
+  }
+
+  /** Edits of a database that was replaced can never be saved, so no doubt about them matters. */
+  private void settle() {
+    if (!log.cache.isVoid()) {
+      resolve(lastSave);
+    } else if (log.isEmpty()) {
+      untold = null;
+      lastSave = new SaveAttempt();
       log = new EditLog(shared.session.cache());
     }
-    return number;
   }
 
   private List<Edit> redoClashing() {
@@ -277,19 +399,13 @@ public final class Editor implements EditingSession {
             return true;
           });
       draft.checkOpen();
-      if (run == Run.FIRST) {
-        draft.checkRoots();
-      }
       draft.endReading();
       if (draft.wasInterrupted()) {
         throw draft.lost();
       }
-      boolean mayReferToUnsaved = to.hasCreated() || gone.pageCount() > 0;
-      for (Write write : draft.writes.inOrder()) {
-        draft.restOn(write.id());
-        if (mayReferToUnsaved && write.kind() != Write.Kind.DELETE) {
-          references.forEach(write.value().clone(), id -> onReference(draft, to, gone, id));
-        }
+      draft.writes.ids().toSet().forEach(draft::restOn);
+      if (to.hasCreated() || gone.pageCount() > 0) {
+        draft.forEachReference(references, id -> onReference(draft, to, gone, id));
       }
       RecordedEdit edit =
           new RecordedEdit(label, body, draft, run == Run.FIRST ? displayed : new ShownVersions());
@@ -306,11 +422,16 @@ public final class Editor implements EditingSession {
   }
 
   private static void onReference(Draft draft, EditLog earlier, PageMasks gone, long id) {
+    checkNotGone(gone, id);
+    if (earlier.latest(id) instanceof EditLog.Unsaved target && target.created()) {
+      draft.restOn(id);
+    }
+  }
+
+  private static void checkNotGone(PageMasks gone, long id) {
     if (gone.contains(id)) {
       throw new NoSuchObjectException(
           "Object " + id + " came of an edit that was discarded or redone, so it will never exist");
-    } else if (earlier.latest(id) instanceof EditLog.Unsaved target && target.created()) {
-      draft.restOn(id);
     }
   }
 
@@ -321,8 +442,7 @@ public final class Editor implements EditingSession {
   /**
    * An edit that clashes may lead to what a colleague has deleted, which is no fault of the caller.
    */
-  private KeelsonException explained(NoSuchObjectException missing) {
-    List<Clash> clashes = log.isEmpty() ? List.of() : findClashes();
+  private static KeelsonException explained(NoSuchObjectException missing, List<Clash> clashes) {
     if (clashes.isEmpty()) {
       return missing;
     }
@@ -354,7 +474,7 @@ public final class Editor implements EditingSession {
     shared.bodies.checkOutside("An editing session");
     lock.lock();
     try {
-      resolveDoubt();
+      settle();
       return work.get();
     } finally {
       unlock();

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,23 @@ final class RootNames {
     tx.writes.putRoots(id, bucket, bucket.lengthWith(name, target));
     tx.writes.replaces(replaced);
     bucket.set(name, target);
+  }
+
+  /** Tells of the object of each name that the transaction has changed. */
+  void forEachNewTarget(LongConsumer told) {
+    found.forEach(
+        (id, names) -> {
+          if (tx.writes.get(id) instanceof Write write) {
+            Roots.DECODER
+                .decode(write.value())
+                .forEach(
+                    (name, target) -> {
+                      if (names.containsKey(name) && !target.equals(names.get(name))) {
+                        told.accept(target);
+                      }
+                    });
+          }
+        });
   }
 
   boolean isReadOnlyByName(long id) {

@@ -104,9 +104,11 @@ final class ShownVersions {
   }
 
   /** The session's own save is no news to its display. */
-  synchronized void onSaved(long id, long commit) {
-    if (of(id).isPresent()) {
-      put(id, commit, commit);
+  synchronized void onSaved(long[] ids, long commit) {
+    for (long id : ids) {
+      if (of(id).isPresent()) {
+        put(id, commit, commit);
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package dev.keelson.client.internal.txn;
 import dev.keelson.client.Commit;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.DatabaseReplacedException;
+import dev.keelson.client.EditingSession;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.NoSuchObjectException;
@@ -25,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** An attempt that also writes, and that commits only if all that it read is still current. */
@@ -520,6 +522,20 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
                     noteConflict(version);
                   }
                 }));
+  }
+
+  /** Tells of each id that the written objects hold, or that has been given a root's name. */
+  void forEachReference(EditingSession.References references, LongConsumer told) {
+    try (var guard = viewLock.acquire()) {
+      for (Write write : writes.inOrder()) {
+        if (isObject(write.id()) && write.kind() != Write.Kind.DELETE) {
+          references.forEach(write.value().clone(), told);
+        }
+      }
+      if (rootNames != null) {
+        rootNames.forEachNewTarget(told);
+      }
+    }
   }
 
   private void countReads(int more) {

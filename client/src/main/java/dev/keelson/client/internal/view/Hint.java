@@ -116,13 +116,15 @@ final class Hint {
   }
 
   /**
-   * Takes as many objects as should fit in this room. Returns their greatest size if all are small.
+   * Takes as many objects as should fit in this room, and at least one. Returns their greatest size
+   * if all are small.
    */
   private long takeStretch(long room, int mostPages) {
     stretch = new PageMasks();
     to = from;
     long bytes = 0;
-    for (; to < ids.length && bytes * scale <= room && stretch.pageCount() < mostPages; to++) {
+    long most = Math.max(0, room); // Other threads' fetches may have taken it all.
+    for (; to < ids.length && bytes * scale <= most && stretch.pageCount() < mostPages; to++) {
       if (BaseView.isObject(ids[to])) {
         int index = stretch.indexOf(Ids.page(ids[to]));
         long before = Long.bitCount(stretch.mask(index));

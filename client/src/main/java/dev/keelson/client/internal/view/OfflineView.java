@@ -38,6 +38,17 @@ public final class OfflineView extends BaseView {
     }
   }
 
+  /** Reads at this number at most, unless the object is known not to have changed since. */
+  public void stayBeforeChangeOf(long id, long number) {
+    session.runInOrder(
+        () -> {
+          if (!(cache.find(id, latest) instanceof Copy copy) || copy.number() > number) {
+            latest = Math.min(latest, number);
+            cache.offlinePins.renew(latest);
+          }
+        });
+  }
+
   private void pinPresent() {
     latest = cache.through();
     cache.offlinePins.renew(latest);

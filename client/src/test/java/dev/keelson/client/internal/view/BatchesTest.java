@@ -7,8 +7,10 @@ import dev.keelson.client.Decoder;
 import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.Client;
 import dev.keelson.client.internal.ScriptedCluster;
 import dev.keelson.client.internal.ScriptedTest;
+import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Request;
 import java.nio.ByteBuffer;
@@ -53,6 +55,21 @@ class BatchesTest extends ScriptedTest {
     Database db = cluster.connect(ScriptedCluster.options().withCacheBytes(8 << 20));
     assertThat(db.<List<byte[]>>read(view -> view.getMany(ids))).doesNotContainNull();
     assertThat(db.stats().bytesReceived()).isLessThan(44_000_000);
+  }
+
+  /**
+   * Other threads can use up the room between any two of its steps. A limit below 0 does so too.
+   */
+  @Test
+  void aHintWithNoRoomLeftStillMakesProgress() {
+    long[] ids = fill(100);
+    Database db = cluster.connect(ScriptedCluster.options().withCacheBytes(1 << 20));
+    db.read(view -> view.getMany(ids));
+    Cache cache = ((Client) db).session.cache();
+    cache.budget.viewValues.add(1 << 20);
+    assertThat(cache.freeBytes()).isNegative();
+    new Hint(cache, new long[] {X, Y}, -1)
+        .start(stretch -> assertThat(stretch.size()).isPositive());
   }
 
   @Test

@@ -1,0 +1,302 @@
+package dev.keelson.client.internal.txn;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.ConflictException;
+import dev.keelson.client.Database;
+import dev.keelson.client.EditingSession;
+import dev.keelson.client.InDoubtException;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.Transaction;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.client.View;
+import dev.keelson.client.internal.ScriptedCluster;
+import dev.keelson.client.internal.ScriptedTest;
+import dev.keelson.client.internal.cache.ModelDatabase;
+import dev.keelson.client.internal.view.Roots;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An editing session beside its own saves, its other threads and its colleagues' roots. */
+class EditorTest extends ScriptedTest {
+  private static final long Z = Ids.of(12, 0);
+
+  private Database db;
+  private EditingSession session;
+
+  @BeforeEach
+  void open() {
+    set(0, Z);
+    db = cluster.connect();
+    session = db.edit((_, _) -> {});
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noRunOfADisplayMixesItsEditsWithALaterSave(boolean discardsFirst) {
+    EditingSession.Edit first = move(X, Y, 10);
+    AtomicBoolean raced = new AtomicBoolean();
+    List<Long> sums = new ArrayList<>();
+    session.read(
+        view -> {
+          if (!raced.getAndSet(true)) {
+            onAnotherThread(
+                () -> {
+                  if (discardsFirst) {
+                    session.discard(first);
+                  }
+                  move(discardsFirst ? NEAR_X : Y, Z, 50);
+                  move(Y, Z, 7);
+                  return session.save();
+                });
+          }
+          return sums.add(sum(view));
+        });
+    assertThat(sums).containsOnly(0L).hasSizeLessThan(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDisplayDoesNotMixItsEditsWithTheirSaveInDoubt(boolean committed) {
+    move(X, Y, 10);
+    saveInDoubt(committed, tx -> move(tx, Y, Z, 50));
+    read(db, Z);
+    if (committed) {
+      assertThatThrownBy(() -> sum(session.offline())).isInstanceOf(UnavailableException.class);
+    } else {
+      assertThat(sum(session.offline())).isZero();
+    }
+    assertThat(session.read(EditorTest::sum)).isZero();
+    assertThat(session.<Long>read(view -> value(view, Y))).isEqualTo(committed ? -40 : 10);
+  }
+
+  @Test
+  void aDisplayDoesNotWaitForASaveThatHasNotCommitted() {
+    move(X, Y, 10);
+    AtomicReference<ScriptedCluster.Incoming> commit = new AtomicReference<>();
+    List<Long> shown = new ArrayList<>();
+    cluster.once(Request.Commit.class, commit::set);
+    var save = CompletableFuture.supplyAsync(() -> session.save(tx -> move(tx, Y, Z, 50)));
+    ScriptedCluster.awaitTrue(() -> commit.get() != null);
+    set(0, NEAR_X);
+    assertThat(session.<Long>read(view -> value(view, Y))).isEqualTo(10);
+
+    // Now it has committed, and the display hears of that before the save does.
+    Reply committed = commit.get().carryOut();
+    read(db, Z);
+    cluster.once(Request.Heartbeat.class, _ -> commit.get().answer(committed));
+    session.read(view -> shown.add(sum(view)));
+    assertThat(shown).containsOnly(0L);
+    save.join();
+  }
+
+  @Test
+  void aDisplayThatEndsAfterASaveMakesNoClashWithIt() {
+    move(X, Y, 10);
+    session.read(
+        view -> {
+          view.commitNumber();
+          sum(view);
+          return onAnotherThread(session::save);
+        });
+    move(X, Y, 10);
+    assertThat(session.clashes()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDisplayThatThrowsDoesNotWaitForAnEdit(boolean clashes) {
+    move(X, Y, 10);
+    if (clashes) {
+      set(1, X);
+    }
+    Runnable display =
+        () ->
+            session.read(
+                _ -> {
+                  throw new NoSuchObjectException("deleted");
+                });
+    session.write(
+        "waits for the display",
+        _ ->
+            onAnotherThread(
+                () ->
+                    assertThatThrownBy(display::run)
+                        .isInstanceOf(
+                            clashes ? ConflictException.class : NoSuchObjectException.class)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSaveThatIsRepeatedAfterADoubtRunsItsBodyOnce(boolean committed) {
+    move(X, Y, 10);
+    saveInDoubt(committed, adding(1));
+    session.clashes();
+    assertThat(session.save(adding(1))).isEqualTo(cluster.current(X).number());
+    assertThat(read(db, Z)).isEqualTo(1);
+    session.save(adding(1));
+    assertThat(read(db, Z)).isEqualTo(2);
+  }
+
+  @Test
+  void anotherBodyIsNotTakenForTheOneThatWasInDoubt() {
+    move(X, Y, 10);
+    saveInDoubt(true, adding(1));
+    assertThatThrownBy(() -> session.save(adding(100)))
+        .isExactlyInstanceOf(KeelsonException.class)
+        .hasMessageContaining("commit " + cluster.current(X).number());
+    assertThat(read(db, Z)).isEqualTo(1);
+    session.save(adding(100));
+    assertThat(read(db, Z)).isEqualTo(101);
+  }
+
+  @Test
+  void aDoubtThatTheLastBodyThrowsIsNotTheSessions() {
+    move(X, Y, 10);
+    increment(db, Z);
+    var other =
+        new Doubt(cluster.model.identity, cluster.seen(Request.Commit.class).getLast().id());
+    assertThatThrownBy(
+            () ->
+                session.save(
+                    _ -> {
+                      throw new InDoubtException(other.text());
+                    }))
+        .isInstanceOf(InDoubtException.class);
+    session.save();
+    assertThat(read(db, Y)).isEqualTo(10);
+  }
+
+  @Test
+  void editsAfterADoubtAreSavedWithTheirOwnBody() {
+    saveInDoubt(true, adding(1));
+    move(X, Y, 10);
+    session.save(adding(1));
+    assertThat(List.of(read(db, Y), read(db, Z))).containsExactly(10L, 2L);
+  }
+
+  @Test
+  void editsThatWereInDoubtBeforeARestoreCanBeDiscarded() {
+    EditingSession.Edit edit = move(X, Y, 10);
+    saveInDoubt(false, _ -> {});
+    cluster.model = new ModelDatabase(8);
+    set(0, X, Y);
+    cluster.cutAll();
+    read(db, X);
+    assertThatThrownBy(session::save).isInstanceOf(KeelsonException.class);
+    assertThat(session.discard(edit)).containsExactly(edit);
+    move(X, Y, 3);
+    session.save();
+    assertThat(read(db, Y)).isEqualTo(3);
+  }
+
+  @Test
+  void discardTakesBackTheEditThatNamedItsObject() {
+    long made = session.update("make", tx -> tx.create(bytes(1)));
+    session.write("name", tx -> tx.setRoot("deck", made));
+    assertThat(session.discard(session.edits().getFirst())).hasSize(2);
+    assertThatThrownBy(() -> session.write("name", tx -> tx.setRoot("deck", made)))
+        .isInstanceOf(NoSuchObjectException.class);
+    assertThatThrownBy(() -> session.save(tx -> tx.setRoot("deck", made)))
+        .isInstanceOf(NoSuchObjectException.class);
+  }
+
+  @Test
+  void redoLeavesNoRootToTheObjectThatItReplaces() {
+    long made = session.update("copy", tx -> tx.create(tx.get(X)));
+    session.write("name", tx -> tx.setRoot("deck", made));
+    set(1, X);
+    assertThatThrownBy(session::redo).isInstanceOf(NoSuchObjectException.class);
+    assertThat(session.edits()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEditIsNeverGivenRootsThatLackAColleagues(boolean namedDuringTheEdit) {
+    String theirs =
+        IntStream.range(0, 10_000)
+            .mapToObj(i -> "theirs-" + i)
+            .filter(name -> Roots.bucketOf(name) == Roots.bucketOf("mine"))
+            .findFirst()
+            .orElseThrow();
+    session.write("name", tx -> tx.setRoot("mine", X));
+    Database colleague = cluster.connect();
+    Runnable naming =
+        () ->
+            colleague.write(
+                tx -> {
+                  tx.setRoot(theirs, Z);
+                  tx.put(Z, bytes(1));
+                });
+    List<Boolean> agreed = new ArrayList<>();
+    Consumer<Transaction> body =
+        tx -> {
+          boolean named = tx.root(theirs).isPresent();
+          if (namedDuringTheEdit) {
+            naming.run();
+            db.snapshot().close();
+          }
+          agreed.add(named == (value(tx, Z) == 1));
+          tx.setRoot(theirs, Y);
+        };
+    if (namedDuringTheEdit) {
+      session.write("look", body);
+      assertThat(agreed).containsExactly(true);
+    } else {
+      naming.run();
+      assertThatThrownBy(() -> session.write("look", body)).isInstanceOf(ConflictException.class);
+      assertThat(agreed).isEmpty();
+    }
+  }
+
+  /** A new lambda each time, as in a loop that repeats a call. */
+  private static Consumer<Transaction> adding(long amount) {
+    return tx -> tx.put(Z, bytes(value(tx, Z) + amount));
+  }
+
+  private void saveInDoubt(boolean committed, Consumer<Transaction> last) {
+    cluster.once(
+        Request.Commit.class,
+        commit -> {
+          if (committed) {
+            commit.carryOut();
+          }
+          commit.answer(new Reply.Unknown());
+        });
+    cluster.once(Request.Resolve.class, resolve -> resolve.answer(new Reply.Unknown()));
+    assertThatThrownBy(() -> session.save(last)).isInstanceOf(InDoubtException.class);
+  }
+
+  private EditingSession.Edit move(long from, long to, long amount) {
+    return session.write("move", tx -> move(tx, from, to, amount));
+  }
+
+  private static void move(Transaction tx, long from, long to, long amount) {
+    tx.put(from, bytes(value(tx, from) - amount));
+    tx.put(to, bytes(value(tx, to) + amount));
+  }
+
+  private static long sum(View view) {
+    return value(view, Z) + value(view, Y) + value(view, X) + value(view, NEAR_X);
+  }
+
+  private static <T> T onAnotherThread(Supplier<T> work) {
+    return CompletableFuture.supplyAsync(work).orTimeout(30, TimeUnit.SECONDS).join();
+  }
+}
