@@ -6,6 +6,7 @@ import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.simulation.oracle.Run;
 import dev.keelson.simulation.world.World;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Work on some objects, as ids and bytes. */
@@ -55,12 +56,12 @@ final class Bytes implements Work {
       }
 
       @Override
-      public long save(Supplier<Run> runs) {
+      public LongSupplier saving(Supplier<Run> runs) {
         if (world.chance(0.2)) {
-          return session.save(tx -> change(runs.get(), tx));
+          return () -> session.save(tx -> change(runs.get(), tx));
         }
         runs.get().end();
-        return session.save();
+        return session::save;
       }
     };
   }

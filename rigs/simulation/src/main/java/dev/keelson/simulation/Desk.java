@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 
 /**
  * One editing session, from its first edit to its save. To the oracle a save is one transaction
@@ -108,19 +109,20 @@ final class Desk {
 
   /** A save that is in doubt may be repeated, and must then take effect once. */
   private long save(Operation operation) {
+    LongSupplier call = session.saving(() -> gather(operation));
     try {
-      return saveOnce(operation);
+      return saveOnce(call);
     } catch (InDoubtException e) {
       if (world.chance(0.5)) {
         throw e;
       }
-      return saveAgain(operation, e);
+      return saveAgain(call, e);
     }
   }
 
-  private long saveAgain(Operation operation, InDoubtException doubt) {
+  private long saveAgain(LongSupplier call, InDoubtException doubt) {
     try {
-      return saveOnce(operation);
+      return saveOnce(call);
     } catch (InDoubtException e) {
       throw e;
     } catch (KeelsonException e) {
@@ -128,8 +130,8 @@ final class Desk {
     }
   }
 
-  private long saveOnce(Operation operation) {
-    long number = session.save(() -> gather(operation));
+  private long saveOnce(LongSupplier call) {
+    long number = call.getAsLong();
     world.trace().count("sessions saved", 1);
     return number;
   }

@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -95,9 +96,9 @@ final class IndexWork implements Work {
       }
 
       @Override
-      public long save(Supplier<Run> runs) {
+      public LongSupplier saving(Supplier<Run> runs) {
         runs.get().end();
-        return session.save();
+        return session::save;
       }
     };
   }

@@ -2,6 +2,7 @@ package dev.keelson.simulation;
 
 import dev.keelson.client.EditingSession;
 import dev.keelson.simulation.oracle.Run;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -17,7 +18,8 @@ interface Work {
 
     void display(Supplier<Run> runs);
 
-    long save(Supplier<Run> runs);
+    /** Chooses a call that saves, which can be repeated. */
+    LongSupplier saving(Supplier<Run> runs);
   }
 
   long update(Supplier<Run> runs);

@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 public final class Editor implements EditingSession {
   private static final int REDO_ATTEMPTS = 10;
   private static final long POLL_NANOS = 1_000_000;
+
+  /** The body of a save that has none. */
+  @SuppressWarnings("UnnecessaryLambda") // It is recognised by its identity.
   private static final Consumer<Transaction> NO_BODY = tx -> {};
 
   private enum Run {
