@@ -93,7 +93,10 @@ sealed interface Binding
     Encoding.Tracer tracer = Encoding.Tracer.NONE;
     if (in.traces != null) {
       var origins = new IdentityHashMap<Object, Origin>(in.traces.size());
-      in.traces.forEach(trace -> origins.put(trace.record(), new Origin(in.bytes, trace.offset())));
+      in.traces.forEach(
+          trace ->
+              origins.put(
+                  trace.record(), new Origin(in.bytes, trace.offset(), trace.isOneOfSeveral())));
       tracer = (binding, record) -> origins.get(record);
     }
     Encoding out = new Encoding(item.size(), tracer);

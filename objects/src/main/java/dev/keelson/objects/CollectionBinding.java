@@ -36,41 +36,54 @@ record CollectionBinding(Binding element, Class<?> elementType, Kind kind) imple
     }
     in.descend();
     int size = in.size();
-    int traced = in.traces == null ? 0 : in.traces.size();
     Object value;
     if (elementType.isPrimitive()) {
       value = PrimitiveArrays.read((Scalar) element, in, size);
     } else {
+      int start = in.at;
       @Nullable Object[] items = new Object[size];
       for (int i = 0; i < size; i++) {
         items[i] = Items.read(element, in);
       }
       value = collect(items);
       if (isSet() && ((Set<?>) value).size() < size) {
-        checkShowsAll(items);
+        noteTwins(items, in, start);
       }
-    }
-    if (in.traces != null && isSet() && ((Set<?>) value).size() < size) {
-      // An element that stands for several stored ones must not be traced to one of them.
-      in.traces.subList(traced, in.traces.size()).clear();
     }
     in.ascend();
     return value;
   }
 
   /** A set may show equal elements as one. Its order or {@code equals} must hide no others. */
-  private void checkShowsAll(@Nullable Object[] items) {
-    Map<@Nullable Object, Object> shown =
+  private void noteTwins(@Nullable Object[] items, Decoding in, int start) {
+    record Shown(Object content, int from, int to) {}
+    Map<@Nullable Object, Shown> shown =
         kind == Kind.SORTED_SET ? new TreeMap<>() : new HashMap<>();
+    TreeMap<Integer, Integer> standingForSeveral = new TreeMap<>();
+    CborInput stored = new CborInput(in.bytes, start);
     for (Object item : items) {
+      int from = stored.at;
+      stored.skip();
       Encoding out = new Encoding(0, Encoding.Tracer.NONE);
       Items.write(element, out, item);
       Object content = Views.content(element, new CborInput(out.toArray(), 0).node());
-      if (!shown.computeIfAbsent(item, first -> content).equals(content)) {
+      Shown first = shown.computeIfAbsent(item, key -> new Shown(content, from, stored.at));
+      if (!first.content.equals(content)) {
         throw new WrongTypeException(
             ("the set would hide %.80s, which it takes for another element. Declare a List, or"
                     + " let compareTo and equals tell them apart")
                 .formatted(item));
+      } else if (!Arrays.equals(in.bytes, first.from, first.to, in.bytes, from, stored.at)) {
+        standingForSeveral.put(first.from, first.to);
+      }
+    }
+    in.unknowns++;
+    List<Decoding.Trace> traces = in.traces == null ? List.of() : in.traces;
+    for (int i = traces.size() - 1; i >= 0 && traces.get(i).offset() >= start; i--) {
+      int offset = traces.get(i).offset();
+      var range = standingForSeveral.floorEntry(offset);
+      if (range != null && offset < range.getValue()) {
+        traces.set(i, traces.get(i).asOneOfSeveral());
       }
     }
   }

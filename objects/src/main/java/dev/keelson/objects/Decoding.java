@@ -10,13 +10,26 @@ final class Decoding extends CborInput {
    * A record that was read.
    *
    * @param holdsUnknown whether it, or anything inside it, has something that this program lacks
+   * @param isOneOfSeveral see {@link Origin}
    */
-  record Trace(Object record, RecordBinding binding, int offset, boolean holdsUnknown) {}
+  record Trace(
+      Object record,
+      RecordBinding binding,
+      int offset,
+      boolean holdsUnknown,
+      boolean isOneOfSeveral) {
+    Trace asOneOfSeveral() {
+      return new Trace(record, binding, offset, true, true);
+    }
+  }
 
   /** The records so far, those inside each first, or null if they are not wanted. */
   final @Nullable List<Trace> traces;
 
-  /** How many unknown fields, constants and kinds it has met. */
+  /**
+   * How much it has met that writing the value would not give back: unknown fields, constants and
+   * kinds, scalars that it reads inexactly, absent numbers, and the twins in a set.
+   */
   int unknowns;
 
   /** How often a {@link Fallback} was stored under its own name. */

@@ -5,38 +5,96 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** What some nodes hold, and which of it this program cannot see or cannot represent exactly. */
 final class Inventory {
   /** A scalar in a field, as this program sees it. */
-  record Value(String path, JsonNode view) {}
+  record Value(String field, Object view) {
+    static Value of(String field, JsonNode view) {
+      return new Value(field, Views.exactly(view));
+    }
+  }
 
-  private final Predicate<JsonNode> skips;
-  private final List<PassedOn> passedOn = new ArrayList<>();
-  private final List<PartlyKnown> partlyKnown = new ArrayList<>();
+  /** A scalar as it is stored, and as this program sees it. */
+  record Reading(String path, JsonNode stored, JsonNode view) {
+    Value value() {
+      return Value.of(path, view);
+    }
+
+    /** The same in any field of this name, wherever its record is. */
+    Value anywhere() {
+      return Value.of(path.substring(path.lastIndexOf('.') + 1), view);
+    }
+
+    boolean isExact() {
+      return Views.sameValue(view, stored);
+    }
+
+    WrongTypeException uncertainValue() {
+      return new WrongTypeException(
+          ("this program reads the field %.200s inexactly, as %.80s, and cannot tell which stored"
+                  + " value that is now. Widen the field's type, mark what identifies its record"
+                  + " with @Key, or make one change in each put")
+              .formatted(path, view));
+    }
+  }
+
+  /** A record that is passed on, and where to. */
+  record Arrival(PassedOn instance, String path) {}
+
+  /**
+   * A record that is not passed on.
+   *
+   * @param within the nearest record around it that has a {@link Key}
+   */
+  record Nested(RecordBinding binding, JsonNode node, String path, @Nullable Nested within) {
+    /** The keys of the records around it, outermost first, and then its own. */
+    List<Object> keys() {
+      List<Object> keys = within == null ? new ArrayList<>() : within.keys();
+      if (binding.hasKey()) {
+        keys.add(Views.key(binding, node));
+      }
+      return keys;
+    }
+
+    /** Equal for two records of which one may be the other, edited. */
+    Object likeness() {
+      return List.of(binding.name(), keys(), binding.hasKey() ? "" : path);
+    }
+
+    PartlyKnown partlyKnown() {
+      return new PartlyKnown(binding, node, path, binding.unknownFields(node));
+    }
+  }
+
+  private final BiPredicate<JsonNode, String> skips;
+  private final List<Arrival> arrivals = new ArrayList<>();
+  private final List<Nested> records = new ArrayList<>();
+  private final List<Nested> withUnknown = new ArrayList<>();
   private final Set<String> recordNames = new HashSet<>();
-  private final Set<Value> exact = new HashSet<>();
-
-  /** Whole numbers and names that the program reads as others. To mix two up is a wrong answer. */
-  private final Set<Value> rounded = new HashSet<>();
-
-  /** Fractions that it reads with fewer digits. Two that it reads alike are all but equal. */
-  private final Set<Value> shortened = new HashSet<>();
+  private final List<Reading> readings = new ArrayList<>();
 
   Inventory() {
-    this(record -> false);
+    this((record, path) -> false);
   }
 
   /** One that leaves out some records, and all inside them. */
-  Inventory(Predicate<JsonNode> skips) {
+  Inventory(BiPredicate<JsonNode, String> skips) {
     this.skips = skips;
   }
 
   static Inventory of(Binding binding, JsonNode node, String path) {
-    Inventory inventory = new Inventory();
-    inventory.add(binding, node, path);
-    return inventory;
+    return new Inventory().add(binding, node, path);
+  }
+
+  /** One that leaves out the records which this one has passed on, at the paths where they are. */
+  Inventory ofThoseThatLeft() {
+    Set<Object> staying = new HashSet<>();
+    arrivals.forEach(a -> staying.add(List.of(Views.exactly(a.instance.origin()), a.path)));
+    return new Inventory(
+        (node, path) -> !staying.isEmpty() && staying.contains(List.of(Views.exactly(node), path)));
   }
 
   /**
@@ -44,52 +102,65 @@ final class Inventory {
    *
    * @throws WrongTypeException if it has a structure that the binding does not describe
    */
-  void add(Binding binding, JsonNode node, String path) {
+  Inventory add(Binding binding, JsonNode node, String path) {
+    return addAll(binding, List.of(node), path);
+  }
+
+  Inventory addAll(Binding binding, Iterable<JsonNode> nodes, String path) {
+    try {
+      nodes.forEach(node -> add(binding, node, path, null));
+    } catch (WrongTypeException e) {
+      throw path.isEmpty() ? e : e.at("field " + path);
+    }
+    return this;
+  }
+
+  private void add(Binding binding, JsonNode node, String path, @Nullable Nested within) {
     boolean mayBeScalar = binding instanceof Scalar || binding instanceof OptionalBinding;
-    if (node.isMissingNode() || !(node.isContainerNode() || mayBeScalar)) {
+    if (node.isMissingNode() || node.isNull() || !(node.isContainerNode() || mayBeScalar)) {
       return;
     }
     switch (binding) {
-      case Scalar scalar -> addScalar(scalar, node, path);
-      case OptionalBinding optional -> add(optional.content(), node, path);
-      case SealedBinding family -> add(family.namedIn(node), node, path);
+      case Scalar scalar -> {
+        if (node.isContainerNode()) {
+          throw WrongTypeException.expected(scalar.description(), node);
+        }
+        readings.add(new Reading(path, node, scalar.view(node)));
+      }
+      case OptionalBinding optional -> add(optional.content(), node, path, within);
+      case SealedBinding family -> add(family.namedIn(node), node, path, within);
       case CollectionBinding collection -> {
         if (!node.isArray()) {
           throw WrongTypeException.expected("a list", node);
         }
         for (JsonNode item : node) {
-          add(collection.element(), item, path);
+          add(collection.element(), item, path, within);
         }
       }
       case MapBinding map -> {
         for (MapBinding.Entry entry : map.entries(node).values()) {
-          add(map.value(), entry.value(), path);
+          add(map.key(), entry.key(), path, within);
+          add(map.value(), entry.value(), path, within);
         }
       }
-      case RecordBinding record when node instanceof PassedOn instance -> passedOn.add(instance);
-      case RecordBinding record when skips.test(node) -> {}
+      case RecordBinding record when node instanceof PassedOn instance ->
+          arrivals.add(new Arrival(instance, path));
+      case RecordBinding record when skips.test(node, path) -> {}
       case RecordBinding record -> {
         record.checkIsVersion(node);
         addName(record);
-        List<String> unknown = record.unknownFields(node);
-        if (!unknown.isEmpty()) {
-          partlyKnown.add(new PartlyKnown(record, node, path, unknown));
+        Nested nested = new Nested(record, node, path, within);
+        records.add(nested);
+        if (!record.unknownFields(node).isEmpty()) {
+          withUnknown.add(nested);
         }
+        Nested around = record.hasKey() ? nested : within;
         for (RecordField field : record.fields()) {
-          add(field.binding(), node.path(field.name()), PartlyKnown.pathOf(path, field.name()));
+          String inner = PartlyKnown.pathOf(path, field.name());
+          add(field.binding(), node.path(field.name()), inner, around);
         }
       }
     }
-  }
-
-  private void addScalar(Scalar scalar, JsonNode node, String path) {
-    if (node.isContainerNode()) {
-      throw WrongTypeException.expected(scalar.description(), node);
-    }
-    JsonNode view = scalar.view(node);
-    boolean isFraction = view.isDouble() && node.isFloatingPointNumber();
-    (Views.sameValue(view, node) ? exact : isFraction ? shortened : rounded)
-        .add(new Value(path, view));
   }
 
   void addName(RecordBinding record) {
@@ -100,43 +171,39 @@ final class Inventory {
     recordNames.addAll(other.recordNames);
   }
 
-  void addNumbers(Inventory other) {
-    exact.addAll(other.exact);
-    rounded.addAll(other.rounded);
+  List<Arrival> arrivals() {
+    return arrivals;
   }
 
-  List<PassedOn> passedOn() {
-    return passedOn;
+  List<Nested> records() {
+    return records;
+  }
+
+  /** The records that have unknown fields. */
+  List<Nested> withUnknown() {
+    return withUnknown;
   }
 
   List<PartlyKnown> partlyKnown() {
-    return partlyKnown;
+    return withUnknown.stream().map(Nested::partlyKnown).toList();
   }
 
-  Set<Value> rounded() {
-    return rounded;
-  }
-
-  Set<Value> shortened() {
-    return shortened;
-  }
-
-  Set<Value> exact() {
-    return exact;
+  List<Reading> readings() {
+    return readings;
   }
 
   boolean has(RecordBinding record) {
     return recordNames.contains(record.name());
   }
 
-  boolean hasExactly(Value value) {
-    return exact.contains(value);
-  }
-
-  static WrongTypeException uncertainValue(Value value) {
-    return new WrongTypeException(
-        ("this program reads the field %.200s inexactly, as %.80s, and cannot tell which stored"
-                + " value that is now. Widen the field's type, or make one change in each put")
-            .formatted(value.path(), value.view()));
+  /** The first of some stored records of which one that is listed here may be an edit. */
+  @Nullable Nested firstResembled(List<Nested> stored) {
+    List<Nested> candidates = stored.stream().filter(record -> has(record.binding)).toList();
+    if (candidates.isEmpty()) {
+      return null;
+    }
+    Set<Object> here = new HashSet<>();
+    records.forEach(record -> here.add(record.likeness()));
+    return candidates.stream().filter(r -> here.contains(r.likeness())).findFirst().orElse(null);
   }
 }

@@ -14,6 +14,7 @@ final class Items {
 
   static @Nullable Object read(Binding binding, Decoding in) {
     if (in.take(Cbor.NULL)) {
+      in.unknowns += binding instanceof Scalar scalar && scalar.type().isPrimitive() ? 1 : 0;
       return binding.whenNull();
     } else if (binding instanceof Scalars.Reference reference) {
       return reference.read(in);

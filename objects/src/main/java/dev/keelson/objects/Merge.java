@@ -4,12 +4,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.objects.Inventory.Nested;
+import dev.keelson.objects.Inventory.Reading;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -28,14 +32,12 @@ import java.util.function.Consumer;
  *
  * <p>Any other record is new, and one that is left out takes its unknown fields with it. If one
  * write does both for a type, the new record may be the old one edited, and the write is refused.
+ * So it is if the new one takes the place of one that is passed on elsewhere, or shares its key.
  */
 final class Merge {
   private record Place(Binding binding, JsonNode stored, String path) {}
 
   private final List<Place> vacated = new ArrayList<>();
-
-  /** Stored elements that were paired with a changed one by a guess. */
-  private final Inventory guessedAt = new Inventory();
 
   private final Inventory added = new Inventory();
 
@@ -44,19 +46,35 @@ final class Merge {
   /** The fields to store for an object. See {@link ObjectCodec#encodeOver}. */
   static ObjectNode object(
       RecordBinding record, JsonNode stored, ObjectNode written, Consumer<PartlyKnown> onRemoved) {
-    if (!(written instanceof PassedOn instance)
-        || record.unknownPart(instance.origin()).equals(record.unknownPart(stored))) {
-      return record(record, stored, written, onRemoved);
+    if (written instanceof PassedOn instance && !Views.identical(instance.origin(), stored)) {
+      ObjectNode copy = instance.whole();
+      lostToCopy(record, stored, copy, "").forEach(onRemoved);
+      return copy;
     }
-    record.checkIsVersion(stored);
-    List<String> own = record.unknownFields(stored);
-    if (!own.isEmpty()) {
-      throw new PartlyKnown(record, stored, "", own)
-          .refusal(
-              "the value was read from elsewhere, or before that field changed. To keep this"
-                  + " object's own, build a new record");
+    return record(record, stored, written, onRemoved);
+  }
+
+  /**
+   * The records with unknown fields that go when an instance that was read elsewhere, or earlier,
+   * replaces a stored one. Throws if it has others of their type.
+   */
+  private static List<PartlyKnown> lostToCopy(
+      RecordBinding record, JsonNode stored, JsonNode copy, String path) {
+    Inventory source = Inventory.of(record, copy, path);
+    Map<Object, Integer> brought = new HashMap<>();
+    source.partlyKnown().forEach(part -> brought.merge(part.fingerprint(), 1, Integer::sum));
+    List<PartlyKnown> lost = new ArrayList<>();
+    for (PartlyKnown own : Inventory.of(record, stored, path).partlyKnown()) {
+      if (brought.merge(own.fingerprint(), -1, Integer::sum) >= 0) {
+        continue;
+      } else if (source.has(own.binding())) {
+        throw own.refusal(
+            "the value was read from elsewhere, or before that field changed. To keep this"
+                + " object's own, build a new record");
+      }
+      lost.add(own);
     }
-    return record(record, stored, written, onRemoved).setAll(record.unknownPart(instance.origin()));
+    return lost;
   }
 
   /** The next version of a stored record. */
@@ -82,22 +100,16 @@ final class Merge {
   /** The records with unknown fields that have left the object. Throws if one may not have. */
   private List<PartlyKnown> certainRemovals() {
     Map<Object, Deque<PassedOn>> arrivals = new HashMap<>();
-    for (PassedOn record : added.passedOn()) {
+    for (Inventory.Arrival arrival : added.arrivals()) {
+      PassedOn record = arrival.instance();
       arrivals.computeIfAbsent(Views.exactly(record.origin()), k -> new ArrayDeque<>()).add(record);
     }
     Inventory removed =
         new Inventory(
-            node ->
+            (node, path) ->
                 arrivals.get(Views.exactly(node)) instanceof Deque<?> moved
                     && moved.poll() != null);
-    for (Place place : vacated) {
-      try {
-        removed.add(place.binding, place.stored, place.path);
-      } catch (WrongTypeException e) {
-        throw e.at("field " + place.path);
-      }
-    }
-    removed.addNumbers(guessedAt);
+    vacated.forEach(place -> removed.add(place.binding, place.stored, place.path));
     // The rest are copies, or come from elsewhere, or were read before a change that they lack.
     arrivals.values().stream()
         .flatMap(Deque::stream)
@@ -107,9 +119,11 @@ final class Merge {
         throw record.uncertainMatch();
       }
     }
-    for (Inventory.Value value : removed.rounded()) {
-      if (added.hasExactly(value)) {
-        throw Inventory.uncertainValue(value);
+    Set<Inventory.Value> rounded = new HashSet<>();
+    added.readings().stream().filter(Reading::isExact).forEach(r -> rounded.add(r.anywhere()));
+    for (Reading reading : removed.readings()) {
+      if (!reading.isExact() && rounded.contains(reading.anywhere())) {
+        throw reading.uncertainValue();
       }
     }
     return removed.partlyKnown();
@@ -127,7 +141,7 @@ final class Merge {
         continue;
       }
       String fieldPath = PartlyKnown.pathOf(path, field.name());
-      if (Views.unchanged(view.path(field.name()), after)) {
+      if (Views.unchanged(binding, view.path(field.name()), after)) {
         if (Views.showsAsStored(binding, after, before)) {
           continue;
         } else if (Views.identical(binding.view(before), after)) {
@@ -209,25 +223,61 @@ final class Merge {
   }
 
   private JsonNode replace(Binding binding, JsonNode stored, JsonNode written, String path) {
-    vacated.add(new Place(binding, stored, path));
-    added.add(binding, written, path);
-    return PassedOn.restore(written);
+    List<JsonNode> all = List.of(stored);
+    return arrive(binding, written, vacate(binding, all, all, List.of(written), path), path);
+  }
+
+  private JsonNode arrive(Binding binding, JsonNode written, Digits digits, String path) {
+    JsonNode exact = digits.restore(binding, written, path);
+    added.add(binding, exact, path);
+    return PassedOn.restore(exact);
+  }
+
+  /**
+   * Notes what goes from a field or collection, and returns its digits for what comes.
+   *
+   * @param stored what else a record that comes may be an edit of, if it has the same key
+   */
+  private Digits vacate(
+      Binding binding,
+      Iterable<JsonNode> stored,
+      List<JsonNode> gone,
+      List<JsonNode> coming,
+      String path) {
+    gone.forEach(item -> vacated.add(new Place(binding, item, path)));
+    Inventory built = new Inventory().addAll(binding, coming, path);
+    Inventory left = built.ofThoseThatLeft().addAll(binding, gone, path);
+    if (!built.records().isEmpty()) {
+      // That the stored one is passed on too does not show that the new one is another.
+      List<Nested> doubtful = new ArrayList<>(left.withUnknown());
+      Inventory all = new Inventory().addAll(binding, stored, path);
+      all.withUnknown().stream().filter(one -> one.binding().hasKey()).forEach(doubtful::add);
+      if (built.firstResembled(doubtful) instanceof Nested record) {
+        throw record.partlyKnown().uncertainMatch();
+      }
+    }
+    return new Digits(left);
   }
 
   private JsonNode nested(RecordBinding record, JsonNode stored, JsonNode written, String path) {
     record.checkIsVersion(stored);
     JsonNode view = record.tracedView(stored);
+    boolean sameIdentity = Views.identity(record, view).equals(Views.identity(record, written));
     if (written instanceof PassedOn instance) {
       if (Views.identical(instance.origin(), stored)) {
         return fields(record, stored, view, written, path);
       }
       // It is another record, unless it has the same key and unknown fields and is only outdated.
       if (!record.hasKey()
+          || !sameIdentity
           || !record.unknownPart(instance.origin()).equals(record.unknownPart(stored))) {
         return replace(record, stored, written, path);
       }
+      JsonNode copy = PassedOn.restore(instance);
+      lostToCopy(record, stored, copy, path)
+          .forEach(lost -> vacated.add(new Place(lost.binding(), lost.stored(), lost.path())));
+      return copy;
     }
-    boolean sameIdentity = Views.identity(record, view).equals(Views.identity(record, written));
     boolean certain =
         sameIdentity
             && (record.hasKey()
@@ -237,7 +287,7 @@ final class Merge {
           sameIdentity
               ? !record.unknownFields(stored).isEmpty()
               : !Inventory.of(record, stored, path).partlyKnown().isEmpty();
-      if (carriesUnknown || written instanceof PassedOn) {
+      if (carriesUnknown) {
         return replace(record, stored, written, path);
       }
       added.addName(record);
@@ -247,26 +297,36 @@ final class Merge {
 
   private JsonNode entries(MapBinding map, JsonNode stored, JsonNode written, String path) {
     Map<Object, MapBinding.Entry> before = map.entries(stored);
+    Map<Object, MapBinding.Entry> after = map.entries(written);
+    List<JsonNode> gone = valuesOnlyIn(before, after);
+    Digits digits = vacate(map.value(), gone, gone, valuesOnlyIn(after, before), path);
     List<MapBinding.Entry> merged = new ArrayList<>();
-    for (Map.Entry<Object, MapBinding.Entry> entry : map.entries(written).entrySet()) {
-      MapBinding.Entry after = entry.getValue();
-      MapBinding.Entry old = before.remove(entry.getKey());
-      if (old == null) {
-        JsonNode value = replace(map.value(), Binding.NOTHING, after.value(), path);
-        merged.add(new MapBinding.Entry(after.key(), value));
-      } else {
-        JsonNode value = node(map.value(), old.value(), after.value(), path);
-        merged.add(new MapBinding.Entry(old.key(), value));
-      }
-    }
-    before.values().forEach(gone -> replace(map.value(), gone.value(), Binding.NOTHING, path));
+    after.forEach(
+        (key, entry) ->
+            merged.add(
+                before.get(key) instanceof MapBinding.Entry old
+                    ? new MapBinding.Entry(
+                        old.key(), node(map.value(), old.value(), entry.value(), path))
+                    : new MapBinding.Entry(
+                        entry.key(), arrive(map.value(), entry.value(), digits, path))));
     return map.node(merged);
+  }
+
+  private static List<JsonNode> valuesOnlyIn(
+      Map<Object, MapBinding.Entry> map, Map<Object, MapBinding.Entry> other) {
+    return map.entrySet().stream()
+        .filter(entry -> !other.containsKey(entry.getKey()))
+        .map(entry -> entry.getValue().value())
+        .toList();
   }
 
   private JsonNode elements(
       CollectionBinding collection, JsonNode stored, JsonNode written, String path) {
     if (!stored.isArray()) {
       throw WrongTypeException.expected("a list", stored).at("field " + path);
+    }
+    if (Views.unchanged(collection, collection.tracedView(stored), written)) {
+      return asConstructed(collection, stored, path);
     }
     Binding element = collection.element();
     Pairing pairing;
@@ -275,26 +335,18 @@ final class Merge {
     } catch (WrongTypeException e) {
       throw e.at("field " + path);
     }
+    Digits digits =
+        vacate(element, stored, pairing.unpairedStored(), pairing.unpairedWritten(), path);
     ArrayNode merged = JsonNodeFactory.instance.arrayNode(written.size());
     for (int to = 0; to < written.size(); to++) {
-      Pairing.Partners partners = pairing.partnersOf(to);
-      if (partners.stored().isEmpty()) {
-        merged.add(replace(element, Binding.NOTHING, written.get(to), path));
-      }
-      for (JsonNode partner : partners.stored()) {
-        JsonNode item = node(element, partner, written.get(to), path);
-        if (partners.guessed()) {
-          // It may really be another element, edited or replaced.
-          added.addNames(Inventory.of(element, written.get(to), path));
-          if (!Views.identical(item, partner)) {
-            guessedAt.add(element, partner, path);
-            added.addNumbers(Inventory.of(element, item, path));
-          }
-        }
-        merged.add(item);
+      List<JsonNode> partners = pairing.partnersOf(to);
+      if (partners.isEmpty()) {
+        merged.add(arrive(element, written.get(to), digits, path));
+      } else {
+        merged.add(node(element, partners.getFirst(), written.get(to), path));
+        partners.stream().skip(1).forEach(twin -> merged.add(asConstructed(element, twin, path)));
       }
     }
-    pairing.unpaired().forEach(gone -> replace(element, gone, Binding.NOTHING, path));
     return merged;
   }
 }

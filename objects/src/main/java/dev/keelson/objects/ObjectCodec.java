@@ -6,6 +6,7 @@ import dev.keelson.client.Decoder;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.View;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ final class ObjectCodec<T> implements Decoder<T> {
   /** What the cache keeps in place of a value that could be changed. Each read decodes its own. */
   private record Unshared(byte[] bytes) {}
 
-  /** A value with unknown fields, and the heap that {@link Origins} spends on it. */
+  /** A value that lacks some of what is stored, and the heap that {@link Origins} spends on it. */
   private record Remembered(Object value, long originBytes) {}
 
   /** Gives the cache a value, a {@link Remembered} or an {@link Unshared}. */
@@ -54,7 +55,7 @@ final class ObjectCodec<T> implements Decoder<T> {
 
     @Override
     public long extraBytes(Object value) {
-      return value instanceof Remembered remembered ? remembered.originBytes : 0;
+      return value instanceof Remembered remembered ? remembered.originBytes : Origins.ENTRY_BYTES;
     }
   }
 
@@ -127,6 +128,7 @@ final class ObjectCodec<T> implements Decoder<T> {
     Decoding in = new Decoding(bytes, 0, traced);
     Object value = readObject(in);
     if (in.unknowns == 0) {
+      Origins.rememberExact(value);
       return value;
     } else if (in.traces == null) {
       hasMetUnknown = true;
@@ -170,7 +172,7 @@ final class ObjectCodec<T> implements Decoder<T> {
 
   private Written writeChecked(RecordBinding record, Object value) {
     Encoding out = write(record, value, ORIGINS);
-    Written written = new Written(record, out.toPortableArray(record.name()), out);
+    Written written = new Written(record, value, out.toPortableArray(record.name()), out);
     if (out.size() > usualBytes || out.size() < usualBytes / 2) {
       usualBytes = out.size();
     }
@@ -221,7 +223,8 @@ final class ObjectCodec<T> implements Decoder<T> {
    * @throws WrongTypeException if the object is of another type, or the merge would be a guess
    */
   byte[] encodeOver(Written written, byte[] stored, Consumer<PartlyKnown> removed) {
-    if (FieldMerge.of(written, stored) instanceof byte[] settled) {
+    if (FieldMerge.of(written, stored) instanceof byte[] settled
+        && (Arrays.equals(settled, written.bytes()) || !Origins.wasRead(written.instance()))) {
       return settled;
     }
     List<PartlyKnown> gone = new ArrayList<>();
@@ -253,7 +256,8 @@ final class ObjectCodec<T> implements Decoder<T> {
       throw new WrongTypeException(
           "its type is " + before.type() + ", and cannot become " + record.name());
     }
-    ObjectNode fields = Merge.object(record, record.fieldsOf(before), written.fields(), removed);
+    ObjectNode fields =
+        Merge.object(record, record.fieldsOf(before), written.fieldsOverAnother(), removed);
     return finish(written, fields, written.encoding().hasFallbacks ? fallbacksIn(stored) : 0);
   }
 

@@ -12,14 +12,15 @@ import org.jspecify.annotations.Nullable;
  * Remembers where record instances were read from, for as long as each lives. A record has no room
  * for fields that it does not declare, so this is how they follow it.
  *
- * <p>Only objects with unknown fields are remembered, so a current program leaves this empty. Most
- * of what an older one reads it never writes. So a read only appends to a log, and the entries that
- * are still alive go into a hash table when a write asks for one. Each read also sweeps a little of
- * the log, which costs the collector far less than a reference queue and a table of them all.
+ * <p>An object that the program's types hold exactly needs no bytes: only that it was read is
+ * remembered, since a write of it is a copy. A program never writes most of what it reads. So a
+ * read only appends to a log, and the entries that are still alive go into a hash table when a
+ * write asks for one. Each read also sweeps a little of the log, which costs the collector far less
+ * than a reference queue and a table of them all.
  */
 final class Origins {
   /** An entry with its places in the log and the table, and a dead one that is yet to be swept. */
-  private static final int ENTRY_BYTES = 128;
+  static final int ENTRY_BYTES = 128;
 
   private static final int CHUNK_ENTRIES = 64;
 
@@ -37,17 +38,16 @@ final class Origins {
   private static final Origins ALL = new Origins();
 
   private static final class Entry extends WeakReference<Object> {
-    final byte[] bytes;
-    final int offset;
+    /** Null for an object that is held exactly. */
+    final @Nullable Origin origin;
 
     // Once it is in the table.
     int hash;
     @Nullable Entry next;
 
-    Entry(Object record, byte[] bytes, int offset) {
+    Entry(Object record, @Nullable Origin origin) {
       super(record);
-      this.bytes = bytes;
-      this.offset = offset;
+      this.origin = origin;
     }
   }
 
@@ -92,7 +92,8 @@ final class Origins {
       for (int i = 0; i < traces.size(); i++) {
         Decoding.Trace trace = traces.get(i);
         if (types.contains(trace.binding())) {
-          ALL.append(new Entry(trace.record(), bytes, i + 1 < traces.size() ? trace.offset() : 0));
+          int offset = i + 1 < traces.size() ? trace.offset() : 0;
+          ALL.append(new Entry(trace.record(), new Origin(bytes, offset, trace.isOneOfSeveral())));
           heap += ENTRY_BYTES;
         }
       }
@@ -103,11 +104,29 @@ final class Origins {
     return heap;
   }
 
-  /** Where this very instance was read from, if it is remembered. */
-  static @Nullable Origin of(RecordBinding binding, Object record) {
-    if (!binding.isRemembered()) {
-      return null;
+  /** Remembers an object that the program's types hold exactly. */
+  static void rememberExact(Object record) {
+    Entry entry = new Entry(record, null);
+    ALL.lock.lock();
+    try {
+      ALL.append(entry);
+      ALL.sweep(ENTRY_BYTES);
+    } finally {
+      ALL.lock.unlock();
     }
+  }
+
+  /** Where this very instance was read from, if that holds more than the instance does. */
+  static @Nullable Origin of(RecordBinding binding, Object record) {
+    return binding.isRemembered() && entryOf(record) instanceof Entry entry ? entry.origin : null;
+  }
+
+  /** Whether this very instance is the value of an object that was read. */
+  static boolean wasRead(Object record) {
+    return entryOf(record) != null;
+  }
+
+  private static @Nullable Entry entryOf(Object record) {
     ALL.lock.lock();
     try {
       return ALL.find(record);
@@ -162,7 +181,7 @@ final class Origins {
     return anyLeft;
   }
 
-  private @Nullable Origin find(Object record) {
+  private @Nullable Entry find(Object record) {
     while (fresh.poll() instanceof Entry[] chunk) {
       index(chunk);
       indexed.add(chunk);
@@ -171,7 +190,7 @@ final class Origins {
     int hash = hashOf(record);
     for (Entry entry = table[cellOf(hash)]; entry != null; entry = entry.next) {
       if (entry.hash == hash && entry.refersTo(record)) {
-        return new Origin(entry.bytes, entry.offset);
+        return entry;
       }
     }
     return null;

@@ -1,15 +1,14 @@
 package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -21,18 +20,12 @@ import java.util.stream.IntStream;
  * by its {@link Key}. Equality proves nothing: evenly spaced points that are moved by one step
  * equal their neighbours, and so do parts that are numbered anew.
  *
- * <p>Elements without unknown fields are also paired by value, which is a guess. All that it
- * decides is where a number that the program reads inexactly keeps its stored value.
+ * <p>Other elements are paired only where there is no choice. Those that stay unpaired keep what
+ * the program reads inexactly through {@link Digits}.
  */
 final class Pairing {
-  /** The stored elements that a written one stands for. Only a set can show several as one. */
-  record Partners(List<JsonNode> stored, boolean guessed) {}
-
   /** The positions on each side that share a fingerprint. */
   private record Group(List<Integer> from, List<Integer> to) {}
-
-  /** How many of the stored elements that share a number with a written one are compared to it. */
-  private static final int CANDIDATES = 16;
 
   private final CollectionBinding collection;
   private final Binding element;
@@ -41,10 +34,9 @@ final class Pairing {
   private final String path;
   private final List<JsonNode> views = new ArrayList<>();
   private final boolean[] taken;
-  private final Map<Integer, Partners> partners = new HashMap<>();
 
-  /** By written position, the stored one. The places just outside both lists are partners too. */
-  private final Map<Integer, Integer> positions = new HashMap<>();
+  /** By written position, the stored ones that it stands for. Only a set shows several as one. */
+  private final Map<Integer, List<Integer>> partners = new HashMap<>();
 
   private final Map<Integer, Inventory> inventories = new HashMap<>();
 
@@ -56,34 +48,45 @@ final class Pairing {
     this.path = path;
     stored.forEach(item -> views.add(element.view(item)));
     taken = new boolean[stored.size()];
-    positions.put(-1, -1);
-    positions.put(written.size(), stored.size());
 
     pairInstances();
     pairKeys();
     pairEqualValues();
     pairContainers();
-    pairByShortenedNumbers();
-    pairTheRestInOrder();
+    pairLoneEdit();
   }
 
-  Partners partnersOf(int to) {
-    return partners.getOrDefault(to, new Partners(List.of(), false));
+  /** The stored elements that a written one stands for. It was read from the first. */
+  List<JsonNode> partnersOf(int to) {
+    return partners.getOrDefault(to, List.of()).stream().map(stored::get).toList();
   }
 
-  List<JsonNode> unpaired() {
+  List<JsonNode> unpairedStored() {
     return freeStored(from -> true).stream().map(stored::get).toList();
+  }
+
+  List<JsonNode> unpairedWritten() {
+    return freeWritten(to -> true).stream().map(written::get).toList();
   }
 
   private void pairInstances() {
     List<Integer> passedOn = freeWritten(to -> written.get(to) instanceof PassedOn);
-    for (Group group :
-        groups(
+    groups(
             freeStored(from -> true),
             from -> Views.exactly(stored.get(from)),
             passedOn,
-            to -> Views.exactly(((PassedOn) written.get(to)).origin()))) {
-      pairInOrder(group, false);
+            to -> Views.exactly(((PassedOn) written.get(to)).origin()))
+        .forEach(this::pairInOrder);
+    if (collection.isSet()) {
+      // An instance also stands for the twins that the set shows as one with it.
+      for (Group twins :
+          groups(
+              freeStored(from -> true),
+              this::storedContent,
+              passedOn.stream().filter(partners::containsKey).toList(),
+              this::writtenContent)) {
+        pair(twins.from, twins.to.getFirst());
+      }
     }
   }
 
@@ -96,35 +99,40 @@ final class Pairing {
             freeWritten(to -> isKeyed(written.get(to))),
             this::writtenIdentity)) {
       if (group.from.size() == 1 && group.to.size() == 1 && !taken[group.from.getFirst()]) {
-        pairInOrder(group, false);
+        pairInOrder(group);
       }
     }
   }
 
-  /** A set's elements have no position, so with unknown fields an equal key or set will do. */
+  /** Equality counts for what is no record, for a key in a set, and in a set that is as it was. */
   private void pairEqualValues() {
-    boolean sameSet =
-        collection.isSet()
-            && Views.content(collection, collection.view(stored))
-                .equals(Views.content(collection, written));
-    List<Group> lookalikes = new ArrayList<>();
-    IntPredicate isKeyedInSet = from -> collection.isSet() && isKeyed(views.get(from));
+    boolean all = !element.holdsRecords() || isSameSet();
     for (Group group :
         groups(
-            freeStored(from -> sameSet || isKeyedInSet.test(from) || !holdsUnknown(from)),
-            from -> Views.content(element, views.get(from)),
-            freeWritten(to -> true),
-            to -> Views.content(element, written.get(to)))) {
+            freeStored(from -> all || (collection.isSet() && isKeyed(views.get(from)))),
+            this::storedContent,
+            freeWritten(to -> !(written.get(to) instanceof PassedOn)),
+            this::writtenContent)) {
       if (collection.isSet()) {
-        pair(group.from, group.to.getFirst(), !isKeyedInSet.test(group.from.getFirst()));
-      } else if (!group.from.equals(group.to)
-          && group.from.stream().map(i -> Views.exactly(stored.get(i))).distinct().count() > 1) {
-        lookalikes.add(group);
-      } else {
-        pairInOrder(group, true);
+        pair(group.from, group.to.getFirst());
+      } else if (group.from.equals(group.to)
+          || group.from.stream().map(i -> Views.exactly(stored.get(i))).distinct().count() == 1) {
+        pairInOrder(group);
       }
     }
-    lookalikes.forEach(this::pairLookalikes);
+  }
+
+  /** Whether this is a set that is {@linkplain Views#unchanged unchanged} but for its order. */
+  private boolean isSameSet() {
+    if (!collection.isSet()) {
+      return false;
+    }
+    JsonNode view = collection.tracedView(stored);
+    Map<Object, JsonNode> byContent = new HashMap<>();
+    written.forEach(item -> byContent.put(Views.content(element, item), item));
+    ArrayNode reordered = JsonNodeFactory.instance.arrayNode();
+    view.forEach(item -> reordered.add(byContent.get(Views.content(element, item))));
+    return view.size() == written.size() && Views.unchanged(collection, view, reordered);
   }
 
   /**
@@ -135,76 +143,47 @@ final class Pairing {
     List<Integer> from = freeStored(i -> !isKeyed(views.get(i)));
     List<Integer> to = freeWritten(i -> !isKeyed(written.get(i)));
     List<Object> identities = from.stream().map(this::storedIdentity).toList();
-    if (identities.equals(to.stream().map(this::writtenIdentity).toList())
-        && Set.copyOf(identities).size() == identities.size()) {
-      for (int i = 0; i < from.size(); i++) {
-        JsonNode item = stored.get(from.get(i));
-        RecordBinding record = element.recordIn(item);
-        if (record == null || record.unknownFields(item).isEmpty()) {
-          pair(List.of(from.get(i)), to.get(i), !holdsUnknown(from.get(i)));
-        }
+    if (!element.holdsRecords()
+        || !identities.equals(to.stream().map(this::writtenIdentity).toList())) {
+      return;
+    }
+    boolean distinct = Set.copyOf(identities).size() == identities.size();
+    Map<Object, Integer> holders = new HashMap<>();
+    for (int i : from) {
+      inventory(i).records().stream()
+          .filter(record -> record.within() == null && record.binding().hasKey())
+          .map(record -> record.keys().getFirst())
+          .distinct()
+          .forEach(key -> holders.merge(key, 1, Integer::sum));
+    }
+    for (int i = 0; i < from.size(); i++) {
+      if (!(written.get(to.get(i)) instanceof PassedOn)
+          && (holdsUnknown(from.get(i))
+              ? isDecidedInside(from.get(i), to.get(i), holders)
+              : distinct)) {
+        pair(List.of(from.get(i)), to.get(i));
       }
     }
-  }
-
-  private void pairTheRestInOrder() {
-    Group rest = new Group(freeStored(from -> true), freeWritten(to -> true));
-    if (rest.from.size() == rest.to.size() && rest.from.stream().noneMatch(this::holdsUnknown)) {
-      pairInOrder(rest, true);
-    }
-  }
-
-  /** Pairs stored values that differ only in what the program cannot see of them. */
-  private void pairLookalikes(Group group) {
-    for (int from : group.from) {
-      for (Inventory.Value value : inventory(from).rounded()) {
-        throw Inventory.uncertainValue(value);
-      }
-    }
-    Set<Integer> free = new LinkedHashSet<>(group.from);
-    List<Integer> rest = new ArrayList<>();
-    for (int to : group.to) {
-      int after = positions.getOrDefault(to - 1, Integer.MIN_VALUE) + 1;
-      int before = positions.getOrDefault(to + 1, Integer.MAX_VALUE) - 1;
-      int from = free.contains(after) ? after : before;
-      if (free.remove(from)) {
-        pair(List.of(from), to, true);
-      } else {
-        rest.add(to);
-      }
-    }
-    pairInOrder(new Group(List.copyOf(free), rest), true);
   }
 
   /**
-   * Pairs an edited element with the stored one that has most of its numbers, among those that the
-   * program reads with fewer digits. So a point that is moved along one axis keeps the other two.
+   * Whether instances, and keys that no other candidate holds, decide where each unknown field in a
+   * container goes. It then does not matter whether the container is the same one.
    */
-  private void pairByShortenedNumbers() {
-    List<Integer> edited = freeWritten(to -> true);
-    Map<Inventory.Value, Set<Integer>> holders = new HashMap<>();
-    for (int from : freeStored(i -> !edited.isEmpty() && !holdsUnknown(i))) {
-      for (Inventory.Value number : inventory(from).shortened()) {
-        holders.computeIfAbsent(number, key -> new LinkedHashSet<>()).add(from);
-      }
-    }
-    for (int to : holders.isEmpty() ? List.<Integer>of() : edited) {
-      Map<Integer, Integer> shared = new TreeMap<>();
-      for (Inventory.Value number : Inventory.of(element, written.get(to), path).exact()) {
-        holders.getOrDefault(number, Set.of()).stream()
-            .limit(CANDIDATES)
-            .forEach(from -> shared.merge(from, 1, Integer::sum));
-      }
-      if (!shared.isEmpty()) {
-        int from = Collections.max(shared.entrySet(), Map.Entry.comparingByValue()).getKey();
-        inventory(from)
-            .shortened()
-            .forEach(
-                number ->
-                    holders.computeIfPresent(
-                        number, (key, all) -> all.remove(from) && all.isEmpty() ? null : all));
-        pair(List.of(from), to, true);
-      }
+  private boolean isDecidedInside(int from, int to, Map<Object, Integer> holders) {
+    Inventory built = Inventory.of(element, written.get(to), path);
+    List<Inventory.Nested> undecided =
+        built.ofThoseThatLeft().add(element, stored.get(from), path).withUnknown().stream()
+            .filter(r -> r.keys().isEmpty() || holders.getOrDefault(r.keys().getFirst(), 0) > 1)
+            .toList();
+    return built.firstResembled(undecided) == null;
+  }
+
+  /** One element that is rebuilt where it stands, and alone, is treated as a field would be. */
+  private void pairLoneEdit() {
+    List<Integer> from = freeStored(i -> true);
+    if (from.size() == 1 && from.equals(freeWritten(i -> true)) && !holdsUnknown(from.getFirst())) {
+      pair(from, from.getFirst());
     }
   }
 
@@ -229,16 +208,15 @@ final class Pairing {
     return groups.values().stream().filter(group -> !group.to.isEmpty()).toList();
   }
 
-  private void pairInOrder(Group group, boolean guessed) {
+  private void pairInOrder(Group group) {
     for (int i = 0; i < Math.min(group.from.size(), group.to.size()); i++) {
-      pair(List.of(group.from.get(i)), group.to.get(i), guessed);
+      pair(List.of(group.from.get(i)), group.to.get(i));
     }
   }
 
-  private void pair(List<Integer> from, int to, boolean guessed) {
+  private void pair(List<Integer> from, int to) {
     from.forEach(i -> taken[i] = true);
-    positions.put(to, from.getFirst());
-    partners.put(to, new Partners(from.stream().map(stored::get).toList(), guessed));
+    partners.computeIfAbsent(to, i -> new ArrayList<>()).addAll(from);
   }
 
   private List<Integer> freeStored(IntPredicate test) {
@@ -251,6 +229,14 @@ final class Pairing {
         .filter(test)
         .boxed()
         .toList();
+  }
+
+  private Object storedContent(int from) {
+    return Views.content(element, views.get(from));
+  }
+
+  private Object writtenContent(int to) {
+    return Views.content(element, written.get(to));
   }
 
   private Object storedIdentity(int from) {
@@ -266,7 +252,7 @@ final class Pairing {
   }
 
   private boolean holdsUnknown(int from) {
-    return element.holdsRecords() && !inventory(from).partlyKnown().isEmpty();
+    return element.holdsRecords() && !inventory(from).withUnknown().isEmpty();
   }
 
   private Inventory inventory(int from) {

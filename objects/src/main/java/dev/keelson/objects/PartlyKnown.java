@@ -14,6 +14,11 @@ record PartlyKnown(RecordBinding binding, JsonNode stored, String path, List<Str
     return parent.isEmpty() ? field : parent + "." + field;
   }
 
+  /** Equal for the same unknown fields of what may be the same record. */
+  Object fingerprint() {
+    return List.of(path.isEmpty() ? path : Views.key(binding, stored), binding.unknownPart(stored));
+  }
+
   /** The error for a write that would have to guess where the unknown fields belong. */
   WrongTypeException refusal(String reason) {
     String fields = unknown.stream().map(f -> pathOf(path, f)).collect(Collectors.joining(", "));

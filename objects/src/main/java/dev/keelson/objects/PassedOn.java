@@ -32,13 +32,25 @@ final class PassedOn extends ObjectNode {
     return origin;
   }
 
+  /** The record with what the program cannot see of it. */
+  ObjectNode whole() {
+    if (place.isOneOfSeveral()) {
+      throw new WrongTypeException(
+          ("this %s was read from a set that shows several as one. They differ in what this"
+                  + " program cannot see, so it cannot be moved or copied. Its unknown fields are"
+                  + " %.200s. Add those to your record, or declare a List")
+              .formatted(binding.name(), binding.unknownFields(origin())));
+    }
+    // Not simply the origin: a constructor may have handed out a collection that can be changed.
+    return Merge.record(binding, origin(), this, removed -> {});
+  }
+
   /** A written node, with what the program cannot see put back in each record that it passes on. */
   static JsonNode restore(JsonNode written) {
     if (!(written instanceof PassedOn record)) {
       return restoreParts(written);
     }
-    // Not simply the origin: a constructor may have handed out a collection that can be changed.
-    ObjectNode whole = Merge.record(record.binding(), record.origin(), record, removed -> {});
+    ObjectNode whole = record.whole();
     if (record.binding.isFallback()) {
       return whole;
     }

@@ -215,7 +215,7 @@ final class RecordBinding implements Binding {
     in.entriesLeft = outerLeft;
     in.ascend();
     if (in.traces != null) {
-      in.traces.add(new Decoding.Trace(record, this, start, in.unknowns > unknownsBefore));
+      in.traces.add(new Decoding.Trace(record, this, start, in.unknowns > unknownsBefore, false));
     }
     return record;
   }

@@ -36,7 +36,9 @@ record RecordField(
       in.entriesLeft--;
       return true;
     }
-    return owner.stored().search(this, in);
+    boolean found = owner.stored().search(this, in);
+    in.unknowns += found || binding.quantityKind() == null ? 0 : 1;
+    return found;
   }
 
   private WrongTypeException here(WrongTypeException e) {

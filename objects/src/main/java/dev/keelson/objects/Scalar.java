@@ -56,7 +56,19 @@ non-sealed class Scalar implements Binding {
 
   @Override
   public Object read(Decoding in) {
-    return read(in.node());
+    return readNoting(in);
+  }
+
+  /** Reads any item, and notes if it would be written in another way. */
+  private Object readNoting(Decoding in) {
+    JsonNode stored = in.node();
+    Object value = read(stored);
+    in.unknowns += isWrittenAs(value, stored) ? 0 : 1;
+    return value;
+  }
+
+  boolean isWrittenAs(Object value, JsonNode stored) {
+    return Views.identical(write(value), stored);
   }
 
   final JsonNode write(Object value) {
@@ -111,8 +123,10 @@ non-sealed class Scalar implements Binding {
   final float readFloat(Decoding in) {
     if (in.isDouble()) {
       int start = in.at;
-      float value = (float) in.float64();
+      double stored = in.float64();
+      float value = (float) stored;
       if (Float.isFinite(value)) {
+        in.unknowns += value == stored ? 0 : 1;
         return value;
       }
       in.at = start;
@@ -137,6 +151,10 @@ non-sealed class Scalar implements Binding {
   }
 
   private Object readPrimitive(Decoding in) {
-    return zero != null && in.take(Cbor.NULL) ? zero : read(in.node());
+    if (zero != null && in.take(Cbor.NULL)) {
+      in.unknowns++;
+      return zero;
+    }
+    return readNoting(in);
   }
 }

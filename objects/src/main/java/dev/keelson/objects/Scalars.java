@@ -314,6 +314,11 @@ final class Scalars {
     }
 
     @Override
+    boolean isWrittenAs(Object value, JsonNode stored) {
+      return isFormatted.test(stored.textValue()) || super.isWrittenAs(value, stored);
+    }
+
+    @Override
     public boolean skipIfExact(Decoding in) {
       int start = in.at;
       if (in.is(Cbor.TEXT) && isFormatted.test(in.text())) {

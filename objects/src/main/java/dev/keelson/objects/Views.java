@@ -3,11 +3,14 @@ package dev.keelson.objects;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,25 +68,72 @@ final class Views {
 
   /**
    * Whether the program writes what it read: an identical value, in which each record that it
-   * passes on is where it was.
+   * passes on is where it was, and no others can have changed places unseen.
    *
    * @param view a {@linkplain Binding#tracedView traced view}
    */
-  static boolean unchanged(JsonNode view, JsonNode written) {
-    return identical(view, written) && haveSameOrigins(view, written);
+  static boolean unchanged(Binding binding, JsonNode view, JsonNode written) {
+    return identical(view, written) && haveSameOrigins(binding, view, written);
   }
 
-  private static boolean haveSameOrigins(JsonNode view, JsonNode written) {
-    if (written instanceof PassedOn record) {
-      return view instanceof PassedOn read && identical(read.origin(), record.origin());
+  private static boolean haveSameOrigins(Binding binding, JsonNode view, JsonNode written) {
+    if (!binding.holdsRecords() || !view.isContainerNode()) {
+      return true;
+    } else if (written instanceof PassedOn record
+        && !(view instanceof PassedOn read && identical(read.origin(), record.origin()))) {
+      return false;
     }
-    Iterator<JsonNode> views = view.elements();
-    for (JsonNode part : written) {
-      if (!haveSameOrigins(views.next(), part)) {
-        return false;
+    return switch (binding) {
+      case Scalar scalar -> true;
+      case OptionalBinding optional -> haveSameOrigins(optional.content(), view, written);
+      case SealedBinding family -> haveSameOrigins(family.namedIn(view), view, written);
+      case RecordBinding record ->
+          record.fields().stream()
+              .allMatch(
+                  f -> haveSameOrigins(f.binding(), view.get(f.name()), written.get(f.name())));
+      case MapBinding map -> {
+        Iterator<MapBinding.Entry> others = map.entries(written).values().iterator();
+        yield map.entries(view).values().stream()
+            .allMatch(entry -> haveSameOrigins(map.value(), entry.value(), others.next().value()));
+      }
+      case CollectionBinding collection ->
+          IntStream.range(0, view.size())
+                  .allMatch(i -> haveSameOrigins(collection.element(), view.get(i), written.get(i)))
+              && !mayHaveChangedPlaces(collection.element(), view, written);
+    };
+  }
+
+  /**
+   * Whether elements with different unknown fields were rebuilt, and have no key. Points that are
+   * mirrored, and then listed in the old direction, equal those that were read.
+   */
+  private static boolean mayHaveChangedPlaces(Binding element, JsonNode view, JsonNode written) {
+    Map<Object, Integer> keys = new HashMap<>();
+    view.forEach(item -> keys.merge(identity(element, item), 1, Integer::sum));
+    Set<List<Object>> unknown = new HashSet<>();
+    for (int i = 0; i < view.size(); i++) {
+      boolean hasOwnKey =
+          element.recordIn(view.get(i)) instanceof RecordBinding record
+              && record.hasKey()
+              && keys.getOrDefault(identity(element, view.get(i)), 0) == 1;
+      if (view.get(i).isContainerNode() && !hasOwnKey && !(written.get(i) instanceof PassedOn)) {
+        List<Object> parts = new ArrayList<>();
+        addUnknownOfRebuilt(view.get(i), written.get(i), parts);
+        unknown.add(parts);
       }
     }
-    return true;
+    return unknown.size() > 1;
+  }
+
+  private static void addUnknownOfRebuilt(JsonNode view, JsonNode written, List<Object> parts) {
+    if (written instanceof PassedOn) {
+      return;
+    }
+    if (view instanceof PassedOn read && !read.binding().unknownFields(read.origin()).isEmpty()) {
+      parts.add(exactly(read.binding().unknownPart(read.origin())));
+    }
+    Iterator<JsonNode> views = view.elements();
+    written.forEach(part -> addUnknownOfRebuilt(views.next(), part, parts));
   }
 
   /** Whether a view is the stored node without its unknown fields, and otherwise unchanged. */
@@ -141,6 +191,11 @@ final class Views {
    */
   static Object identity(Binding binding, JsonNode view) {
     return fingerprint(binding, view, true);
+  }
+
+  /** The {@link #identity} of a stored or written record. */
+  static Object key(RecordBinding record, JsonNode node) {
+    return identity(record, record.view(node));
   }
 
   private static Object fingerprint(Binding binding, JsonNode view, boolean identity) {

@@ -5,9 +5,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 /**
  * What a program gives of an object's value. Later changes to the value do not reach it.
  *
+ * @param instance the value, of which only the identity counts
  * @param bytes a whole object, which lacks what the program cannot see
  */
-record Written(RecordBinding record, byte[] bytes, Encoding encoding) {
+record Written(RecordBinding record, Object instance, byte[] bytes, Encoding encoding) {
   /** Whether the bytes are all that there is to store, over an object that holds nothing more. */
   boolean isWhole() {
     return !encoding.passesAnyOn() && !encoding.hasFallbacks;
@@ -26,5 +27,13 @@ record Written(RecordBinding record, byte[] bytes, Encoding encoding) {
   ObjectNode fields() {
     return (ObjectNode)
         new CborInput(bytes, record.documentHead().length()).node(encoding.nodes(), 0);
+  }
+
+  /** The same, to replace an object: an instance that was read is passed on, even an exact one. */
+  ObjectNode fieldsOverAnother() {
+    ObjectNode fields = fields();
+    return fields instanceof PassedOn || !Origins.wasRead(instance)
+        ? fields
+        : new PassedOn(record, new Origin(bytes, 0, false)).setAll(fields);
   }
 }

@@ -183,8 +183,11 @@ class GeometryTest {
       int moved = random.nextInt(1, points.size() - 2);
       db.write(
           tx -> {
-            List<FloatPoint> seen = new ArrayList<>(tx.get(curve.as(FloatCurve.class)).points());
-            seen.remove(dropped);
+            List<FloatPoint> rest = new ArrayList<>(tx.get(curve.as(FloatCurve.class)).points());
+            rest.remove(dropped);
+            // In one put, the moved point's x could be that of either.
+            tx.put(curve.as(FloatCurve.class), new FloatCurve(rest));
+            List<FloatPoint> seen = new ArrayList<>(rest);
             seen.set(moved, new FloatPoint(seen.get(moved).x(), 50, seen.get(moved).z()));
             tx.put(curve.as(FloatCurve.class), new FloatCurve(seen));
           });

@@ -107,22 +107,27 @@ class OlderToolPropertyTest {
   @ValueSource(booleans = {false, true})
   void anyEditIsRightOrRefused(boolean keyed) {
     int refused = 0;
+    int identifiable = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
       Model model = new Model(new Random(seed), keyed);
       Store before = model.store("before");
       List<Step> edits = model.editAtRandom();
       Store intended = model.store("after");
       Tool tool = new Tool(model, before);
+      // Without keys, a tool that rebuilds the things in a list is rightly refused most of the
+      // time.
+      int counts = keyed || model.rebuilds == Rebuilds.NONE ? 1 : 0;
+      identifiable += counts;
       try {
         Store after = decode(Store.class, tool.write(intended));
         assertThat(after).as("seed %d: %s", seed, edits).isEqualTo(tool.meaningOf(intended, after));
       } catch (WrongTypeException e) {
         assertThat(model.mustSucceed(edits)).as("seed %d: %s: %s", seed, edits, e).isFalse();
         assertThat(e).hasMessageFindingMatch("secret|weight");
-        refused++;
+        refused += counts;
       }
     }
-    assertThat(refused).isBetween(SEEDS / 20, SEEDS / 2);
+    assertThat(refused).isBetween(identifiable / 20, identifiable / 2);
   }
 
   private static List<Thing> things(Store store, int place) {
@@ -276,6 +281,8 @@ class OlderToolPropertyTest {
     private final Rebuilds rebuilds;
     private final List<List<Thing>> places = new ArrayList<>();
     private final Map<Object, Integer> mapKeys = new HashMap<>();
+    private final Set<List<Thing>> lostOne = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Set<List<Thing>> gainedNew = Collections.newSetFromMap(new IdentityHashMap<>());
     private int made;
     private boolean pushedOutOfSet;
 
@@ -349,7 +356,10 @@ class OlderToolPropertyTest {
         case CHANGE -> things.set(at, shifted(things.get(at), by));
         case SHIFT_ALL -> things.replaceAll(thing -> shifted(thing, by));
         case REPLACE -> things.set(at, fresh());
-        case MOVE -> insert(places.get(random.nextInt(SLOT)), things.remove(at));
+        case MOVE -> {
+          lostOne.add(things);
+          insert(places.get(random.nextInt(SLOT)), things.remove(at));
+        }
       }
     }
 
@@ -357,6 +367,9 @@ class OlderToolPropertyTest {
     private void insert(List<Thing> things, Thing thing) {
       if (things != places.get(SLOT) || things.isEmpty()) {
         things.add(random.nextInt(things.size() + 1), thing);
+        if (thing.secret() == null) {
+          gainedNew.add(things);
+        }
       }
     }
 
@@ -369,9 +382,11 @@ class OlderToolPropertyTest {
     boolean mustSucceed(List<Step> edits) {
       Set<Step> passing = Set.of(Step.REORDER, Step.MOVE);
       Set<Step> keeping = Set.of(Step.REORDER, Step.CHANGE, Step.SHIFT_ALL);
-      return edits.isEmpty()
-          || (rebuilds == Rebuilds.NONE
+      // A new thing where another has left may be that one, edited, beside a copy of it.
+      boolean mayHideEdit = !keyed && lostOne.stream().anyMatch(gainedNew::contains);
+      return (rebuilds == Rebuilds.NONE
               && !pushedOutOfSet
+              && !mayHideEdit
               && insertsOrRemovesBeside(passing, edits))
           || (keyed && insertsOrRemovesBeside(keeping, edits));
     }

@@ -268,10 +268,16 @@ class OlderToolTest {
   }
 
   @Test
-  void aRebuiltValueThatIsUnchangedKeepsItsUnknownFields() {
-    var renamed = new Old.Route("S", List.of(new Old.Point(0, 0), new Old.Point(1, 0)));
-    New.Route route = route(0, 0, 10, 1, 0, 20);
-    assertThat(edited(route, Old.Route.class, old -> renamed).points()).isEqualTo(route.points());
+  void aRebuiltValueThatIsUnchangedKeepsItsUnknownFieldsIfThereIsNoChoice() {
+    var both = new Old.Route("S", List.of(new Old.Point(-1, 0), new Old.Point(1, 0)));
+    New.Route level = route(-1, 0, 10, 1, 0, 10);
+    assertThat(edited(level, Old.Route.class, old -> both).points()).isEqualTo(level.points());
+
+    New.Route sloped = route(-1, 0, 10, 1, 0, 20);
+    var last = points(all -> List.of(all.getFirst(), new Old.Point(1, 0)));
+    assertThat(edited(sloped, Old.Route.class, last)).isEqualTo(sloped);
+    // They may have been mirrored, and listed from left to right again.
+    assertRefused("points.z", sloped, Old.Route.class, old -> both);
   }
 
   @Test
@@ -329,8 +335,10 @@ class OlderToolTest {
     New.Route riser = route(0, 0, 10, 0, 0, 20, 5, 0, 20);
     assertThat(edited(riser, Route.class, r -> new Route("S", r.points())).points())
         .isEqualTo(riser.points());
-    assertRefused(
-        "points.z", riser, Route.class, r -> new Route("R", Set.of(r.points().iterator().next())));
+    assertThat(
+            edited(riser, Route.class, r -> new Route("R", Set.of(r.points().iterator().next()))))
+        .isEqualTo(route(0, 0, 10, 0, 0, 20));
+    assertRefused("points.z", riser, Route.class, r -> new Route("R", Set.of(new Old.Point(0, 0))));
   }
 
   @Test

@@ -1,0 +1,83 @@
+package dev.keelson.objects;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Keeps the stored digits of the values that a program carries from the elements that it takes out
+ * of a collection into those that it builds for it, as when it moves a point along one axis.
+ *
+ * <p>It pairs no elements. A value gets the digits of the one that left the same field and reads as
+ * it does. If different ones do, the write is refused.
+ */
+final class Digits {
+  private final Map<Inventory.Value, Inventory.Reading> inexact = new HashMap<>();
+  private final Set<Inventory.Value> ambiguous = new HashSet<>();
+
+  Digits(Inventory gone) {
+    for (Inventory.Reading reading : gone.readings()) {
+      if (!reading.isExact()) {
+        inexact.put(reading.value(), reading);
+      }
+    }
+    for (Inventory.Reading reading : gone.readings()) {
+      if (!inexact.isEmpty()
+          && inexact.get(reading.value()) instanceof Inventory.Reading other
+          && !Views.identical(other.stored(), reading.stored())) {
+        ambiguous.add(reading.value());
+      }
+    }
+  }
+
+  /** A written node with those digits. The records that it passes on have their own. */
+  JsonNode restore(Binding binding, JsonNode written, String path) {
+    if (inexact.isEmpty() || written.isNull() || written instanceof PassedOn) {
+      return written;
+    }
+    return switch (binding) {
+      case EnumBinding constant -> written; // What a fallback stands for is an unknown field.
+      case Scalar scalar -> scalar(written, path);
+      case OptionalBinding optional -> restore(optional.content(), written, path);
+      case SealedBinding family -> restore(family.namedIn(written), written, path);
+      case CollectionBinding collection -> {
+        ArrayNode items = JsonNodeFactory.instance.arrayNode(written.size());
+        written.forEach(item -> items.add(restore(collection.element(), item, path)));
+        yield items;
+      }
+      case MapBinding map ->
+          map.node(
+              map.entries(written).values().stream()
+                  .map(
+                      e ->
+                          new MapBinding.Entry(
+                              restore(map.key(), e.key(), path),
+                              restore(map.value(), e.value(), path)))
+                  .toList());
+      case RecordBinding record -> {
+        ObjectNode fields = JsonNodeFactory.instance.objectNode().setAll((ObjectNode) written);
+        for (RecordField field : record.fields()) {
+          String inner = PartlyKnown.pathOf(path, field.name());
+          fields.set(field.name(), restore(field.binding(), written.get(field.name()), inner));
+        }
+        yield fields;
+      }
+    };
+  }
+
+  private JsonNode scalar(JsonNode written, String path) {
+    Inventory.Value value = Inventory.Value.of(path, written);
+    Inventory.Reading source = inexact.get(value);
+    if (source == null) {
+      return written;
+    } else if (ambiguous.contains(value)) {
+      throw source.uncertainValue();
+    }
+    return source.stored();
+  }
+}
