@@ -1,5 +1,6 @@
 package dev.keelson.server.ledger;
 
+import dev.keelson.protocol.ObjectSet;
 import dev.keelson.server.wire.Claim;
 import java.util.Collection;
 import java.util.Comparator;
@@ -20,27 +21,50 @@ public final class Claims {
     public static final Image NONE = new Image(0, List.of());
   }
 
+  private static final int TIDIED_PAGES = 10_000;
+
   private static final class Holder {
     final Map<String, Claim> byName = new HashMap<>();
     final NavigableMap<Long, Claim> byNumber = new TreeMap<>();
     final NavigableMap<Long, Claim> broken = new TreeMap<>();
     int pages;
+
+    Holder copy() {
+      Holder copy = new Holder();
+      copy.byName.putAll(byName);
+      copy.byNumber.putAll(byNumber);
+      copy.broken.putAll(broken);
+      copy.pages = pages;
+      return copy;
+    }
   }
 
   private final NavigableMap<Long, Claim> byNumber = new TreeMap<>();
-  private final NavigableSet<Claim> byExpiry =
-      new TreeSet<>(Comparator.comparingLong(Claim::expiryMillis).thenComparingLong(Claim::number));
+  private final NavigableSet<Claim> byExpiry;
   private final Map<String, Holder> holders = new HashMap<>();
 
   /** The standing claims' objects, by claim number. */
-  private final LockedSlots slots = new LockedSlots();
+  private final LockedSlots slots;
 
   private long lastNumber;
   private int pages;
 
   Claims(Image image) {
+    byExpiry =
+        new TreeSet<>(
+            Comparator.comparingLong(Claim::expiryMillis).thenComparingLong(Claim::number));
+    slots = new LockedSlots();
     lastNumber = image.lastNumber;
     image.claims.forEach(this::put);
+  }
+
+  Claims(Claims other) {
+    byNumber.putAll(other.byNumber);
+    byExpiry = new TreeSet<>(other.byExpiry);
+    other.holders.forEach((name, holder) -> holders.put(name, holder.copy()));
+    slots = new LockedSlots(other.slots);
+    lastNumber = other.lastNumber;
+    pages = other.pages;
   }
 
   public long nextNumber() {
@@ -111,18 +135,26 @@ public final class Claims {
     byExpiry.add(claim);
     lastNumber = Math.max(lastNumber, claim.number());
     if (claim.stands()) {
-      slots.add(claim.number(), claim.objects());
+      ObjectSet objects = claim.objects();
+      slots.tidy(objects.pageCount());
+      for (int i = 0; i < objects.pageCount(); i++) {
+        slots.add(claim.number(), objects.page(i), objects.mask(i));
+      }
     } else {
       holder.broken.put(claim.number(), claim);
     }
   }
 
   void remove(long number) {
+    ObjectSet objects = forget(number).objects();
+    for (int i = 0; i < objects.pageCount(); i++) {
+      slots.remove(number, objects.page(i), objects.mask(i));
+    }
+  }
+
+  private Claim forget(long number) {
     Claim claim = Objects.requireNonNull(byNumber.remove(number));
     byExpiry.remove(claim);
-    if (claim.stands()) {
-      slots.remove(number, claim.objects());
-    }
     Holder holder = Objects.requireNonNull(holders.get(claim.holder()));
     holder.byName.remove(claim.name());
     holder.byNumber.remove(number);
@@ -132,6 +164,7 @@ public final class Claims {
     if (holder.byName.isEmpty()) {
       holders.remove(claim.holder());
     }
+    return claim;
   }
 
   void breakOne(long number, String admin) {
@@ -145,8 +178,10 @@ public final class Claims {
 
   void expire(long timeMillis) {
     while (!byExpiry.isEmpty() && byExpiry.getFirst().expiryMillis() <= timeMillis) {
-      remove(byExpiry.getFirst().number());
+      Claim claim = forget(byExpiry.getFirst().number());
+      slots.end(claim.number(), List.of(claim.objects()));
     }
+    slots.tidy(TIDIED_PAGES);
   }
 
   Image image() {

@@ -78,6 +78,18 @@ public final class Clients {
     }
   }
 
+  Clients(Clients other) {
+    other.byRecentUse.forEach(
+        (id, known) -> {
+          Client client = new Client(known.name);
+          client.outcomes = known.outcomes.clone();
+          client.endedLock = known.endedLock;
+          client.holdsLocks = known.holdsLocks;
+          count(client, 1);
+          byRecentUse.put((long) id, client);
+        });
+  }
+
   /** The name under which the incarnation was issued, or null if it is not remembered. */
   public @Nullable String nameOf(long client) {
     return byRecentUse.get(client) instanceof Client known ? known.name : null;

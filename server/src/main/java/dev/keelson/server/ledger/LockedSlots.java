@@ -2,92 +2,93 @@ package dev.keelson.server.ledger;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.ObjectSet;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
 /**
- * Which client has locked each object. An object has one holder, so a look-up passes at most one
- * entry for each slot of its page, however many of a client's own locks overlap there.
+ * Which holder has each object. Holders are numbers other than 0. Copying the table, and ending any
+ * number of holders, take little time however many pages they cover.
  */
 final class LockedSlots {
-  /** One client's slots of a page, in a list with the other clients'. */
-  private static final class Entry {
-    final long client;
-    long slots;
-    @Nullable Entry next;
+  private static final long[] NOBODY = {};
 
-    Entry(long client) {
-      this.client = client;
-    }
+  /** By page, each holder and its slots. The arrays never change, so copies share them. */
+  private final Long2ObjectOpenHashMap<long[]> byPage;
+
+  /** The holders that have ended, with what the table still lists for them. */
+  private final Long2ObjectLinkedOpenHashMap<Iterable<ObjectSet>> ended;
+
+  LockedSlots() {
+    byPage = new Long2ObjectOpenHashMap<>();
+    ended = new Long2ObjectLinkedOpenHashMap<>();
   }
 
-  private final Long2ObjectOpenHashMap<Entry> byPage = new Long2ObjectOpenHashMap<>();
+  LockedSlots(LockedSlots other) {
+    byPage = other.byPage.clone();
+    ended = other.ended.clone();
+  }
 
-  /** By object, how many locks cover it besides the first. */
-  private final Long2IntOpenHashMap overlaps = new Long2IntOpenHashMap();
-
-  /** The client that has locked the object, or 0. */
+  /** The object's holder, or 0. */
   long holderOf(long id) {
-    Entry entry = byPage.isEmpty() ? null : byPage.get(Ids.page(id));
-    while (entry != null && (entry.slots & Ids.bit(id)) == 0) {
-      entry = entry.next;
-    }
-    return entry == null ? 0 : entry.client;
-  }
-
-  void add(long client, ObjectSet objects) {
-    for (int i = 0; i < objects.pageCount(); i++) {
-      long page = objects.page(i);
-      Entry entry = find(page, client);
-      if (entry == null) {
-        entry = new Entry(client);
-        entry.next = byPage.put(page, entry);
+    long[] pairs = byPage.isEmpty() ? NOBODY : byPage.getOrDefault(Ids.page(id), NOBODY);
+    for (int i = 0; i < pairs.length; i += 2) {
+      if ((pairs[i + 1] & Ids.bit(id)) != 0 && !ended.containsKey(pairs[i])) {
+        return pairs[i];
       }
-      for (long again = entry.slots & objects.mask(i); again != 0; again &= again - 1) {
-        overlaps.addTo(Ids.of(page, Long.numberOfTrailingZeros(again)), 1);
+    }
+    return 0;
+  }
+
+  /** Gives the holder these slots of a page, and returns those of them that it already had. */
+  long add(long holder, long page, long slots) {
+    return change(holder, page, slots, 0) & slots;
+  }
+
+  void remove(long holder, long page, long slots) {
+    change(holder, page, 0, slots);
+  }
+
+  /** Frees all that a holder has, which must not change any more. Its number is not used again. */
+  void end(long holder, Iterable<ObjectSet> objects) {
+    ended.put(holder, objects);
+  }
+
+  /** Takes ended holders out of the table, until this many of their pages are gone. */
+  void tidy(int pages) {
+    for (int done = 0; done < pages && !ended.isEmpty(); ) {
+      long holder = ended.firstLongKey();
+      for (ObjectSet objects : ended.removeFirst()) {
+        for (int i = 0; i < objects.pageCount(); i++, done++) {
+          remove(holder, objects.page(i), objects.mask(i));
+        }
       }
-      entry.slots |= objects.mask(i);
     }
   }
 
-  /** Undoes one {@link #add}. */
-  void remove(long client, ObjectSet objects) {
-    objects.forEach(
-        id -> {
-          int others = overlaps.remove(id);
-          if (others > 1) {
-            overlaps.put(id, others - 1);
-          } else if (others == 0) {
-            Entry entry = Objects.requireNonNull(find(Ids.page(id), client));
-            entry.slots &= ~Ids.bit(id);
-            if (entry.slots == 0) {
-              unlink(Ids.page(id), entry);
-            }
-          }
-        });
-  }
-
-  private @Nullable Entry find(long page, long client) {
-    Entry entry = byPage.get(page);
-    while (entry != null && entry.client != client) {
-      entry = entry.next;
+  /** Returns the holder's slots before the change. */
+  private long change(long holder, long page, long added, long removed) {
+    long[] pairs = byPage.getOrDefault(page, NOBODY);
+    int at = 0;
+    while (at < pairs.length && pairs[at] != holder) {
+      at += 2;
     }
-    return entry;
-  }
-
-  private void unlink(long page, Entry gone) {
-    Entry entry = byPage.get(page);
-    if (entry != gone) {
-      while (entry.next != gone) {
-        entry = Objects.requireNonNull(entry.next);
-      }
-      entry.next = gone.next;
-    } else if (gone.next != null) {
-      byPage.put(page, gone.next);
-    } else {
+    long before = at < pairs.length ? pairs[at + 1] : 0;
+    long after = (before | added) & ~removed;
+    if (after == before) {
+      return before;
+    } else if (after != 0) {
+      long[] changed = Arrays.copyOf(pairs, Math.max(pairs.length, at + 2));
+      changed[at] = holder;
+      changed[at + 1] = after;
+      byPage.put(page, changed);
+    } else if (pairs.length == 2) {
       byPage.remove(page);
+    } else {
+      long[] rest = Arrays.copyOf(pairs, pairs.length - 2);
+      System.arraycopy(pairs, at + 2, rest, at, rest.length - at);
+      byPage.put(page, rest);
     }
+    return before;
   }
 }

@@ -12,7 +12,7 @@ import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.wire.Claim;
 import dev.keelson.server.wire.Command;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,9 +62,10 @@ final class ClaimRules {
     if (ledger.claims().count() == 0) {
       return null;
     }
-    for (Claim broken : ledger.claims().brokenOf(name)) {
-      if (broken.objects().intersects(reads)
-          || Arrays.stream(commit.written()).anyMatch(broken.objects()::contains)) {
+    Collection<Claim> brokenClaims = ledger.claims().brokenOf(name);
+    ObjectSet written = brokenClaims.isEmpty() ? ObjectSet.EMPTY : ObjectSet.of(commit.written());
+    for (Claim broken : brokenClaims) {
+      if (broken.objects().intersects(reads) || broken.objects().intersects(written)) {
         return new Refused(
             Reason.LOCKED,
             "This transaction relies on your claim \"%s\", which %s has broken. Release that claim, or take it again."
