@@ -146,10 +146,18 @@ public sealed interface Reply {
    * @param epochMillis when the present epoch began
    * @param doubtfulFromMillis if the clock has just been set forward, from when; else {@link
    *     Long#MAX_VALUE}
+   * @param setBackFromMillis the latest time from which the clock has ever been set back, or 0
+   * @param presentMillis differs from {@code millis} if an earlier answer is repeated
    */
   @Tag(81)
   record Now(
-      long millis, long number, long[] epochStarts, long epochMillis, long doubtfulFromMillis)
+      long millis,
+      long number,
+      long[] epochStarts,
+      long epochMillis,
+      long doubtfulFromMillis,
+      long setBackFromMillis,
+      long presentMillis)
       implements Reply {}
 
   /** Sent unasked: the nodes' addresses, which have changed since the {@link Welcome}. */

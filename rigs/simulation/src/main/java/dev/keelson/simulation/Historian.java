@@ -70,7 +70,7 @@ final class Historian {
     try {
       return OptionalLong.of(history.commitAt(time));
     } catch (IllegalArgumentException e) {
-      if (workload.clocks().worstErrorMillis() == 0 && !oracle.wasRewound()) {
+      if (workload.clocks().worstErrorMillis() <= Clocks.SKEW_MILLIS && !oracle.wasRewound()) {
         throw new Violation("time", "all clocks are right, and yet: " + e.getMessage());
       }
       world.trace().count("times refused", 1);

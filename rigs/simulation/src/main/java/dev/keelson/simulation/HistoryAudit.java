@@ -75,10 +75,7 @@ final class HistoryAudit {
         history -> {
           seat.workstation().sleep(slackMillis() * MILLIS);
           long start = world.nowMicros();
-          // A history that was cut after a clock was wrong may go on refusing it. See
-          // journal/every-way-of-writing.md.
-          while (!leadsToLastCommit(history)
-              && (history.oldest() == 0 || clocks.worstErrorMillis() <= Clocks.SKEW_MILLIS)) {
+          while (!leadsToLastCommit(history)) {
             if (world.nowMicros() - start > PATIENCE_MICROS / 2) {
               throw new Violation("time", "the present is refused, though all clocks are right");
             }

@@ -130,6 +130,47 @@ class ClocksTest {
     assertGives(tomorrow, 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, 63})
+  void aTimeThatFastClocksPassedKeepsItsCommitWhenItTrulyComes(int secondsAhead) {
+    work();
+    scene.cluster.machines().forEach(Machine::crash);
+    setAllClocks(MINUTE);
+    scene.cluster.machines().forEach(Machine::start);
+    Instant time = now().plusSeconds(secondsAhead);
+    work();
+    work();
+    long first = user.call(db -> db.history().commitAt(time));
+    setAllClocks(0);
+    while (now().isBefore(time.plusSeconds(3))) {
+      work();
+    }
+    scene.leader().crash();
+    assertGives(time, first);
+  }
+
+  @Test
+  void rightClocksAnswerForAnOutageSoonAfterTheHistoryBegins() {
+    cutHistory();
+    long last = user.increment(counter);
+    scene.cluster.machines().forEach(Machine::crash);
+    scene.world.run(2 * SECONDS);
+    Instant during = now();
+    scene.world.run(120 * SECONDS);
+    scene.cluster.machines().forEach(Machine::start);
+    user.increment(counter);
+    assertGives(during, last);
+  }
+
+  /** Works until the oldest commits have been dropped. */
+  private void cutHistory() {
+    scene.cluster.limitHistory(40_000, 1 << 24);
+    while (user.<Long>call(db -> db.history().oldest()) == 0) {
+      work();
+    }
+    scene.cluster.limitHistory(DAY, 1 << 24);
+  }
+
   @Test
   void aTimeThatCameTwiceIsRefused() {
     setAllClocks(10_000);

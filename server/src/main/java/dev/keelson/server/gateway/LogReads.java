@@ -162,16 +162,22 @@ final class LogReads {
               results.stream()
                   .mapToLong(result -> Stretch.in(result).from())
                   .reduce(feed.ledger().restoredAt(), Math::max);
-          answerEarliest(session, call, earliest, Stretch.in(results.getFirst()));
+          // Too great an age would give this commit for a time before it, and a clock may run fast.
+          long ageMillis =
+              results.stream()
+                  .map(Stretch::in)
+                  .filter(stretch -> stretch.from() >= earliest)
+                  .mapToLong(stretch -> -stretch.openedMillis())
+                  .reduce(0, Math::max);
+          ageMillis -= earliest == 0 ? 0 : ageMillis / 8;
+          answerEarliest(session, call, earliest, ageMillis, Stretch.in(results.getFirst()));
         });
   }
 
   /** A commit's record has its time. The one before the first record has only the log's age. */
-  private void answerEarliest(Session session, long call, long earliest, Stretch log) {
+  private void answerEarliest(
+      Session session, long call, long earliest, long ageMillis, Stretch log) {
     if (earliest == log.from()) {
-      // Too great an age would give this commit for a time before it, and a clock may run fast.
-      long ageMillis = Math.max(0, -log.openedMillis());
-      ageMillis -= earliest == 0 ? 0 : ageMillis / 8;
       sessions.answer(session, call, new Reply.Earliest(earliest, Long.MAX_VALUE, ageMillis));
       return;
     }
@@ -182,7 +188,7 @@ final class LogReads {
         new PeerMessage.CommitsAfter(earliest - 1, 1),
         result -> {
           long millis = CommitRecord.CODEC.decode(result.versions().getFirst().bytes()).millis();
-          sessions.answer(session, call, new Reply.Earliest(earliest, millis, 0));
+          sessions.answer(session, call, new Reply.Earliest(earliest, millis, ageMillis));
         });
   }
 }

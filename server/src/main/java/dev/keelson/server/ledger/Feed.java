@@ -152,6 +152,7 @@ public final class Feed extends LedgerView implements StateMachine {
     CoreContext.check(
         old.identity() == 0
             || old.commitNumber() == 0
+            || later.hasForgottenEpochsAt(old.commitNumber())
             || later.descendsFrom(old.epoch(), old.commitNumber()),
         Raft.DIVERGED);
     unsettled = new ArrayList<>(image.unsettled);

@@ -2,6 +2,7 @@ package dev.keelson.server.ledger;
 
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Output;
+import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Topology;
 import java.util.Arrays;
 import java.util.List;
@@ -21,9 +22,39 @@ public final class FeedCodec {
   private static final Codec<Format4> FORMAT_4 = Codec.of(Format4.class);
 
   /** The image as format 4 stored it. */
-  public record Format4(Ledger.Image ledger, List<Feed.Unsettled> unsettled) {
+  public record Format4(
+      long identity,
+      long timeMillis,
+      long commitNumber,
+      List<Ledger.Epoch> epochs,
+      Topology topology,
+      List<Ledger.ShardNotes> shards,
+      List<Clients.Image> clients,
+      List<Locks.Image> locks,
+      List<String> revoked,
+      Claims.Image claims,
+      long restoredAt,
+      List<Command.Defer> deferred,
+      List<Feed.Unsettled> unsettled) {
     private Feed.Image upgraded() {
-      return new Feed.Image(ledger, unsettled, 0);
+      return new Feed.Image(
+          new Ledger.Image(
+              identity,
+              timeMillis,
+              commitNumber,
+              epochs,
+              topology,
+              shards,
+              clients,
+              locks,
+              revoked,
+              claims,
+              restoredAt,
+              deferred,
+              Times.Image.NONE,
+              List.of()),
+          unsettled,
+          0);
     }
   }
 
@@ -40,8 +71,7 @@ public final class FeedCodec {
       List<String> revoked,
       List<Feed.Unsettled> unsettled) {
     private Feed.Image upgraded() {
-      return new Feed.Image(
-          new Ledger.Image(
+      return new Format4(
               identity,
               timeMillis,
               commitNumber,
@@ -53,9 +83,9 @@ public final class FeedCodec {
               revoked,
               Claims.Image.NONE,
               0,
-              List.of()),
-          unsettled,
-          0);
+              List.of(),
+              unsettled)
+          .upgraded();
     }
   }
 

@@ -12,7 +12,9 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -60,7 +62,9 @@ public final class Ledger {
       List<String> revoked,
       Claims.Image claims,
       long restoredAt,
-      List<Command.Defer> deferred) {
+      List<Command.Defer> deferred,
+      Times.Image times,
+      List<Command.Silent> silent) {
 
     /** A database in which nothing has happened yet. */
     public static Image founded(long identity, Topology topology) {
@@ -76,6 +80,8 @@ public final class Ledger {
           List.of(),
           Claims.Image.NONE,
           0,
+          List.of(),
+          Times.Image.NONE,
           List.of());
     }
   }
@@ -88,6 +94,9 @@ public final class Ledger {
   /** By stage key, the commits that wait for their numbers, in the order of the log. */
   private final Map<Long, Command.Defer> deferred = new LinkedHashMap<>();
 
+  private final Map<Integer, Command.Silent> silent = new TreeMap<>();
+
+  private Times times;
   private Clients clients;
   private Locks locks;
   private Claims claims;
@@ -113,6 +122,8 @@ public final class Ledger {
     revoked = new TreeSet<>(image.revoked);
     restoring = revoked.remove(EVERYONE);
     restoredAt = image.restoredAt;
+    times = new Times(image.times);
+    image.silent.forEach(note -> silent.put(note.node(), note));
     unpromoted = revoked.remove(UNPROMOTED);
     for (String name : image.revoked) {
       if (name.startsWith(RESTORED)) {
@@ -126,8 +137,18 @@ public final class Ledger {
   /** A copy that knows nothing of clients, locks, claims or deferred commits, now or later. */
   public Ledger outline() {
     Ledger outline = new Ledger(image(List.of(), List.of(), Claims.Image.NONE, List.of()));
+    outline.times = new Times(Times.Image.NONE);
     outline.isOutline = true;
     return outline;
+  }
+
+  /** A copy that shares what is large and never changes, so that a new leader has it soon. */
+  public Ledger copy() {
+    Ledger copy = new Ledger(image(List.of(), List.of(), Claims.Image.NONE, deferred()));
+    copy.clients = new Clients(clients());
+    copy.locks = new Locks(locks, copy.clients);
+    copy.claims = new Claims(claims);
+    return copy;
   }
 
   public Image image() {
@@ -151,7 +172,9 @@ public final class Ledger {
         revokedAndMarks(),
         ofClaims,
         restoredAt,
-        waiting);
+        waiting,
+        times.image(),
+        List.copyOf(silent.values()));
   }
 
   private List<String> revokedAndMarks() {
@@ -225,6 +248,18 @@ public final class Ledger {
     return claims;
   }
 
+  public Times times() {
+    checkIsWhole();
+    return times;
+  }
+
+  /** For how long on the log's clock no leader has heard from the node, if one has noted that. */
+  public OptionalLong silenceMillis(int node) {
+    return silent.get(node) instanceof Command.Silent note
+        ? OptionalLong.of(timeMillis - note.sinceMillis())
+        : OptionalLong.empty();
+  }
+
   public boolean isRevoked(String name) {
     return revoked.contains(name);
   }
@@ -273,6 +308,11 @@ public final class Ledger {
     return false;
   }
 
+  /** Whether the epochs up to this number have been forgotten, so that none can be checked. */
+  boolean hasForgottenEpochsAt(long number) {
+    return epochs.getFirst().epoch != identity && number <= epochs.getFirst().startNumber;
+  }
+
   public void advanceTo(long millis) {
     locks.onTimePassed(timeMillis, millis);
     claims.expire(millis);
@@ -291,6 +331,7 @@ public final class Ledger {
       case Command.Commit _ when isOutline -> commitNumber++;
       case Command.Defer _,
           Command.Fence _,
+          Command.TimeAsked _,
           Command.Register _,
           Command.Lock _,
           Command.Unlock _,
@@ -308,7 +349,11 @@ public final class Ledger {
         }
       }
       case Command.Defer defer -> deferred.put(defer.commit().stageKey(), defer);
-      case Command.Writes _, Command.Timestamp _, Command.Message _ -> {}
+      case Command.Writes _, Command.Message _ -> {}
+      case Command.Timestamp stamp -> times.onLogged(stamp.millis());
+      case Command.TimeAsked first -> times.onAsked(first);
+      case Command.Silent note -> silent.put(note.node(), note);
+      case Command.Heard heard -> silent.remove(heard.node());
       case Command.Fence fence -> clients.settle(fence.id(), 0);
       case Command.Register register -> clients.register(register.client(), register.name());
       case Command.Epoch opened -> {
@@ -330,6 +375,7 @@ public final class Ledger {
       }
       case Command.Rearrange rearrange -> {
         topology = rearrange.topology();
+        silent.keySet().removeIf(node -> topology.node(node).isEmpty());
         while (shards.size() < topology.shards().size()) {
           shards.add(ShardNotes.NEW);
         }

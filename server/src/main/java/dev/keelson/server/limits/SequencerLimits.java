@@ -39,6 +39,12 @@ public final class SequencerLimits {
   public static final int MAX_EPOCHS = 10_000;
 
   /**
+   * The times whose first look-up is remembered. A forgotten one is looked up anew, which gives the
+   * same commit unless most clocks were wrong. All nodes must agree on it.
+   */
+  public static final int MAX_ASKED_TIMES = 20_000;
+
+  /**
    * Reservations that are held or waiting. They are in the leader's memory only. More are refused.
    */
   public static final int MAX_RESERVATIONS = 1 << 14;

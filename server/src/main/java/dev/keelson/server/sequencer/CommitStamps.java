@@ -13,11 +13,11 @@ final class CommitStamps {
   private long millis;
   private long readAtMillis;
 
-  CommitStamps(ClusterClock clock) {
+  /** {@code last} is the last time in the log, or 0. */
+  CommitStamps(ClusterClock clock, long last) {
     this.clock = clock;
     // The last leader's clock may have been a little ahead of this one.
     long read = clock.millis();
-    long last = clock.loggedMillis();
     millis = last - read > ClusterClock.STEP_MILLIS ? read : Math.max(last, read);
     epochMillis = millis;
     readAtMillis = clock.steadyMillis();

@@ -61,11 +61,11 @@ final class SpeculativeState {
   private boolean votersAreChanging;
 
   SpeculativeState(CoreContext context, Raft raft, Ledger applied) {
-    this.stamps = new CommitStamps(context.clock);
+    this.stamps = new CommitStamps(context.clock, applied.times().lastMillis());
     this.context = context;
     this.raft = raft;
     this.term = raft.term();
-    this.ledger = new Ledger(applied.image());
+    this.ledger = applied.copy();
     this.changes =
         new ChangeLog(
             Math.min(RECENT_CHANGES, context.tuning().rememberedChanges()), applied.commitNumber());
@@ -103,22 +103,42 @@ final class SpeculativeState {
     }
   }
 
-  /** The time of day and the last commit. No later commit of this epoch has an earlier time. */
+  /**
+   * The time of day and the last commit. No later commit of this epoch has an earlier time. A time
+   * that has been asked for since it passed gets the answer of then.
+   */
   Reply.Now now(Request.Now request) {
     open();
     log(new Command.Timestamp(stamps.millis())); // So that the next leader goes on from it.
+    Command.TimeAsked first = ledger.times().firstAsked(request.millis());
+    long doubtfulFrom = first == null ? context.clock.doubtfulFromMillis() : Long.MAX_VALUE;
+    Command.TimeAsked then =
+        first != null
+            ? first
+            : new Command.TimeAsked(
+                request.millis(),
+                stamps.millis(),
+                ledger.commitNumber(),
+                ledger.epochs().getLast().startNumber(),
+                stamps.epochMillis(),
+                ledger.times().setBackFromMillis());
+    if (first == null && request.millis() < stamps.millis() && request.millis() <= doubtfulFrom) {
+      log(then);
+    }
     long[] epochStarts =
         ledger.epochs().stream()
             .mapToLong(Ledger.Epoch::startNumber)
-            .filter(start -> start >= request.after())
+            .filter(start -> start >= request.after() && start <= then.epochStart())
             .distinct()
             .toArray();
     return new Reply.Now(
-        stamps.millis(),
-        ledger.commitNumber(),
+        then.millis(),
+        then.number(),
         epochStarts,
-        stamps.epochMillis(),
-        context.clock.doubtfulFromMillis());
+        then.epochMillis(),
+        doubtfulFrom,
+        then.setBackFromMillis(),
+        stamps.millis());
   }
 
   void log(Command command) {

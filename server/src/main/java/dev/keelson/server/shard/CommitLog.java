@@ -6,7 +6,6 @@ import dev.keelson.protocol.Output;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
-import dev.keelson.server.support.ClusterClock;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -36,7 +35,6 @@ public final class CommitLog {
     }
   }
 
-  private final ClusterClock clock;
   private final LedgerView feed;
   private final History history;
   private final List<Noted> batch = new ArrayList<>();
@@ -44,9 +42,7 @@ public final class CommitLog {
   private long applied;
 
   /** Goes on after the last commit that the checkpoint had, with those rescued since. */
-  CommitLog(
-      ClusterClock clock, LedgerView feed, History history, long applied, List<Entry> rescued) {
-    this.clock = clock;
+  CommitLog(LedgerView feed, History history, long applied, List<Entry> rescued) {
     this.feed = feed;
     this.history = history;
     this.applied = applied;
@@ -63,7 +59,7 @@ public final class CommitLog {
    */
   public static List<Entry> committedIn(Stream<byte[]> entries, Ledger present, Ledger snapshot) {
     List<Entry> found = new ArrayList<>();
-    Ledger ledger = new Ledger(present.image());
+    Ledger ledger = present.copy();
     entries
         .map(Batch.CODEC::decode)
         .forEachOrdered(
@@ -95,11 +91,6 @@ public final class CommitLog {
   }
 
   void onBatch(Batch whole) {
-    for (Command command : whole.commands()) {
-      if (command instanceof Command.Timestamp stamp) {
-        clock.onLogged(stamp.millis());
-      }
-    }
     describe(batch, whole, this::add);
     batch.clear();
     onGap();

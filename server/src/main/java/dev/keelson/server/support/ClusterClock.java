@@ -47,7 +47,6 @@ public final class ClusterClock {
   private long steadyMillis;
   private long lastMonotonicMillis;
   private long lastWallMillis;
-  private long loggedMillis;
 
   ClusterClock(Host host) {
     this.host = host;
@@ -86,16 +85,6 @@ public final class ClusterClock {
     lastMonotonicMillis = monotonic;
     lastWallMillis = wall;
     return steadyMillis;
-  }
-
-  /** Notes a time that a leader has put in the log. */
-  public void onLogged(long millis) {
-    loggedMillis = millis;
-  }
-
-  /** The last such time that this node has seen since it started, or 0. */
-  public long loggedMillis() {
-    return loggedMillis;
   }
 
   /** Called several times a second, with the nodes that are its peers now. */

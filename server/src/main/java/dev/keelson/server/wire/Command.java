@@ -104,6 +104,29 @@ public sealed interface Command {
   @Tag(40)
   record Timestamp(long millis) implements Command {}
 
+  /**
+   * A time that has passed was asked for, for the first time. The rest is the present then.
+   *
+   * @param epochStart the commit after which the epoch had begun, at {@code epochMillis}
+   */
+  @Tag(43)
+  record TimeAsked(
+      long askedMillis,
+      long millis,
+      long number,
+      long epochStart,
+      long epochMillis,
+      long setBackFromMillis)
+      implements Command {}
+
+  /** No leader has heard from this node since this time on the log's clock. */
+  @Tag(44)
+  record Silent(int node, long sinceMillis) implements Command {}
+
+  /** A silent node has been heard again. */
+  @Tag(45)
+  record Heard(int node) implements Command {}
+
   /** What its author said of the commit in this batch that has this stage key. */
   @Tag(41)
   record Message(long stageKey, String text) implements Command {}

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.TxId;
 import dev.keelson.server.host.Tuning;
+import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Topology;
@@ -12,6 +13,21 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FeedTest {
+  @Test
+  void nodeThatWasAwayForMoreTermsThanAreRememberedTakesTheSnapshot() {
+    Ledger ledger = new Ledger(Ledger.Image.founded(77, new Topology(List.of(), List.of(), 0)));
+    ledger.apply(new Command.SkipTo(5));
+    Feed away = new Feed(Tuning.forHeap(1 << 26));
+    away.restore(Feed.CODEC.encode(new Feed.Image(ledger.image(), List.of(), 0)));
+    for (int term = 0; term <= SequencerLimits.MAX_EPOCHS; term++) {
+      ledger.apply(new Command.Epoch(100 + term));
+    }
+
+    away.restore(Feed.CODEC.encode(new Feed.Image(ledger.image(), List.of(), 0)));
+
+    assertThat(away.ledger().epoch()).isEqualTo(ledger.epoch());
+  }
+
   @Test
   void replicaThatABatchPlacesCanReplayThatBatchsDecisions() {
     Feed feed = new Feed(Tuning.forHeap(1 << 26));

@@ -24,11 +24,27 @@ class LargeLedgerTest {
   @Test
   void imageIsReadWhateverItHolds() {
     addHolders(4200);
+    Ledger.Image image = ledger.image();
     Output released = new Output();
     released.writeByte(0x80);
     released.writeByte(0);
     Codec.of(FeedCodec.Format4.class)
-        .write(new FeedCodec.Format4(ledger.image(), List.of()), released);
+        .write(
+            new FeedCodec.Format4(
+                77,
+                0,
+                0,
+                image.epochs(),
+                image.topology(),
+                List.of(),
+                image.clients(),
+                image.locks(),
+                List.of(),
+                image.claims(),
+                0,
+                List.of(),
+                List.of()),
+            released);
     byte[] present = Feed.CODEC.encode(new Feed.Image(ledger.image(), List.of(), 0));
 
     for (byte[] state : List.of(released.toArray(), present)) {
@@ -47,7 +63,7 @@ class LargeLedgerTest {
     ledger.apply(new Command.Register(9002, "ann"));
     ledger.apply(new Command.Register(9003, "bob"));
 
-    for (Ledger copy : List.of(ledger, new Ledger(ledger.image()))) {
+    for (Ledger copy : List.of(ledger, ledger.copy(), new Ledger(ledger.image()))) {
       assertThat(copy.clients().checkRoomFor(new TxId(9001, LAST_LANE, 1))).isNotNull();
       assertThat(copy.clients().checkRoomFor(new TxId(9001, 3, 1))).isNull();
       assertThat(copy.clients().checkRoomFor(new TxId(1, LAST_LANE, 2))).isNull();

@@ -22,7 +22,8 @@ import java.util.stream.LongStream;
 /**
  * Finds the commit of a time. Commits' times rise within an epoch, but may jump either way between
  * two, where the servers' clocks were set. So each epoch is searched apart, and an answer is given
- * only if there is exactly one.
+ * only if there is exactly one. The servers show the epochs as they stood when the time was first
+ * asked for, so the answer never changes.
  */
 public record Timeline(PastReads reads) {
   /** A workstation's clock may be this far ahead of the servers', and still ask about its now. */
@@ -38,11 +39,13 @@ public record Timeline(PastReads reads) {
     Instant time = asked.truncatedTo(ChronoUnit.MILLIS);
     Reply.Earliest earliest = new CommitLog(reads).earliest(reads.newest());
     Reply.Now now = awaitEndOf(time, earliest.number());
-    List<Run> runs = runs(earliest, now);
+    List<Run> runs = now.number() < earliest.number() ? List.of() : runs(earliest, now);
     // Clocks that were behind leave a gap which may hold the times of commits that were dropped.
     boolean mayBeDropped =
         earliest.number() > 0
-            && time.plus(SKEW).isBefore(Instant.ofEpochMilli(now.millis() - earliest.ageMillis()));
+            && time.plus(SKEW)
+                .isBefore(Instant.ofEpochMilli(now.presentMillis() - earliest.ageMillis()));
+    Instant setBackFrom = Instant.ofEpochMilli(now.setBackFromMillis());
     TreeSet<Long> found = new TreeSet<>();
     int foundIn = 0;
     for (int i = 0; i < runs.size(); i++) {
@@ -54,12 +57,12 @@ public record Timeline(PastReads reads) {
       } else if (hasBegun
           && time.isBefore(runs.get(i + 1).from)
           && !isSkipped(runs, i)
-          && !(mayBeDropped && time.isAfter(run.to.plus(SKEW)))) {
+          && !(mayBeDropped && run.from.isBefore(setBackFrom) && time.isAfter(run.to.plus(SKEW)))) {
         found.add(run.last);
         foundIn = i;
       }
     }
-    boolean isKept = !time.isBefore(runs.getFirst().from);
+    boolean isKept = !runs.isEmpty() && !time.isBefore(runs.getFirst().from);
     if (isKept && found.size() == 1 && !beginsBefore(runs, foundIn + 1, time)) {
       return found.first();
     } else if (!isKept && found.isEmpty()) {
@@ -80,8 +83,11 @@ public record Timeline(PastReads reads) {
   /** The servers' present, once this millisecond is over, so that no commit can still get it. */
   private Reply.Now awaitEndOf(Instant time, long earliest) {
     Platform platform = reads.session().platform;
+    long millis =
+        Math.clamp(time.getEpochSecond(), -1, Long.MAX_VALUE / 1000 - 1) * 1000
+            + time.getNano() / 1_000_000;
     while (true) {
-      Reply.Now now = reads.call(earliest, new Request.Now(earliest), Reply.Now.class);
+      Reply.Now now = reads.call(earliest, new Request.Now(earliest, millis), Reply.Now.class);
       Instant present = Instant.ofEpochMilli(now.millis());
       if (present.plus(LONGEST_WAIT).isBefore(time)) {
         throw new IllegalArgumentException(
@@ -131,7 +137,7 @@ public record Timeline(PastReads reads) {
                 Instant.ofEpochMilli(now.epochMillis()),
                 present)
             : new Run(low, now.number(), times.getOrDefault(low + 1, present), present));
-    long beginMillis = Math.min(earliest.millis(), now.millis() - earliest.ageMillis());
+    long beginMillis = Math.min(earliest.millis(), now.presentMillis() - earliest.ageMillis());
     Instant begin =
         Instant.ofEpochMilli(Math.min(beginMillis, runs.getFirst().from.toEpochMilli()));
     // It ends before it begins, since a commit may have the very same time.
