@@ -49,6 +49,9 @@ public interface View {
   /** All named roots, sorted by name. */
   Map<String, Long> roots();
 
-  /** The commit number of the snapshot being read. */
+  /**
+   * The commit number of the snapshot being read. All earlier and later reads are as of it. So a
+   * transaction that asks, and then reads what a later commit has replaced, has a conflict.
+   */
   long commitNumber();
 }

@@ -141,6 +141,10 @@ public final class PageMasks {
   }
 
   private int cellOf(long page) {
+    return cellOf(page, cells);
+  }
+
+  private int cellOf(long page, int[] cells) {
     int mask = cells.length - 1;
     int cell = PageTable.home(page, mask);
     while (cells[cell] != 0 && pages[cells[cell] - 1] != page) {
@@ -151,11 +155,15 @@ public final class PageMasks {
 
   private void grow() {
     int capacity = Math.max(FIRST_PAGES, count * (count < USUAL_PAGES ? 4 : 2));
-    pages = Arrays.copyOf(pages, capacity);
-    masks = Arrays.copyOf(masks, capacity);
-    cells = new int[capacity * 2];
+    long[] morePages = Arrays.copyOf(pages, capacity);
+    long[] moreMasks = Arrays.copyOf(masks, capacity);
+    int[] moreCells = new int[capacity * 2];
     for (int i = 0; i < count; i++) {
-      cells[cellOf(pages[i])] = i + 1;
+      moreCells[cellOf(pages[i], moreCells)] = i + 1;
     }
+    // Nothing has changed so far, so a full heap or stack leaves the set whole.
+    pages = morePages;
+    masks = moreMasks;
+    cells = moreCells;
   }
 }

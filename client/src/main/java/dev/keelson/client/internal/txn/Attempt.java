@@ -67,11 +67,12 @@ class Attempt extends OnlineView {
   private final ObjectSet hotObjects;
 
   private @Nullable Deadline deadline;
+  private long indexedPage = NO_PAGE;
   private int pageIndex;
   private long hotSlots;
   private long firstHotRead;
   private int pagesAtLastCheck;
-  private boolean numberShown;
+  private volatile boolean numberShown;
   private boolean mayRunAgain = true;
   private boolean interrupted;
   private BooleanSupplier mayMove = () -> true;
@@ -86,9 +87,12 @@ class Attempt extends OnlineView {
 
   @Override
   public void locate(long id, Need need) {
-    if (turnTo(id)) {
+    turnTo(id);
+    if (Ids.page(id) != indexedPage) {
+      indexedPage = NO_PAGE; // Until all is done, as in turnTo.
       pageIndex = reads.indexOf(Ids.page(id));
       hotSlots = hotObjects.maskOf(Ids.page(id));
+      indexedPage = Ids.page(id);
     }
     boolean first = (reads.mask(pageIndex) & Ids.bit(id)) == 0 && need != Need.EXISTENCE;
     if (isCached(id, need) && !(first && (hotSlots & Ids.bit(id)) != 0)) {
@@ -115,8 +119,14 @@ class Attempt extends OnlineView {
     return true;
   }
 
+  /** Whether an error has left it unable to go on. One that only reads is never left so. */
+  boolean isBroken() {
+    return false;
+  }
+
   /**
-   * An attempt that stands never shows a stale number. A read-only one then stays at that number.
+   * An attempt that stands never shows a stale number. All that it reads from then on is as of that
+   * number.
    */
   @Override
   public final long commitNumber() {
@@ -196,11 +206,8 @@ class Attempt extends OnlineView {
 
   /** Forgets what was read and moves to where the cache stands. The body must have seen nothing. */
   final void startAfresh() {
-    for (int i = 0; i < reads.pageCount(); i++) {
-      for (long rest = reads.mask(i); rest != 0; rest &= rest - 1) {
-        reads.remove(Ids.of(reads.page(i), Long.numberOfTrailingZeros(rest)));
-      }
-    }
+    reads.clear();
+    indexedPage = NO_PAGE;
     conflicts.clear();
     advance(false);
   }
@@ -251,7 +258,8 @@ class Attempt extends OnlineView {
   }
 
   /**
-   * Moves the snapshot to where the cache stands, if nothing that was read has changed.
+   * Moves the snapshot to where the cache stands, if nothing that was read has changed. While it
+   * {@link #standsStill}, this only checks.
    *
    * @param mayAsk whether to ask the servers about pages that the cache cannot vouch for
    */
@@ -285,14 +293,19 @@ class Attempt extends OnlineView {
     if (!isKnownStale() && !suspects.isEmpty()) {
       if (!mayAsk) {
         return false;
-      } else if (!partsAreUnchanged(suspects, target)) {
+      } else if (!partsAreUnchanged(suspects, target, !standsStill())) {
         conflicts.addAll(suspects);
       }
     }
-    if (!isKnownStale()) {
+    if (!isKnownStale() && !standsStill()) {
       moveTo(target);
     }
     return !isKnownStale();
+  }
+
+  /** Whether the body has been told the snapshot's number, and may still read. */
+  final boolean standsStill() {
+    return numberShown && !hasEnded();
   }
 
   /** Whether a read had to throw because the attempt is doomed. */
@@ -333,8 +346,8 @@ class Attempt extends OnlineView {
     return false;
   }
 
-  /** Whether what was read of such objects is the same at this number, to which it will move. */
-  boolean partsAreUnchanged(List<Version> changed, long number) {
+  /** Whether what was read of such objects is the same at this number. */
+  boolean partsAreUnchanged(List<Version> changed, long number, boolean willMove) {
     return false;
   }
 
@@ -360,9 +373,8 @@ class Attempt extends OnlineView {
 
   @Override
   public final boolean escape() {
-    boolean isFree = !numberShown || gainsByAdvancing();
     onReadIndex(fetcher.readIndex(cache, deadline()));
-    if (isFree && advance(true)) {
+    if (advance(true) && !standsStill()) {
       return true;
     } else if (!mayRunAgain) {
       return false;
@@ -382,7 +394,7 @@ class Attempt extends OnlineView {
     if (hot) {
       noteHotRead(id);
     }
-    if (gainsByAdvancing() && !isKnownStale()) {
+    if (gainsByAdvancing() && !isKnownStale() && !standsStill()) {
       if (hot && movesForHotObject(id)) {
         advance(true);
       } else {

@@ -402,6 +402,7 @@ public final class Editor implements EditingSession {
             return true;
           });
       draft.checkOpen();
+      draft.checkIntact();
       draft.endReading();
       if (draft.wasInterrupted()) {
         throw draft.lost();

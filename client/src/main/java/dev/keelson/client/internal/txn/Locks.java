@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,8 @@ public final class Locks implements Session.Tenant {
       return relied.stream().mapToLong(held -> held.lock).toArray();
     }
   }
+
+  private static final long INTERRUPTED_NANOS = 1_000_000_000;
 
   private final Session session;
   private final Registrar registrar;
@@ -97,7 +100,7 @@ public final class Locks implements Session.Tenant {
 
     @Override
     public void close() {
-      release(this, timeoutNanos);
+      release(this, timeoutNanos, false);
     }
 
     Request unlock() {
@@ -180,11 +183,11 @@ public final class Locks implements Session.Tenant {
   public void close(long patienceNanos) {
     List<Held> all;
     try (var guard = session.lock()) {
-      all = List.copyOf(open);
+      all = Stream.concat(open.stream(), releasing.stream()).toList();
     }
     long deadline = session.platform.nanoTime() + patienceNanos;
     for (Held held : all) {
-      release(held, deadline - session.platform.nanoTime());
+      release(held, deadline - session.platform.nanoTime(), true);
     }
   }
 
@@ -205,9 +208,9 @@ public final class Locks implements Session.Tenant {
     }
   }
 
-  private void onUnlockAnswered(Held held, Reply reply) {
+  private void onUnlockAnswered(Held held, @Nullable Reply reply) {
     held.releaseInFlight = false;
-    if (!(reply instanceof Reply.Refused refused && Caller.passes(refused))) {
+    if (reply != null && !(reply instanceof Reply.Refused refused && Caller.passes(refused))) {
       releasing.remove(held);
     }
   }
@@ -217,18 +220,29 @@ public final class Locks implements Session.Tenant {
     return session.leases.renewsLocks();
   }
 
-  private void release(Held held, long patienceNanos) {
+  private void release(Held held, long patienceNanos, boolean evenAgain) {
     try (var guard = session.lock()) {
-      if (!open.remove(held)) {
+      if (!open.remove(held) && !evenAgain) {
         return;
       }
+      releasing.add(held);
+      held.releaseInFlight = true;
       updateLease();
     }
+    // A thread that was told to stop closes things on its way out, and must still release them.
+    boolean interrupted = Thread.interrupted();
+    Reply reply = null;
+    long patience = interrupted ? Math.min(patienceNanos, INTERRUPTED_NANOS) : patienceNanos;
     try {
-      new Caller(session, patienceNanos).call(held.incarnation.cache, held.unlock());
+      reply = new Caller(session, patience).call(held.incarnation.cache, held.unlock());
     } catch (KeelsonException e) {
+      // The release is repeated.
+    } finally {
       try (var guard = session.lock()) {
-        releasing.add(held);
+        onUnlockAnswered(held, reply);
+      }
+      if (interrupted) {
+        Thread.currentThread().interrupt();
       }
     }
   }

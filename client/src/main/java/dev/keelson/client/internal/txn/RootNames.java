@@ -86,10 +86,10 @@ final class RootNames {
   }
 
   /**
-   * Tells whether the names in these buckets mean the same at a later commit. If so, the
-   * transaction's own changes are made again on the buckets as they are there.
+   * Tells whether the names in these buckets mean the same at a later commit. If so, and the
+   * transaction will move there, its own changes are made again on the buckets as they are there.
    */
-  boolean moveTo(long commit, List<Version> buckets) {
+  boolean areUnchanged(long commit, List<Version> buckets, boolean willMove) {
     Map<Long, Map<String, Long>> later = new HashMap<>();
     try {
       new PastReads(tx.session, tx.fetcher, tx.cache)
@@ -105,7 +105,9 @@ final class RootNames {
         return false;
       }
     }
-    later.forEach(this::changeAgain);
+    if (willMove) {
+      tx.change(() -> later.forEach(this::changeAgain));
+    }
     return true;
   }
 

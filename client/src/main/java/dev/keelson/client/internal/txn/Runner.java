@@ -144,6 +144,7 @@ public final class Runner {
           tx.refresh(lastReads);
           Returned<T> returned = run(tx, body, deadline);
           if (returned != null) {
+            tx.checkIntact();
             boolean stale = !tx.wasRefreshed();
             OptionalLong number = underWay.tryCommit(tx, reserver.prepareCommit(tx, deadline));
             if (attempts == 1) {
@@ -207,7 +208,7 @@ public final class Runner {
       value = deadline.excluding(() -> shared.bodies.<T>run(attempt, () -> body.apply(attempt)));
     } catch (Throwable thrown) {
       attempt.endBy(deadline);
-      if (!attempt.wasInterrupted() && stands(thrown, attempt)) {
+      if (attempt.isBroken() || (!attempt.wasInterrupted() && stands(thrown, attempt))) {
         throw thrown;
       }
       return null;

@@ -8,6 +8,7 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.OpenTransaction;
+import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Cursor;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An attempt that also writes, and that commits only if all that it read is still current. */
@@ -67,6 +69,12 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   String message = "";
   private boolean over;
 
+  /**
+   * What cut a call short, such as a stack overflow. Its sets may be half changed, so it neither
+   * reads nor commits after that. Setting this takes no stack and no heap.
+   */
+  @Nullable Error brokenBy;
+
   /** Null unless conflicts are explained, and once the transaction is closed. */
   private @Nullable SeenVersions seen;
 
@@ -92,6 +100,16 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
 
   @Override
   public void locate(long id, Need need) {
+    checkIntact();
+    try {
+      locateAndNote(id, need);
+    } catch (Error e) {
+      brokenBy = e;
+      throw e;
+    }
+  }
+
+  private void locateAndNote(long id, Need need) {
     if (Ids.page(id) == Ids.ROOT_PAGE) {
       rootNames().onLocated(id);
     }
@@ -119,11 +137,49 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   /** A large value is always patched, and must be located for its length. */
   @Override
   protected boolean tryToNoteRead(long id, Page holder) {
-    return writes.get(id) == null
-        && deferred == null
-        && !holder.isPatched(Ids.slot(id))
-        && (seen == null || reads.contains(id) || holder.find(Ids.slot(id), snapshot(), at))
-        && super.tryToNoteRead(id, holder);
+    checkIntact();
+    try {
+      return writes.get(id) == null
+          && deferred == null
+          && !holder.isPatched(Ids.slot(id))
+          && (seen == null || reads.contains(id) || holder.find(Ids.slot(id), snapshot(), at))
+          && super.tryToNoteRead(id, holder);
+    } catch (Error e) {
+      brokenBy = e;
+      throw e;
+    }
+  }
+
+  /** Runs a step that changes what the transaction has read or written, under its lock. */
+  private <T> T changing(Supplier<T> step) {
+    try (var guard = viewLock.acquire()) {
+      checkIntact();
+      return step.get();
+    } catch (Error e) {
+      brokenBy = e;
+      throw e;
+    }
+  }
+
+  void change(Runnable step) {
+    changing(
+        () -> {
+          step.run();
+          return true;
+        });
+  }
+
+  @Override
+  boolean isBroken() {
+    return brokenBy != null;
+  }
+
+  void checkIntact() {
+    if (brokenBy != null) {
+      throw new IllegalStateException(
+          "This transaction cannot go on, since one of its calls was cut short by an error",
+          brokenBy);
+    }
   }
 
   @Override
@@ -133,60 +189,67 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
 
   @Override
   public long create(byte[] value, long near) {
-    try (var guard = viewLock.acquire()) {
-      WriteSet.checkSize(value);
-      return add(placement().near(near, value.length), value);
-    }
+    return changing(
+        () -> {
+          WriteSet.checkSize(value);
+          return add(placement().near(near, value.length), value);
+        });
   }
 
   @Override
   public long createApart(byte[] value) {
-    try (var guard = viewLock.acquire()) {
-      WriteSet.checkSize(value);
-      return add(placement().apart(value.length), value);
-    }
+    return changing(
+        () -> {
+          WriteSet.checkSize(value);
+          return add(placement().apart(value.length), value);
+        });
   }
 
   /** Creates an object under an id of the caller's choice, in a page that has been handed out. */
   public void createAt(long id, byte[] value) {
-    try (var guard = viewLock.acquire()) {
-      if (version(id) != 0) {
-        throw new KeelsonException("Object " + id + " cannot be restored: its id has been used");
-      }
-      add(id, value);
-    }
+    change(
+        () -> {
+          if (version(id) != 0) {
+            throw new KeelsonException(
+                "Object " + id + " cannot be restored: its id has been used");
+          }
+          add(id, value);
+        });
   }
 
   @Override
   public void put(long id, byte[] value) {
-    try (var guard = viewLock.acquire()) {
-      readExisting(id);
-      replace(id, Write.Kind.PUT, value);
-    }
+    change(
+        () -> {
+          readExisting(id);
+          replace(id, Write.Kind.PUT, value);
+        });
   }
 
   @Override
   public void overwrite(long id, byte[] value) {
-    try (var guard = viewLock.acquire()) {
-      Write earlier = writes.get(id);
-      // Finding it absent is a read. So is finding it present, beside deferred values.
-      if (!isObject(id) || deferred != null || !inspect(id).exists()) {
-        readExisting(id);
-      }
-      if (earlier == null) {
-        remember(id);
-      }
-      replace(id, earlier == null ? Write.Kind.BLIND : earlier.kind(), value);
-      overwritten.add(id);
-    }
+    change(
+        () -> {
+          Write earlier = writes.get(id);
+          // Finding it absent is a read. So is finding it present, beside deferred values.
+          if (!isObject(id) || deferred != null || !inspect(id).exists()) {
+            readExisting(id);
+          }
+          if (earlier == null) {
+            remember(id);
+          }
+          replace(id, earlier == null ? Write.Kind.BLIND : earlier.kind(), value);
+          overwritten.add(id);
+        });
   }
 
   @Override
   public void delete(long id) {
-    try (var guard = viewLock.acquire()) {
-      readExisting(id);
-      replace(id, Write.Kind.DELETE, NO_VALUE);
-    }
+    change(
+        () -> {
+          readExisting(id);
+          replace(id, Write.Kind.DELETE, NO_VALUE);
+        });
   }
 
   @Override
@@ -220,16 +283,17 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
 
   /** Makes an object hold this value or, given null, not exist, whatever it is now. */
   public void restore(long id, byte @Nullable [] value) {
-    try (var guard = viewLock.acquire()) {
-      if (!isObject(id)) {
-        throw new NoSuchObjectException(id + " is not an object's id");
-      } else if (!Arrays.equals(get(id), value)) {
-        writes.put(
-            id,
-            value == null ? Write.Kind.DELETE : Write.Kind.PUT,
-            value == null ? NO_VALUE : value);
-      }
-    }
+    change(
+        () -> {
+          if (!isObject(id)) {
+            throw new NoSuchObjectException(id + " is not an object's id");
+          } else if (!Arrays.equals(get(id), value)) {
+            writes.put(
+                id,
+                value == null ? Write.Kind.DELETE : Write.Kind.PUT,
+                value == null ? NO_VALUE : value);
+          }
+        });
   }
 
   /** Writes a restore's objects, which need not exist. Only those to be deleted are read. */
@@ -239,15 +303,16 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
             .filter(write -> write.kind() == Write.Kind.DELETE)
             .mapToLong(Write::id)
             .toArray());
-    try (var guard = viewLock.acquire()) {
-      for (Write write : loaded) {
-        if (write.kind() == Write.Kind.DELETE || !isObject(write.id())) {
-          restore(write.id(), null);
-        } else {
-          writes.put(write.id(), Write.Kind.BLIND, write.value());
-        }
-      }
-    }
+    change(
+        () -> {
+          for (Write write : loaded) {
+            if (write.kind() == Write.Kind.DELETE || !isObject(write.id())) {
+              restore(write.id(), null);
+            } else {
+              writes.put(write.id(), Write.Kind.BLIND, write.value());
+            }
+          }
+        });
   }
 
   @Override
@@ -265,7 +330,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     try (var guard = viewLock.acquire()) {
       checkOpen();
       try {
-        return isKnownStale() || !catchUp();
+        return isBroken() || isKnownStale() || !catchUp();
       } catch (DatabaseReplacedException e) {
         return true;
       }
@@ -284,7 +349,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   public void close() {
     try (var guard = viewLock.acquire()) {
       abort();
-      if (seen != null) {
+      if (seen != null && brokenBy == null) {
         cache.giveBack(reads);
         cache.giveBack(seen);
         seen = null;
@@ -292,10 +357,10 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     }
   }
 
-  /** An ordinary transaction that cannot advance cannot commit, so it needs no old versions. */
+  /** One that is free to advance and cannot do so cannot commit, so it needs no old versions. */
   @Override
   public boolean needsPin(long nowNanos) {
-    return false;
+    return standsStill() && super.needsPin(nowNanos);
   }
 
   /** Lets the attempt reserve hot objects as it meets them. Only the body of an update may. */
@@ -378,6 +443,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   OptionalLong tryCommit(@Nullable Reservation reservation) {
     OptionalLong number = OptionalLong.empty();
     try {
+      checkIntact();
       if (deferred != null) {
         onReplacedBy(deferred); // A nested read sees only what has a number.
       }
@@ -469,6 +535,10 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
 
   /** What to throw from an attempt that has lost. */
   KeelsonException lost() {
+    if (!isKnownStale() && wasInterrupted()) {
+      return new SnapshotTooOldException(
+          "This transaction has given its commit number, and that snapshot is gone. Begin again.");
+    }
     return conflicts.isEmpty()
         ? new KeelsonException(
             "This attempt met a commit that has no number yet, so its body will run again")
@@ -499,14 +569,15 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
    * vouches only for the time since the snapshot, which may have moved past that number.
    */
   void dependOn(PageMasks objects, long number) {
-    try (var guard = viewLock.acquire()) {
-      checkOpen();
-      countReads(objects.without(reads).size());
-      reads.addAll(objects);
-      if (number < snapshot()) {
-        readEarlier.computeIfAbsent(number, unused -> new PageMasks()).addAll(objects);
-      }
-    }
+    change(
+        () -> {
+          checkOpen();
+          countReads(objects.without(reads).size());
+          reads.addAll(objects);
+          if (number < snapshot()) {
+            readEarlier.computeIfAbsent(number, unused -> new PageMasks()).addAll(objects);
+          }
+        });
   }
 
   private void checkReadsBeforeSnapshot() {
@@ -565,8 +636,8 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   }
 
   @Override
-  boolean partsAreUnchanged(List<Version> changed, long number) {
-    return rootNames().moveTo(number, changed);
+  boolean partsAreUnchanged(List<Version> changed, long number, boolean willMove) {
+    return rootNames().areUnchanged(number, changed, willMove);
   }
 
   @Override
@@ -671,10 +742,11 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   }
 
   private void changeRoot(String name, @Nullable Long id) {
-    try (var guard = viewLock.acquire()) {
-      checkOpen();
-      rootNames().set(name, id);
-    }
+    change(
+        () -> {
+          checkOpen();
+          rootNames().set(name, id);
+        });
   }
 
   private RootNames rootNames() {

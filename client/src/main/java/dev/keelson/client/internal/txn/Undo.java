@@ -2,16 +2,23 @@ package dev.keelson.client.internal.txn;
 
 import dev.keelson.client.History.Change;
 import dev.keelson.client.UndoRefusedException;
+import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.view.CommitLog;
+import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.Roots;
+import dev.keelson.protocol.CommitRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,19 +26,33 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It compares values, not version numbers. So once the later commits have been undone, an
  * earlier one can be too.
+ *
+ * <p>That is not enough for a node of an index. Its range of keys is kept in its parent, so a split
+ * can leave it with the same bytes and a smaller range, into which the old keys no longer fit.
  */
 public final class Undo {
+  private static final String MESSAGE = "Undo commit ";
+  private static final Pattern UNDOING = Pattern.compile(MESSAGE + "(\\d{1,18})");
+
   private final Tx tx;
+  private final long commit;
+  private final PastReads past;
+
+  /** By later commit, whether it wrote a branch, as each split or join does. */
+  private final Map<Long, Boolean> reshaped = new HashMap<>();
+
   private final List<Long> changedObjects = new ArrayList<>();
   private final List<String> changedRoots = new ArrayList<>();
 
-  private Undo(Tx tx) {
+  private Undo(Tx tx, long commit) {
     this.tx = tx;
+    this.commit = commit;
+    this.past = new PastReads(tx.session, tx.fetcher, tx.cache);
   }
 
   /** Reverses these changes, which include those to the objects that hold the roots. */
   public static boolean apply(Tx tx, long commit, List<Change> changes) {
-    Undo undo = new Undo(tx);
+    Undo undo = new Undo(tx, commit);
     tx.prefetch(changes.stream().mapToLong(Change::id).toArray());
     for (Change change : changes) {
       if (BaseView.isObject(change.id())) {
@@ -43,16 +64,40 @@ public final class Undo {
     if (!undo.changedObjects.isEmpty() || !undo.changedRoots.isEmpty()) {
       throw new UndoRefusedException(commit, undo.changedObjects, undo.changedRoots);
     }
-    tx.setMessage("Undo commit " + commit);
+    tx.setMessage(MESSAGE + commit);
     return true;
   }
 
   private void revertObject(Change change) {
-    if (!Arrays.equals(tx.get(change.id()), change.after())) {
+    if (!Arrays.equals(tx.get(change.id()), change.after())
+        || (IndexNodes.isNode(change.after()) && mayHaveAnotherRange(change.id()))) {
       changedObjects.add(change.id());
     } else {
       tx.restore(change.id(), change.before());
     }
+  }
+
+  /** Goes back through a node's later versions, and passes over each commit that was undone. */
+  private boolean mayHaveAnotherRange(long node) {
+    for (long version = tx.version(node); version > commit; ) {
+      CommitRecord later = new CommitLog(past).record(version);
+      Matcher undoing = UNDOING.matcher(later.message());
+      long undone = undoing.matches() ? Long.parseLong(undoing.group(1)) : 0;
+      long from = undone > commit && undone < version ? undone : version;
+      if (from == version && reshapes(version, later)) {
+        return true;
+      }
+      version = past.objects(from - 1, node).getOrDefault(node, Copy.NEVER_USED).number();
+    }
+    return false;
+  }
+
+  private boolean reshapes(long number, CommitRecord record) {
+    return reshaped.computeIfAbsent(
+        number,
+        unused ->
+            past.objects(number, record.written()).values().stream()
+                .anyMatch(copy -> IndexNodes.isBranch(copy.value())));
   }
 
   /** Name by name, since unrelated names share an object. */

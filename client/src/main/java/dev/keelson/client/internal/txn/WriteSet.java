@@ -79,8 +79,9 @@ final class WriteSet {
   }
 
   private void encode(long id) {
-    if (!buckets.isEmpty() && buckets.remove(id) instanceof RootBucket bucket) {
+    if (!buckets.isEmpty() && buckets.get(id) instanceof RootBucket bucket) {
       byId.put(id, new Write(id, Write.Kind.PUT, bucket.encode()));
+      buckets.remove(id); // Last, so that a read which overflows the stack here loses nothing.
     }
   }
 

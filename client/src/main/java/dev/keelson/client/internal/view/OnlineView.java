@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads at a snapshot (I4): from the cache without a lock if it can, or else by fetching. */
 public abstract class OnlineView extends BaseView implements Cache.Reader {
-  private static final long NO_PAGE = -1;
+  protected static final long NO_PAGE = -1;
 
   /** {@link #getMany} goes in stretches that would fit in this share of the cache. */
   private static final int STRETCH_SHARE = 16;
@@ -56,7 +56,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   /** The time that it has waited for the cluster. */
   protected long waitedNanos;
 
-  private boolean ended;
+  private volatile boolean ended;
   private long endedNanos;
   private long hits;
   private long misses;
@@ -80,30 +80,30 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     snapshot = number;
   }
 
-  /** Makes this the page at hand, and tells whether it was not already. */
-  public final boolean turnTo(long id) {
+  /** Makes this the page at hand. */
+  public final void turnTo(long id) {
     if (Ids.page(id) == pageId) {
       if (++readsInPage == DENSE_READS) {
         readAhead();
       }
-      return false;
+      return;
     }
     checkOpen();
     trail.add(id);
-    pageId = Ids.page(id);
-    page = cache.page(pageId);
+    pageId = NO_PAGE; // Until all is done, in case the stack overflows and the caller reads on.
+    page = cache.page(Ids.page(id));
     mayBeCold = page != null && page.lastUsed < clock;
     if (page != null) {
       page.touch(clock, cache.decodedShare.period());
       noteIfGuessed(page, id);
     } else {
-      page = heldPage(pageId);
+      page = heldPage(Ids.page(id));
     }
     if (readsInPage >= DENSE_READS) {
       readAhead();
     }
     readsInPage = 1;
-    return true;
+    pageId = Ids.page(id);
   }
 
   /** Points the cursor at an object of the page at hand, if that page has what is needed. */
@@ -304,6 +304,10 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
         session.counters.onReads(hits, misses);
       }
     }
+  }
+
+  public final boolean hasEnded() {
+    return ended;
   }
 
   /** When the reading ended, or now if it has not. */

@@ -6,8 +6,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * A reentrant lock that makes the threads which share a view take turns. Every cached read takes
- * it, and almost always finds it free. So a waiter polls instead of queueing, and unlocking is one
- * ordered store with no fence.
+ * it, and almost always finds it free. So a waiter polls instead of queueing.
  */
 public final class ViewLock implements AutoCloseable {
   private static final long FREE = 0;
@@ -24,8 +23,7 @@ public final class ViewLock implements AutoCloseable {
   }
 
   /** The id of the thread that holds the lock. */
-  @SuppressWarnings("UnusedVariable") // Used through HOLDER.
-  private long holder;
+  private volatile long holder;
 
   private int depth;
   private int reentries;
@@ -33,7 +31,7 @@ public final class ViewLock implements AutoCloseable {
   /** Takes the lock, for a try-with-resources. */
   public ViewLock acquire() {
     long thread = Thread.currentThread().threadId();
-    if ((long) HOLDER.getOpaque(this) == thread) {
+    if (holder == thread) {
       depth++;
       reentries++;
     } else if (!HOLDER.compareAndSet(this, FREE, thread)) {
@@ -44,7 +42,7 @@ public final class ViewLock implements AutoCloseable {
 
   /** Whether the calling thread holds it. */
   boolean isHeld() {
-    return (long) HOLDER.getOpaque(this) == Thread.currentThread().threadId();
+    return holder == Thread.currentThread().threadId();
   }
 
   /** A count that changes whenever the holder takes the lock again. */
@@ -52,12 +50,13 @@ public final class ViewLock implements AutoCloseable {
     return reentries;
   }
 
+  /** It calls nothing, so it needs less stack than taking the lock did. */
   @Override
   public void close() {
     if (depth > 0) {
       depth--;
     } else {
-      HOLDER.setRelease(this, FREE);
+      holder = FREE;
     }
   }
 

@@ -75,6 +75,20 @@ class CommitGuardsTest extends ScriptedTest {
     assertThat(lastCommit().locks()).containsExactly(1, 3);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anInterruptedThreadStillReleasesLocksAsItCloses(boolean closesTheCheckout) {
+    Checkout checkout = db.lock(X);
+    cluster.once(Request.Unlock.class, unlock -> unlock.refuse(Reply.Reason.UNAVAILABLE));
+    Thread.currentThread().interrupt();
+    if (closesTheCheckout) {
+      checkout.close();
+    }
+    db.close();
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(cluster.seen(Request.Unlock.class)).hasSize(2);
+  }
+
   @Test
   void aFinalRefusalIsThrownAndTheCommitIsNotSentAgain() {
     cluster.once(Request.Commit.class, commit -> commit.refuse(Reply.Reason.LOCKED));
