@@ -7,7 +7,7 @@ that had missed the growth did the same.
 
 **Cause.** A group re-forms with "every voter", by the candidate's own list. The disks that were a minority of today's voters were all of an old list. The random jump in the term then made their log look the newest.
 
-**The model** now changes its voters, and bounds the damage by the list that was last committed. With the old rule it loses a commit in growing from 1 to 3 and from 3 to 5. It also showed a smaller hole:
+**The model** now changes its voters, and bounds the damage by the list that was last committed. With the old rule it loses a commit in growing from 1 to 3 and from 3 to 5. It also confirmed a smaller hole:
 a third voter was committed by one of the first two, and the other could re-form with that one's wiped disk. With the fix these are safe:
 
 | voters, as masks | campaigns | restarts | states |
