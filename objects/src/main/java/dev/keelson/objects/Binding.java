@@ -42,9 +42,14 @@ sealed interface Binding
     return null;
   }
 
-  /** The stored kind if this is a number or a flag, whose default looks like a real value. */
-  default @Nullable JsonNodeType quantityKind() {
-    return null;
+  /** The kind of node that a value is stored as. */
+  default JsonNodeType storedKind() {
+    return JsonNodeType.OBJECT;
+  }
+
+  /** Whether some version of a record may declare this as a primitive, which cannot be empty. */
+  default boolean hasPrimitiveForm() {
+    return false;
   }
 
   /** Whether values can contain records, and so unknown fields. */

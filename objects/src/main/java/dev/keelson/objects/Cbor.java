@@ -30,6 +30,7 @@ final class Cbor {
   static final int FALSE = 0xF4;
   static final int TRUE = 0xF5;
   static final int NULL = 0xF6;
+  static final int UNDEFINED = 0xF7;
   static final int DOUBLE = 0xFB;
   static final int BREAK = 0xFF;
 
@@ -51,7 +52,7 @@ final class Cbor {
   }
 
   static boolean isConstant(int first) {
-    return first >= FALSE && first <= NULL;
+    return first >= FALSE && first <= UNDEFINED;
   }
 
   /** Whether this library writes this tag on an item of this major type. */

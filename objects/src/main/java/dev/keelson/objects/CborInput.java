@@ -213,6 +213,8 @@ class CborInput {
       return BinaryNode.valueOf(byteString());
     } else if (take(Cbor.NULL)) {
       return NullNode.getInstance();
+    } else if (take(Cbor.UNDEFINED)) {
+      return EmptyNumber.NODE;
     } else if (Cbor.isConstant(peek())) {
       return BooleanNode.valueOf((bytes[at++] & 0xFF) == Cbor.TRUE);
     }

@@ -262,7 +262,7 @@ class CborOutput {
       case STRING -> text(node.textValue());
       case BINARY -> byteString(Document.bytesOf(node));
       case BOOLEAN -> bool(node.booleanValue());
-      case NULL, MISSING -> put(Cbor.NULL);
+      case NULL, MISSING -> put(node instanceof EmptyNumber ? Cbor.UNDEFINED : Cbor.NULL);
     }
   }
 

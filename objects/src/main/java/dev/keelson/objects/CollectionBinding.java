@@ -1,6 +1,7 @@
 package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeType;
 import java.lang.reflect.Array;
 import java.util.Arrays;
 import java.util.Collection;
@@ -144,6 +145,11 @@ record CollectionBinding(Binding element, Class<?> elementType, Kind kind) imple
   @Override
   public Object whenMissing() {
     return kind == Kind.ARRAY ? Array.newInstance(elementType, 0) : collect(new Object[0]);
+  }
+
+  @Override
+  public JsonNodeType storedKind() {
+    return JsonNodeType.ARRAY;
   }
 
   @Override

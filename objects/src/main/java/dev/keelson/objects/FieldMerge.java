@@ -111,16 +111,12 @@ final class FieldMerge {
   /** The missing fields that get an entry, by the rule of {@link Merge}. */
   private List<RecordField> additions() {
     List<RecordField> missing = record.fields().stream().filter(f -> !present[f.index()]).toList();
-    return missing.stream().allMatch(this::isDefault)
-        ? List.of()
-        : missing.stream()
-            .filter(field -> !isDefault(field) || field.binding().quantityKind() != null)
-            .toList();
+    return missing.stream().allMatch(this::isDefault) ? List.of() : missing;
   }
 
   private boolean isDefault(RecordField field) {
     Encoding none = new Encoding(0, Encoding.Tracer.NONE);
-    Items.write(field.binding(), none, field.binding().whenMissing());
+    field.writeValue(none, field.binding().whenMissing());
     return none.equalsRange(written.bytes(), written.valueStart(field), written.end(field));
   }
 
@@ -140,7 +136,7 @@ final class FieldMerge {
       }
     }
     for (RecordField field : added) {
-      if (isDefault(field)) {
+      if (field.hasPrimitiveForm() && isDefault(field)) {
         out.put(field.key());
         out.put(Cbor.NULL);
       } else {

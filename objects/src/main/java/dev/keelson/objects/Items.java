@@ -13,8 +13,7 @@ final class Items {
   private Items() {}
 
   static @Nullable Object read(Binding binding, Decoding in) {
-    if (in.take(Cbor.NULL)) {
-      in.unknowns += binding instanceof Scalar scalar && scalar.type().isPrimitive() ? 1 : 0;
+    if (in.take(Cbor.NULL) || in.take(Cbor.UNDEFINED)) {
       return binding.whenNull();
     } else if (binding instanceof Scalars.Reference reference) {
       return reference.read(in);
@@ -42,7 +41,7 @@ final class Items {
 
   /** See {@link Binding#skipIfExact}. A null is not exact in a primitive, which writes zero. */
   static boolean skipIfExact(Binding binding, Decoding in) {
-    if (in.take(Cbor.NULL)) {
+    if (in.take(Cbor.NULL) || in.take(Cbor.UNDEFINED)) {
       return !(binding instanceof Scalar scalar && scalar.type().isPrimitive());
     } else if (binding instanceof Scalars.Real real) {
       return real.skipIfExact(in);

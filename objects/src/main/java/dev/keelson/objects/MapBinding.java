@@ -3,6 +3,7 @@ package dev.keelson.objects;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.JsonNodeType;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.Collections;
@@ -139,6 +140,11 @@ record MapBinding(Scalar key, Binding value, boolean textKeys, boolean isSorted)
   @Override
   public Object whenMissing() {
     return isSorted ? Collections.emptyNavigableMap() : Map.of();
+  }
+
+  @Override
+  public JsonNodeType storedKind() {
+    return textKeys ? JsonNodeType.OBJECT : JsonNodeType.ARRAY;
   }
 
   @Override

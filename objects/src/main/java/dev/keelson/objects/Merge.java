@@ -3,6 +3,7 @@ package dev.keelson.objects;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.objects.Inventory.Nested;
 import dev.keelson.objects.Inventory.Reading;
@@ -162,10 +163,12 @@ final class Merge {
       merged.set(field.name(), node(binding, before, after, fieldPath));
     }
     if (merged.size() > stored.size()) {
-      // Beside a new number that it lacks, an older tool would take an absent one for a rename.
-      record.fields().stream()
-          .filter(field -> field.binding().quantityKind() != null && !merged.has(field.name()))
-          .forEach(field -> merged.putNull(field.name()));
+      // Beside a new field that it lacks, an older tool would take an absent one for a rename.
+      for (RecordField field : record.fields()) {
+        merged.putIfAbsent(
+            field.name(),
+            field.hasPrimitiveForm() ? NullNode.getInstance() : written.get(field.name()));
+      }
     }
     return merged;
   }

@@ -43,8 +43,13 @@ record OptionalBinding(Binding content) implements Binding {
   }
 
   @Override
-  public @Nullable JsonNodeType quantityKind() {
-    return content.quantityKind();
+  public JsonNodeType storedKind() {
+    return content.storedKind();
+  }
+
+  @Override
+  public boolean hasPrimitiveForm() {
+    return content.hasPrimitiveForm();
   }
 
   @Override

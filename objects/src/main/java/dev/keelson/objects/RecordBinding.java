@@ -64,10 +64,19 @@ final class RecordBinding implements Binding {
     member.setAccessible(true);
     boolean isKey = component.isAnnotationPresent(Key.class);
     JsonNodeType lookalike =
-        component.isAnnotationPresent(MayBeAbsent.class) ? null : binding.quantityKind();
+        component.isAnnotationPresent(MayBeAbsent.class) ? null : binding.storedKind();
     var field =
         new RecordField(
-            this, fields.size(), key, Literal.of(key), accessor, member, binding, isKey, lookalike);
+            this,
+            fields.size(),
+            key,
+            Literal.of(key),
+            accessor,
+            member,
+            binding,
+            isKey,
+            binding.hasPrimitiveForm(),
+            lookalike);
     fields.add(field);
     byName.put(key, field);
   }

@@ -3,6 +3,7 @@ package dev.keelson.objects;
 import com.fasterxml.jackson.databind.node.JsonNodeType;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ record RecordField(
     Field member,
     Binding binding,
     boolean isKey,
+    boolean hasPrimitiveForm,
     @Nullable JsonNodeType lookalike) {
   /** What a record holds here, which its accessor may hide. */
   @Nullable Object heldBy(Object record) {
@@ -32,12 +34,13 @@ record RecordField(
 
   /** Goes to this field's value in the record that is being read, and says whether it has one. */
   private boolean seek(Decoding in) {
-    if (in.entriesLeft > 0 && in.take(key)) {
-      in.entriesLeft--;
-      return true;
+    boolean isNext = in.entriesLeft > 0 && in.take(key);
+    in.entriesLeft -= isNext ? 1 : 0;
+    boolean found = isNext || owner.stored().search(this, in);
+    if (hasPrimitiveForm && (!found || in.take(Cbor.NULL))) {
+      in.unknowns++; // It is absent, which writing a zero or an empty value would not give back.
+      return false;
     }
-    boolean found = owner.stored().search(this, in);
-    in.unknowns += found || binding.quantityKind() == null ? 0 : 1;
     return found;
   }
 
@@ -102,7 +105,15 @@ record RecordField(
 
   void writeObject(Encoding out, @Nullable Object value) {
     out.key(this);
-    Items.write(binding, out, value);
+    writeValue(out, value);
+  }
+
+  void writeValue(Encoding out, @Nullable Object value) {
+    if (hasPrimitiveForm && (value == null || Optional.empty().equals(value))) {
+      out.put(Cbor.UNDEFINED);
+    } else {
+      Items.write(binding, out, value);
+    }
   }
 
   void writeDouble(Encoding out, double value) {

@@ -1,13 +1,16 @@
 package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BinaryNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.JsonNodeType;
 import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import java.lang.reflect.Array;
 import java.time.DateTimeException;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,7 +92,10 @@ non-sealed class Scalar implements Binding {
   @Override
   public final JsonNode view(JsonNode stored) {
     try {
-      Object value = stored.isMissingNode() || stored.isNull() ? zero : read(stored);
+      Object value =
+          stored instanceof EmptyNumber
+              ? whenNull()
+              : stored.isMissingNode() || stored.isNull() ? zero : read(stored);
       return value == null ? NullNode.getInstance() : write(value);
     } catch (WrongTypeException e) {
       return NOTHING;
@@ -103,15 +109,33 @@ non-sealed class Scalar implements Binding {
 
   @Override
   public final @Nullable Object whenNull() {
-    return zero;
+    if (zero != null) {
+      throw new WrongTypeException(
+          "it is empty, which %s cannot be. Declare a box or an Optional".formatted(type));
+    }
+    return null;
   }
 
   @Override
-  public final @Nullable JsonNodeType quantityKind() {
-    if (reader.apply(BooleanNode.TRUE) != null) {
-      return JsonNodeType.BOOLEAN;
-    }
-    return reader.apply(LongNode.valueOf(0)) != null ? JsonNodeType.NUMBER : null;
+  public final JsonNodeType storedKind() {
+    return Stream.of(
+            BooleanNode.TRUE,
+            LongNode.valueOf(0),
+            BinaryNode.valueOf(new byte[0]),
+            Document.reference(1))
+        .filter(sample -> reader.apply(sample) != null)
+        .map(JsonNode::getNodeType)
+        .findFirst()
+        .orElse(JsonNodeType.STRING);
+  }
+
+  @Override
+  public final boolean hasPrimitiveForm() {
+    JsonNodeType kind = storedKind();
+    return kind == JsonNodeType.NUMBER
+        || kind == JsonNodeType.BOOLEAN
+        || type == char.class
+        || type == Character.class;
   }
 
   // For fields and arrays of primitive types, without boxing what was stored as that type.
@@ -151,9 +175,8 @@ non-sealed class Scalar implements Binding {
   }
 
   private Object readPrimitive(Decoding in) {
-    if (zero != null && in.take(Cbor.NULL)) {
-      in.unknowns++;
-      return zero;
+    if (in.take(Cbor.NULL) || in.take(Cbor.UNDEFINED)) {
+      return Objects.requireNonNull(whenNull());
     }
     return readNoting(in);
   }

@@ -72,7 +72,6 @@ final class StoredFields {
   private int[] survey(Decoding in, int entries) {
     int[] places = new int[fields.size() + 1];
     boolean hasStrangers = false;
-    boolean hasStrangeQuantities = false;
     for (int i = 0; i < entries; i++) {
       int start = in.at;
       RecordField field = skipStranger(in);
@@ -80,9 +79,6 @@ final class StoredFields {
         int end = in.at;
         in.at = start;
         hasStrangers |= !in.take(SealedBinding.TYPE_KEY);
-        in.at = start;
-        in.skip();
-        hasStrangeQuantities |= mayBeQuantity(in);
         in.at = end;
       } else if (places[field.index()] != 0) {
         throw new CborInput.Irregular();
@@ -92,22 +88,18 @@ final class StoredFields {
       }
     }
     places[fields.size()] = in.at;
-    if (hasStrangers && mayBeAnotherType(places, hasStrangeQuantities)) {
+    if (hasStrangers && mayBeAnotherType(places)) {
       check(in);
     }
     return places;
   }
 
-  private static boolean mayBeQuantity(Decoding in) {
-    return in.peek() < Cbor.BYTES || (in.peek() >= Cbor.TAG && in.peek() != Cbor.NULL);
-  }
-
-  private boolean mayBeAnotherType(int[] places, boolean hasStrangeQuantities) {
+  private boolean mayBeAnotherType(int[] places) {
     boolean anyInCommon = false;
     for (RecordField field : fields) {
       if (places[field.index()] != 0) {
         anyInCommon = true;
-      } else if (hasStrangeQuantities && field.lookalike() != null) {
+      } else if (field.lookalike() != null) {
         return true;
       }
     }

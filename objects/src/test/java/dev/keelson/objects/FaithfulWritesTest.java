@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.keelson.testkit.TestDatabase;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -253,5 +254,78 @@ class FaithfulWritesTest {
 
     Ref<Panel> repeats = store(new Panel(List.of(new Bar(10, 200), new Bar(10, 200)), gaps));
     assertThat(read(repeats, Sorted.class).bars()).hasSize(1);
+  }
+
+  @Test
+  void aRenamedFieldOfAnyKindIsAnErrorAndNotEmpty() {
+    record Pipe(int bore, String name, List<String> notes, Pump pump, Ref<Pump> spare, Blob scan) {}
+    @StoredAs("Pipe")
+    record Text(int bore, Optional<String> title) {}
+    @StoredAs("Pipe")
+    record Listed(int bore, List<String> remarks) {}
+    @StoredAs("Pipe")
+    record Nested(int bore, Pump driver) {}
+    @StoredAs("Pipe")
+    record Linked(int bore, Ref<Pump> standby) {}
+    @StoredAs("Pipe")
+    record Bytes(int bore, byte[] image) {}
+    @StoredAs("Pipe")
+    record Another(int bore, @MayBeAbsent String title) {}
+    Pump pump = new Pump("P1");
+    Ref<Pipe> pipe =
+        store(new Pipe(50, "bilge", List.of("a"), pump, store(pump), Blob.of(new byte[1])));
+    Map.of(
+            Text.class,
+            "name",
+            Listed.class,
+            "notes",
+            Nested.class,
+            "pump",
+            Linked.class,
+            "spare",
+            Bytes.class,
+            "scan")
+        .forEach(
+            (type, field) ->
+                assertThatThrownBy(() -> read(pipe, type))
+                    .hasMessageContaining("@StoredAs(\"" + field + "\")"));
+    assertThat(read(pipe, Another.class)).isEqualTo(new Another(50, null));
+  }
+
+  @Test
+  void fieldsThatAreAddedTogetherAreNotTakenForARenameAndStayAbsent() {
+    record Plate(String name) {}
+    @StoredAs("Plate")
+    record Second(String name, String note, List<String> tags, int coats) {}
+    @StoredAs("Plate")
+    record Third(
+        String name, String note, List<String> tags, int coats, String maker, List<String> marks) {}
+    @StoredAs("Plate")
+    record Wrapped(String name, Optional<Integer> coats) {}
+    Ref<Plate> plate = store(new Plate("P"));
+    db.write(
+        tx ->
+            tx.put(plate.as(Third.class), new Third("P", null, List.of(), 0, "Ada", List.of("m"))));
+    assertThat(read(plate, Second.class)).isEqualTo(new Second("P", null, List.of(), 0));
+    assertThat(read(plate, Wrapped.class).coats()).isEmpty();
+    save(plate, Wrapped.class);
+    assertThat(read(plate, Second.class).coats()).isZero();
+  }
+
+  @Test
+  void anEmptyValueIsNotReadAsAPrimitivesZero() {
+    record Trial(Optional<Integer> bar, Boolean passed, List<Double> readings) {}
+    @StoredAs("Trial")
+    record Bar(int bar) {}
+    @StoredAs("Trial")
+    record Passed(boolean passed) {}
+    @StoredAs("Trial")
+    record Readings(double[] readings) {}
+    Trial empty = new Trial(Optional.empty(), null, Arrays.asList(1.0, null));
+    Ref<Trial> trial = store(empty);
+    assertThat(read(trial, Trial.class)).isEqualTo(empty);
+    assertThatThrownBy(() -> read(trial, Bar.class)).hasMessageContaining("field bar: it is empty");
+    assertThatThrownBy(() -> read(trial, Passed.class)).hasMessageContaining("field passed");
+    assertThatThrownBy(() -> read(trial, Readings.class)).hasMessageContaining("field readings");
   }
 }

@@ -122,7 +122,7 @@ class OlderToolTest {
       new New.Gauge(
           "G",
           123456.789,
-          Optional.empty(),
+          Optional.of(50),
           ODD,
           new BigDecimal("0.10000000000000000001"),
           OffsetDateTime.parse("2024-01-01T12:00:01+01:00"),

@@ -143,7 +143,7 @@ class StoredFormTest {
 
   @Test
   void fieldsAreFoundInAnyOrderAmongOthers() {
-    record Wide(String a, String b, Box box, String c, List<String> d) {}
+    record Wide(String a, @MayBeAbsent String b, Box box, @MayBeAbsent String c, List<String> d) {}
     Random random = new Random(2);
     for (int i = 0; i < 3 * RecordAccess.USES_BY_REFLECTION; i++) {
       ObjectNode box = object(random, "label", "@type", "x");

@@ -1,0 +1,22 @@
+# A renamed field read as empty, and an empty value as 0 (K6)
+
+**Found by** the project's own notes.
+
+**How it showed.** A text, list or record that was renamed without `@StoredAs` read as null or empty. A tool with `int` read an empty `Optional<Integer>` as 0.
+
+**Cause.** Only numbers and flags were checked for a likely rename. And a stored null meant two things: a value that is empty, and a number that the record
+has not got yet, which a write puts beside a new field so that it is not taken for a rename.
+
+**Fix.** Every kind of field is checked, and a write that adds one field adds all that are absent. An empty number, flag or character is stored as CBOR's
+`undefined`, which a primitive refuses. So does an array of primitives a null.
+
+**Wrong guess.** Refusing every null in a primitive field would have locked programs out of objects that they had written themselves with 0.3.0.
+
+**What stays.** A plain null in a field still reads as 0. Releases up to 0.3.0 wrote the same byte for both meanings, so no reader can tell them apart.
+JSON has one null too, so that also holds for what is imported.
+
+**Tests.** In `FaithfulWritesTest`: `aRenamedFieldOfAnyKindIsAnErrorAndNotEmpty`, `anEmptyValueIsNotReadAsAPrimitivesZero` and
+`fieldsThatAreAddedTogetherAreNotTakenForARenameAndStayAbsent`.
+
+**Cost.** A program that has removed one field and added another of its kind must mark that one `@MayBeAbsent`. The format's version stays, since
+released readers take any CBOR, and `undefined` as null.
