@@ -109,8 +109,8 @@ public final class Index<K extends Comparable<? super K>, V> implements Handle {
    * The entries from one key up to, but not including, another; null leaves that end open.
    *
    * <p>The stream reads only as far as it is consumed, and must be consumed before the view ends.
-   * The transaction may change the index meanwhile: no entry then comes twice, but a change just
-   * ahead of the stream may go unseen.
+   * The transaction may change the index meanwhile: no entry then comes twice, and each change
+   * ahead of the stream is seen.
    */
   public Stream<Map.Entry<K, Ref<V>>> range(ObjectView view, @Nullable K from, @Nullable K to) {
     return scan(view, from, to, true);

@@ -6,6 +6,7 @@ import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -20,6 +21,9 @@ final class NodeStore {
   private final View view;
   private final NodeCodec codec;
   private final Map<Long, Node> written = new HashMap<>();
+
+  /** How often a node has been replaced or deleted. */
+  private final AtomicLong changes = new AtomicLong();
 
   NodeStore(View view, NodeCodec codec, ViewGuard guard) {
     this.guard = guard;
@@ -85,7 +89,12 @@ final class NodeStore {
     addPart(root, id);
   }
 
+  long changes() {
+    return changes.get();
+  }
+
   private void addPart(long root, long id) {
+    changes.incrementAndGet();
     if (view instanceof Structures session) {
       session.addPart(root, id);
     }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Leaves are not linked, since a split would then write to its neighbour. Each next leaf is
  * found from the root by narrowing the range, which also holds when the transaction changes the
- * tree.
+ * tree. After such a change, the scan finds its place anew from the last key that it gave.
  */
 final class TreeScan<E> implements Spliterator<E> {
   /** Makes what the scan yields. */
@@ -35,6 +35,9 @@ final class TreeScan<E> implements Spliterator<E> {
   private int low;
   private int high;
 
+  private @Nullable Object lastKey;
+  private long changesSeen;
+
   private boolean pastFirstLeaf;
   private long prefetchedBranch;
 
@@ -58,6 +61,17 @@ final class TreeScan<E> implements Spliterator<E> {
 
   @Override
   public boolean tryAdvance(Consumer<? super E> action) {
+    long changes = nodes.changes();
+    if (changes != changesSeen && lastKey != null) {
+      low = high;
+      exhausted = false;
+      if (ascending) {
+        from = lastKey;
+      } else {
+        to = lastKey;
+      }
+    }
+    changesSeen = changes;
     while (low == high) {
       if (exhausted || (from != null && to != null && Node.compare(from, to) >= 0)) {
         return false;
@@ -65,7 +79,8 @@ final class TreeScan<E> implements Spliterator<E> {
       nextLeaf();
     }
     int position = ascending ? low++ : --high;
-    action.accept(entries.of(leaf.key(position), leaf.id(position)));
+    lastKey = leaf.key(position);
+    action.accept(entries.of(lastKey, leaf.id(position)));
     return true;
   }
 
@@ -95,6 +110,9 @@ final class TreeScan<E> implements Spliterator<E> {
     leaf = reached.leaf;
     low = from == null ? 0 : leaf.ceiling(from);
     high = to == null ? leaf.size() : leaf.ceiling(to);
+    if (ascending && low < high && lastKey != null && Node.compare(leaf.key(low), lastKey) == 0) {
+      low++;
+    }
     pastFirstLeaf = true;
     exhausted = reached.fence == null;
     if (ascending) {

@@ -234,4 +234,28 @@ class IndexTest {
     }
     return count[0];
   }
+
+  @Test
+  void aStreamSeesWhatItsTransactionChangesJustAheadOfIt() {
+    for (boolean ascending : List.of(true, false)) {
+      try (var tx = alice.begin()) {
+        LongStream.range(0, 200).forEach(key -> index.put(tx, 10 * key, ref(key)));
+        long step = ascending ? 1 : -1;
+        List<Long> seen = new ArrayList<>();
+        (ascending ? index.entries(tx) : index.descendingRange(tx, null, null))
+            .map(Map.Entry::getKey)
+            .forEach(
+                key -> {
+                  seen.add(key);
+                  if (key % 10 == 0) {
+                    index.put(tx, key + step, ref(0));
+                    index.remove(tx, key + 10 * step);
+                  }
+                });
+        assertThat(ascending ? seen : seen.reversed())
+            .hasSize(200)
+            .isEqualTo(index.entries(tx).map(Map.Entry::getKey).toList());
+      }
+    }
+  }
 }
