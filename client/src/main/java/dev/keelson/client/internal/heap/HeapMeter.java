@@ -18,7 +18,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +73,7 @@ public final class HeapMeter {
       new ClassValue<>() {
         @Override
         protected Shape computeValue(Class<?> type) {
-          return shapeOf(type, new HashSet<>());
+          return shapeOf(type, new HashMap<>());
         }
       };
 
@@ -88,11 +88,10 @@ public final class HeapMeter {
     return tree.cutShort ? new GraphWalk().measure(value) : tree.bytes;
   }
 
-  private Shape shapeOf(Class<?> type, Set<Class<?>> enclosing) {
+  private Shape shapeOf(Class<?> type, Map<Class<?>, Long> known) {
     if (isShared(type)) {
       return new Shape(0, new Link[0], false);
     }
-    enclosing.add(type);
     long bytes = Layout.instance(type);
     List<Link> links = new ArrayList<>();
     boolean hidden = false;
@@ -101,38 +100,43 @@ public final class HeapMeter {
         if (Modifier.isStatic(field.getModifiers()) || field.isSynthetic()) {
           continue;
         }
-        long fixed = fixedBytes(field.getGenericType(), enclosing);
+        long fixed = fixedBytes(field.getGenericType(), known);
         if (fixed != VARIES) {
           bytes += fixed;
         } else if (opener.test(field)) {
-          links.add(new Link(field, elementBytes(field, enclosing)));
+          links.add(new Link(field, elementBytes(field, known)));
         } else {
           hidden = true;
         }
       }
     }
-    enclosing.remove(type);
     return new Shape(bytes, links.toArray(Link[]::new), hidden);
   }
 
   /** The size that every value of a declared type has, or {@link #VARIES}. */
-  private long fixedBytes(Type declared, Set<Class<?>> enclosing) {
+  private long fixedBytes(Type declared, Map<Class<?>, Long> known) {
     Type raw = declared instanceof ParameterizedType generic ? generic.getRawType() : declared;
-    if (!(raw instanceof Class<?> type) || type.isArray() || enclosing.contains(type)) {
+    if (!(raw instanceof Class<?> type) || type.isArray()) {
       return VARIES;
     } else if (type.isPrimitive() || isShared(type)) {
       return 0;
     } else if (!Modifier.isFinal(type.getModifiers())) {
       return VARIES;
     }
-    Shape shape = shapeOf(type, enclosing);
-    return shape.hidden || shape.links.length > 0 ? VARIES : shape.bytes;
+    // One that is met again while it is worked out holds itself, so its size varies.
+    if (known.putIfAbsent(type, VARIES) instanceof Long bytes) {
+      return bytes;
+    }
+    Shape shape = shapeOf(type, known);
+    long bytes = shape.hidden || shape.links.length > 0 ? VARIES : shape.bytes;
+    known.put(type, bytes);
+    return bytes;
   }
 
-  private long elementBytes(Field field, Set<Class<?>> enclosing) {
+  private long elementBytes(Field field, Map<Class<?>, Long> known) {
     return (field.getType() == List.class || field.getType() == Set.class)
             && field.getGenericType() instanceof ParameterizedType generic
-        ? fixedBytes(generic.getActualTypeArguments()[0], enclosing)
+        ? fixedBytes(generic.getActualTypeArguments()[0], known)
         : VARIES;
   }
 

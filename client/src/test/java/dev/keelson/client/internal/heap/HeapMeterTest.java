@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -31,6 +32,45 @@ class HeapMeterTest {
   private record Dated(Instant at, LocalDateTime local, Optional<BigDecimal> price) {}
 
   private record Family(Family parent, List<Family> children) {}
+
+  @SuppressWarnings("UnusedVariable") // Only their types matter.
+  private interface Web {
+    record A(B b, C c, D d, E e, F f, G g, H h, I i, J j, K k, L l, M m, N n) {}
+
+    record B(A a, C c, D d, E e, F f, G g, H h, I i, J j, K k, L l, M m, N n) {}
+
+    record C(A a, B b, D d, E e, F f, G g, H h, I i, J j, K k, L l, M m, N n) {}
+
+    record D(A a, B b, C c, E e, F f, G g, H h, I i, J j, K k, L l, M m, N n) {}
+
+    record E(A a, B b, C c, D d, F f, G g, H h, I i, J j, K k, L l, M m, N n) {}
+
+    record F(A a, B b, C c, D d, E e, G g, H h, I i, J j, K k, L l, M m, N n) {}
+
+    record G(A a, B b, C c, D d, E e, F f, H h, I i, J j, K k, L l, M m, N n) {}
+
+    record H(A a, B b, C c, D d, E e, F f, G g, I i, J j, K k, L l, M m, N n) {}
+
+    record I(A a, B b, C c, D d, E e, F f, G g, H h, J j, K k, L l, M m, N n) {}
+
+    record J(A a, B b, C c, D d, E e, F f, G g, H h, I i, K k, L l, M m, N n) {}
+
+    record K(A a, B b, C c, D d, E e, F f, G g, H h, I i, J j, L l, M m, N n) {}
+
+    record L(A a, B b, C c, D d, E e, F f, G g, H h, I i, J j, K k, M m, N n) {}
+
+    record M(A a, B b, C c, D d, E e, F f, G g, H h, I i, J j, K k, L l, N n) {}
+
+    record N(A a, B b, C c, D d, E e, F f, G g, H h, I i, J j, K k, L l, M m) {}
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void typesThatAllHoldOneAnotherAreMeasured() {
+    var value =
+        new Web.A(null, null, null, null, null, null, null, null, null, null, null, null, null);
+    assertThat(new HeapMeter(field -> field.trySetAccessible()).measure(value)).isPositive();
+  }
 
   static Stream<Named<IntFunction<Object>>> values() {
     return Stream.of(
