@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import dev.keelson.cli.transfer.GzipInput;
 import dev.keelson.cli.transfer.ImportJournal;
 import dev.keelson.cli.transfer.Importer;
 import dev.keelson.client.Database;
@@ -8,7 +9,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,15 +54,9 @@ final class ImportCommand extends Subcommand {
     return 0;
   }
 
-  /** The JDK's stream takes a damaged header of a later member for the end of the file. */
   private InputStream gunzip(InputStream input) throws IOException {
     try {
-      var gzip =
-          GzipCompressorInputStream.builder()
-              .setInputStream(input)
-              .setDecompressConcatenated(true)
-              .get();
-      return new ProxyInputStream(gzip) {
+      return new ProxyInputStream(new GzipInput(input)) {
         @Override
         protected void handleIOException(IOException e) {
           throw notWhole(e);

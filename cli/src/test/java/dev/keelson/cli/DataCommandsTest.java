@@ -79,5 +79,17 @@ class DataCommandsTest {
       assertThat(run(1, "import", file.toString())).contains("not a whole gzip file");
     }
     assertThat(run(0, "export", "--force", export)).contains("Exported 2 objects");
+
+    // Padded with zeros, as a tape or a block device leaves it.
+    byte[] padded = Arrays.copyOf(whole, whole.length + 512);
+    assertThat(run(0, "import", Files.write(file, padded).toString())).contains("Imported 1");
+    padded[padded.length - 1] = 1;
+    assertThat(run(1, "import", Files.write(file, padded).toString())).contains("not a whole gzip");
+
+    byte[] emptyExtraField = Arrays.copyOf(Arrays.copyOf(whole, 10), whole.length + 2);
+    emptyExtraField[3] = 4;
+    System.arraycopy(whole, 10, emptyExtraField, 12, whole.length - 10);
+    assertThat(run(0, "import", Files.write(file, emptyExtraField).toString()))
+        .contains("Imported 1");
   }
 }

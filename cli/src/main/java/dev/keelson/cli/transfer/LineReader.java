@@ -28,6 +28,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigDecimal;
+import java.nio.charset.CharacterCodingException;
 import java.util.Base64;
 import java.util.Map;
 import java.util.Set;
@@ -57,8 +58,7 @@ final class LineReader implements Closeable {
       JsonFactory.builder()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(StreamReadFeature.USE_FAST_BIG_NUMBER_PARSER)
-          // Names include the keys of users' maps, which may all collide in the parser's table. The
-          // table stays on, since without it the parser replaces bytes that are not UTF-8.
+          // Names include the keys of users' maps, which may all collide in the parser's table.
           .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
           .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
           .streamReadConstraints(
@@ -69,6 +69,9 @@ final class LineReader implements Closeable {
                   .maxNumberLength(MAX_TOKEN_CHARS)
                   .build())
           .build();
+
+  private static final String NOT_UTF_8 =
+      "the text is not UTF-8. Save the file as UTF-8, or convert it with iconv";
 
   private final JsonParser in;
   private final ToLongFunction<String> references;
@@ -82,7 +85,7 @@ final class LineReader implements Closeable {
 
   /** The function gives the number to put in a reference to each id. */
   LineReader(InputStream input, ToLongFunction<String> references) throws IOException {
-    this.in = JSON.copy().createParser(input);
+    this.in = JSON.copy().createParser(new Utf8Reader(input));
     this.references = references;
   }
 
@@ -115,6 +118,8 @@ final class LineReader implements Closeable {
         throw error("expected one JSON object a line, with no array around them");
       }
       return interpret(readObject());
+    } catch (CharacterCodingException e) {
+      throw error(in.currentLocation().getLineNr(), NOT_UTF_8);
     } catch (JsonEOFException e) {
       throw error("the file ends in the middle of this line");
     } catch (JsonProcessingException e) {
@@ -133,9 +138,8 @@ final class LineReader implements Closeable {
   /** The parser's message, with advice for this program's users in place of that for its own. */
   private static String explain(JsonProcessingException e) {
     String message = String.valueOf(e.getOriginalMessage());
-    if (message.startsWith("Invalid UTF-8")) {
-      return "the text is not UTF-8 (%s). Save the file as UTF-8, or convert it with iconv"
-          .formatted(message);
+    if (message.contains("(CTRL-CHAR, code 0)")) {
+      return NOT_UTF_8; // UTF-16 is full of zeros.
     }
     return "invalid JSON: "
         + message

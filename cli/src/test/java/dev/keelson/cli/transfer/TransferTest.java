@@ -3,6 +3,8 @@ package dev.keelson.cli.transfer;
 import static dev.keelson.cli.transfer.Reporter.SILENT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -260,8 +262,19 @@ class TransferTest {
   void filesSavedOnWindowsAreRead() throws IOException {
     String file = ring(2).replace("\n", "\r\n\r\n");
     assertThat(load("\uFEFF" + file).objects()).isEqualTo(2);
-    assertThat(load(db, file.replace("first", "second").getBytes(UTF_16), SILENT).objects())
-        .isEqualTo(2);
+  }
+
+  @Test
+  void textInAnotherEncodingIsRefused() {
+    for (var charset : List.of(UTF_16, UTF_16LE, UTF_16BE)) {
+      assertThatThrownBy(() -> load(db, ring(2).getBytes(charset), SILENT))
+          .hasMessageStartingWith("line 1: the text is not UTF-8");
+    }
+    // The form of a slash that is one byte too long.
+    byte[] overlong = (ring(500) + link("\u00c0\u00af", "0")).getBytes(ISO_8859_1);
+    assertThatThrownBy(() -> load(db, overlong, SILENT))
+        .hasMessageStartingWith(
+            "line %d: the text is not UTF-8".formatted(ring(500).lines().count() + 1));
   }
 
   @Test
