@@ -20,10 +20,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The record may have been edited on the way. So any record of its shape that is new to another
  * object counts as that one, unless its {@link Key} differs. Without a key, a deleted object counts
- * as moved only if an equal record turns up.
+ * as moved only if an equal record turns up. So does a record that an earlier edit of the same
+ * session has cut, since a session holds much unrelated work.
  */
 final class MoveGuard {
-  private record Removal(Ref<?> from, PartlyKnown record) {}
+  /** A record that has left an object with its unknown fields. */
+  record Removal(Ref<?> from, PartlyKnown record) {}
 
   /** What a nested record keeps when it is edited: the names of its fields, and its key if any. */
   private record Likeness(Set<String> fields, List<JsonNode> key) {
@@ -72,10 +74,15 @@ final class MoveGuard {
     }
   }
 
-  /** Throws if a removed record turns up, without its unknown fields, in a written object. */
-  void check(Transaction transaction) {
-    if (removals.isEmpty()) {
-      return;
+  /**
+   * Throws if a removed record turns up, without its unknown fields, in a written object.
+   *
+   * @param earlier what the unsaved edits before this one have removed
+   * @return those of its own removals that have not turned up at all
+   */
+  List<Removal> check(Transaction transaction, List<Removal> earlier) {
+    if (removals.isEmpty() && earlier.isEmpty()) {
+      return List.of();
     }
     Map<JsonNode, Integer> arrived = new HashMap<>();
     Map<Long, Set<JsonNode>> arrivals = new HashMap<>();
@@ -89,13 +96,17 @@ final class MoveGuard {
           arrivals.put(id, gained.keySet());
         });
     Losses losses = new Losses();
+    List<Removal> lost = new ArrayList<>();
+    earlier.forEach(removal -> losses.add(removal, false));
     for (Removal removal : removals) {
       boolean movedWhole = arrived.merge(fieldsOf(removal.record.stored()), -1, Integer::sum) >= 0;
       if (!movedWhole) {
-        losses.add(removal);
+        losses.add(removal, !removal.record.path().isEmpty());
+        lost.add(removal);
       }
     }
     arrivals.forEach((id, records) -> records.forEach(record -> losses.check(record, id)));
+    return lost;
   }
 
   /** The records that have gone with their unknown fields, in the ways that they could turn up. */
@@ -108,14 +119,14 @@ final class MoveGuard {
 
     private final Map<Set<String>, Set<RecordBinding>> bindingsByFields = new HashMap<>();
 
-    void add(Removal removal) {
+    void add(Removal removal, boolean byShapeAlone) {
       RecordBinding binding = removal.record.binding();
       JsonNode view = DeepStack.call(() -> binding.view(removal.record.stored()));
       if (view.isEmpty()) {
         return;
       }
       byView.put(view, removal);
-      if (binding.hasKey() || !removal.record.path().isEmpty()) {
+      if (binding.hasKey() || byShapeAlone) {
         Likeness likeness = Likeness.of(binding, view);
         bindingsByFields.computeIfAbsent(likeness.fields, key -> new HashSet<>()).add(binding);
         Map<Long, Removal> bySource = editable.computeIfAbsent(likeness, key -> new HashMap<>());

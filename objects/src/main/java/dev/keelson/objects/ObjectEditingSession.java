@@ -21,14 +21,21 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ObjectEditingSession {
   /** It equals another with the same body, by which the session knows a repeated save. */
-  private record Last(Consumer<ObjectTransaction> body) implements Consumer<Transaction> {
+  private record Body(UnsavedCuts cuts, Consumer<ObjectTransaction> body)
+      implements Consumer<Transaction> {
     @Override
     public void accept(Transaction raw) {
-      ObjectTransaction.run(raw, body);
+      cuts.apply(
+          raw,
+          tx -> {
+            body.accept(tx);
+            return tx;
+          });
     }
   }
 
   private final EditingSession session;
+  private final UnsavedCuts cuts = new UnsavedCuts();
 
   ObjectEditingSession(Database database) {
     session = database.edit(ObjectEditingSession::references);
@@ -36,12 +43,14 @@ public final class ObjectEditingSession {
 
   /** Makes an edit. The body runs once, on the present database with the earlier edits. */
   public <T extends @Nullable Object> T update(String label, Function<ObjectTransaction, T> body) {
-    return session.<T>update(label, raw -> ObjectTransaction.<T>apply(raw, body));
+    cuts.keepThoseOf(session);
+    return session.<T>update(label, raw -> cuts.<T>apply(raw, body));
   }
 
   /** Like {@link #update} for a body without a result. */
   public Edit write(String label, Consumer<ObjectTransaction> body) {
-    return session.write(label, raw -> ObjectTransaction.run(raw, body));
+    cuts.keepThoseOf(session);
+    return session.write(label, new Body(cuts, body));
   }
 
   /** Like {@link Keelson#read}, with the edits laid over the present database. */
@@ -76,6 +85,7 @@ public final class ObjectEditingSession {
 
   /** Runs the edits that clash again, and those that this affects, and returns the new edits. */
   public List<Edit> redo() {
+    cuts.keepThoseOf(session);
     return session.redo();
   }
 
@@ -91,7 +101,8 @@ public final class ObjectEditingSession {
 
   /** Like {@link #save()}, and runs a body after the edits, as {@link Keelson#write} does. */
   public long save(Consumer<ObjectTransaction> last) {
-    return session.save(new Last(last));
+    cuts.keepThoseOf(session);
+    return session.save(new Body(cuts, last));
   }
 
   /** The same session, as ids and bytes. */

@@ -211,12 +211,17 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
   }
 
   final void checkWhole() {
+    checkWholeAfter(List.of());
+  }
+
+  /** See {@link MoveGuard#check}. */
+  final List<MoveGuard.Removal> checkWholeAfter(List<MoveGuard.Removal> earlier) {
     try (var held = guard.lock()) {
       if (unfinishedChanges > 0) {
         throw new KeelsonException(
             "A change to an index or an overwrite failed half-way, so this transaction cannot commit. Start again.");
       }
-      moves.check(transaction);
+      return moves.check(transaction, earlier);
     }
   }
 }

@@ -466,6 +466,24 @@ class OlderToolTest {
   }
 
   @Test
+  void aRecordThatOneEditCutsIsNotRebuiltByAnotherOfTheSameSave() {
+    Ref<Old.Route> from = store(route(0, 0, 10)).as(Old.Route.class);
+    Ref<Old.Route> to = store(new Old.Route("S", List.of()));
+    List<Old.Point> clipboard = read(from).points();
+    Consumer<ObjectTransaction> rebuild =
+        tx -> tx.put(to, new Old.Route("S", List.of(new Old.Point(0, 0))));
+    ObjectEditingSession session = db.edit();
+    var cut = session.write("cut", tx -> tx.put(from, new Old.Route("R", List.of())));
+    assertThatThrownBy(() -> session.write("paste", rebuild)).hasMessageContaining("points.z");
+    assertThatThrownBy(() -> session.save(rebuild)).hasMessageContaining("points.z");
+    session.discard(session.write("paste", tx -> tx.put(to, new Old.Route("S", clipboard))));
+    session.discard(
+        session.write("draw", tx -> tx.put(to, new Old.Route("S", List.of(new Old.Point(7, 7))))));
+    session.discard(cut);
+    session.write("draw", rebuild);
+  }
+
+  @Test
   void aKeyTellsAMovedRecordFromANewOne() {
     record Mat(@Key String kind, String grade) {}
     record Pipe(String name, Optional<Mat> mat) {}
