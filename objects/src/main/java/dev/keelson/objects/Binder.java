@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** Works out bindings from declared types, and refuses any type that cannot be stored. */
@@ -29,6 +30,8 @@ final class Binder {
   /** Whether to bind the types that references lead to as well. */
   private final boolean followsReferences;
 
+  private boolean hasIndex;
+
   private Binder(boolean followsReferences) {
     this.followsReferences = followsReferences;
   }
@@ -44,6 +47,21 @@ final class Binder {
   /** Refuses a type unless it can be read, and so can all that its references lead to. */
   static void checkReachable(Class<?> type) {
     new Binder(true).family(Declared.of(type));
+  }
+
+  /**
+   * The stored names of the fields in all that a type leads to, unless some of it is unreadable.
+   */
+  static Optional<Set<String>> reachableFields(Class<?> type) {
+    Binder binder = new Binder(true);
+    try {
+      binder.family(Declared.of(type));
+    } catch (IllegalArgumentException e) {
+      return Optional.empty();
+    }
+    Set<String> names = new TreeSet<>(binder.hasIndex ? Set.of("refs") : Set.of());
+    binder.records.values().forEach(r -> r.fields().forEach(field -> names.add(field.name())));
+    return Optional.of(names);
   }
 
   /** The binding of a record, or of all the records under a sealed interface. */
@@ -99,6 +117,7 @@ final class Binder {
       ObjectCodec<?> codec = target(first);
       return Scalars.ofHandle(id -> new Ref<>(codec, id));
     } else if (raw == Index.class) {
+      hasIndex = true;
       NodeCodec nodes = NodeCodec.of(first.raw());
       ObjectCodec<?> codec = target(arguments.get(1));
       return Scalars.ofHandle(id -> new Index<>(nodes, codec, id));

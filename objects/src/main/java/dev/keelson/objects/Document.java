@@ -61,6 +61,15 @@ public record Document(String type, ObjectNode fields) {
    * @throws WrongTypeException if they are not a document that this library can read
    */
   public static Document decode(byte[] bytes) {
+    return decode(bytes, false);
+  }
+
+  /** The same, but refuses what storing the result would drop. */
+  static Document decodeToReplace(byte[] bytes) {
+    return decode(bytes, true);
+  }
+
+  private static Document decode(byte[] bytes, boolean toReplace) {
     if (!isDocument(bytes)) {
       throw new WrongTypeException("it holds plain bytes, not a typed object");
     }
@@ -74,7 +83,11 @@ public record Document(String type, ObjectNode fields) {
     } catch (CborInput.Irregular e) {
       // Another program wrote it, or it is damaged.
     }
-    return ForeignCbor.document(bytes);
+    Document document = ForeignCbor.document(bytes);
+    if (toReplace) {
+      ForeignCbor.refuseUnknownTags(bytes);
+    }
+    return document;
   }
 
   /** The bytes to store. */

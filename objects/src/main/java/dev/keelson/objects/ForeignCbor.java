@@ -38,6 +38,9 @@ final class ForeignCbor {
                   .build())
           .build();
 
+  /** The tag that only says that this is CBOR. */
+  private static final int SELF_DESCRIBED = 55799;
+
   private ForeignCbor() {}
 
   /** A whole object, which begins as a document does. */
@@ -54,6 +57,31 @@ final class ForeignCbor {
         return new Document(type.textValue(), fields);
       }
       throw new JsonParseException(in, "no type and fields");
+    } catch (IOException e) {
+      throw malformed(e);
+    }
+  }
+
+  /** Refuses a document with a tag whose meaning a tree does not hold. */
+  static void refuseUnknownTags(byte[] bytes) {
+    try (CBORParser in = CBOR.createParser(bytes)) {
+      next(in);
+      while (!in.getParsingContext().inRoot()) {
+        JsonToken token = next(in);
+        int tag = in.getCurrentTag();
+        boolean isNumber =
+            token.isNumeric()
+                && (tag == Cbor.REFERENCE_TAG
+                    || (tag >= Cbor.POSITIVE_BIG_TAG && tag <= Cbor.DECIMAL_TAG));
+        if ((token.isScalarValue() || token.isStructStart())
+            && tag >= 0
+            && tag != SELF_DESCRIBED
+            && !isNumber) {
+          throw new WrongTypeException(
+              "its field %.200s has the CBOR tag %d of another program, which a typed write would drop"
+                  .formatted(in.currentName(), tag));
+        }
+      }
     } catch (IOException e) {
       throw malformed(e);
     }

@@ -8,6 +8,7 @@ import dev.keelson.client.View;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,7 @@ final class ObjectCodec<T> implements Decoder<T> {
   private final Class<T> type;
   private final ForCache forCache = new ForCache();
   private volatile boolean referencesChecked;
+  private volatile Set<String> reachableFields = Set.of();
 
   /** Bound on first use, because types refer to each other in cycles. A race only repeats work. */
   private volatile @Nullable SealedBinding family;
@@ -83,9 +85,27 @@ final class ObjectCodec<T> implements Decoder<T> {
     return type;
   }
 
-  /** Whether a stored object is of this type, whatever its fields. */
+  /**
+   * Whether a stored object is of this type, whatever its fields. An object does not name its
+   * sealed interface, so one of an unknown kind counts if it has a field of the {@link Fallback},
+   * or that has none.
+   */
   boolean isTypeOf(byte[] bytes) {
-    return Document.isDocument(bytes) && family().has(Document.decode(bytes).type());
+    if (!Document.isDocument(bytes)) {
+      return false;
+    }
+    Document object = Document.decode(bytes);
+    if (family().has(object.type())) {
+      return true;
+    }
+    return !object.type().startsWith("Index<")
+        && family().members().stream()
+            .filter(RecordBinding::isFallback)
+            .filter(
+                r ->
+                    r.fields().isEmpty()
+                        || r.fields().stream().anyMatch(f -> object.fields().has(f.name())))
+            .anyMatch(r -> !DeepStack.call(() -> r.view(r.fieldsOf(object))).isMissingNode());
   }
 
   /** An object's value, or null if it does not exist. */
@@ -156,6 +176,22 @@ final class ObjectCodec<T> implements Decoder<T> {
     if (!referencesChecked) {
       Binder.checkReachable(type);
       referencesChecked = true;
+    }
+  }
+
+  /** Refuses a name that no field is stored under, in this type or in any that it leads to. */
+  void checkFieldsExist(Set<String> names) {
+    if (reachableFields.containsAll(names)) {
+      return;
+    }
+    Set<String> known = Binder.reachableFields(type).orElse(names);
+    reachableFields = known;
+    for (String name : names) {
+      if (!known.contains(name)) {
+        throw new IllegalArgumentException(
+            "Nothing that a %s leads to has a field with the stored name \"%s\". There are %.500s"
+                .formatted(type.getSimpleName(), name, known));
+      }
     }
   }
 
@@ -250,7 +286,7 @@ final class ObjectCodec<T> implements Decoder<T> {
 
   private byte[] merge(Written written, byte[] stored, Consumer<PartlyKnown> removed) {
     RecordBinding record = written.record();
-    Document before = Document.decode(stored);
+    Document before = Document.decodeToReplace(stored);
     if (!before.type().equals(record.name())
         && !(record.isFallback() && !family().has(before.type()))) {
       throw new WrongTypeException(

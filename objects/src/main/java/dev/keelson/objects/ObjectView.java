@@ -66,10 +66,13 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
    * each level. They do not count as read. It stops once they would fill half of the cache.
    *
    * @param depth how many references away to go
-   * @param fields the stored names of the fields to follow, at any nesting; none for all fields
+   * @param fields the stored names of the fields to follow, at any nesting; none for all fields.
+   *     The nodes of an index lead on through {@code "refs"}
+   * @throws IllegalArgumentException if no record that the root's type leads to has such a field
    */
   public final void prefetchReachable(Ref<?> root, int depth, String... fields) {
     Set<String> followed = Set.copyOf(List.of(fields));
+    root.codec().checkFieldsExist(followed);
     view.prefetchReachable(root.id(), depth, bytes -> Links.in(bytes, followed));
   }
 

@@ -52,6 +52,16 @@ final class PrimitiveArrays {
           out.integer(value);
         }
       }
+      case char[] values -> {
+        for (int i = 0; i < values.length; i++) {
+          if (i + 1 < values.length && Character.isSurrogatePair(values[i], values[i + 1])) {
+            out.integer(values[i]);
+            out.integer(values[++i]);
+          } else {
+            element.write(out, values[i]);
+          }
+        }
+      }
       default -> {
         for (int i = 0; i < Array.getLength(array); i++) {
           element.write(out, Array.get(array, i));

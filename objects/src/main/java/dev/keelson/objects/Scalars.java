@@ -42,10 +42,7 @@ final class Scalars {
               both(double.class, Double.class, Real::new),
               both(byte.class, Byte.class, type -> small(type, BigDecimal::byteValueExact)),
               both(short.class, Short.class, type -> small(type, BigDecimal::shortValueExact)),
-              both(
-                  char.class,
-                  Character.class,
-                  type -> parsed(type, text -> text.length() == 1 ? text.charAt(0) : null)),
+              both(char.class, Character.class, Letter::new),
               List.of(
                   new Text(),
                   new Bytes(Blob.class, Blob::wrap, blob -> ((Blob) blob).array()),
@@ -53,7 +50,7 @@ final class Scalars {
                   new Decimal(),
                   new Scalar(
                       BigInteger.class,
-                      node -> node.isIntegralNumber() ? node.bigIntegerValue() : null,
+                      number(Scalars::exactBigInteger),
                       value -> nodeOf((BigInteger) value)),
                   new Spelled(
                       Instant.class,
@@ -69,6 +66,9 @@ final class Scalars {
                   parsed(OffsetDateTime.class, OffsetDateTime::parse)))
           .flatMap(List::stream)
           .collect(Collectors.toUnmodifiableMap(Scalar::type, scalar -> scalar));
+
+  /** A short decimal can stand for a whole number that would take minutes to work out. */
+  private static final long MOST_ZEROS = 10_000;
 
   private Scalars() {}
 
@@ -123,6 +123,17 @@ final class Scalars {
     return number.isLong() ? number.longValue() : number.decimalValue().longValueExact();
   }
 
+  private static BigInteger exactBigInteger(JsonNode number) {
+    if (number.isIntegralNumber()) {
+      return number.bigIntegerValue();
+    }
+    BigDecimal value = number.decimalValue();
+    if (Math.abs((long) value.scale()) > value.precision() + MOST_ZEROS) {
+      throw new ArithmeticException("too many digits to write out");
+    }
+    return value.toBigIntegerExact();
+  }
+
   private static Number inRange(JsonNode stored, Number rounded) {
     boolean storedInfinite = stored.isDouble() && Double.isInfinite(stored.doubleValue());
     if (Double.isInfinite(rounded.doubleValue()) && !storedInfinite) {
@@ -154,6 +165,32 @@ final class Scalars {
     @Override
     public boolean skipIfExact(Decoding in) {
       return in.take(Cbor.TRUE) || in.take(Cbor.FALSE);
+    }
+  }
+
+  /** A character is text. Half of a pair cannot be, so in an array each half is its number. */
+  private static final class Letter extends Scalar {
+    Letter(Class<?> type) {
+      super(
+          type,
+          Letter::characterIn,
+          value ->
+              Character.isSurrogate((Character) value)
+                  ? LongNode.valueOf((Character) value)
+                  : TextNode.valueOf(value.toString()));
+    }
+
+    private static @Nullable Object characterIn(JsonNode node) {
+      long code = node.isLong() ? node.longValue() : 0;
+      if (code >= Character.MIN_SURROGATE && code <= Character.MAX_SURROGATE) {
+        return (char) code;
+      }
+      return node.isTextual() && node.textValue().length() == 1 ? node.textValue().charAt(0) : null;
+    }
+
+    @Override
+    public void write(Encoding out, Object value) {
+      out.text(value.toString());
     }
   }
 

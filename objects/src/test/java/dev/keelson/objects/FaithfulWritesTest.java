@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.keelson.testkit.TestDatabase;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -327,5 +328,26 @@ class FaithfulWritesTest {
     assertThatThrownBy(() -> read(trial, Bar.class)).hasMessageContaining("field bar: it is empty");
     assertThatThrownBy(() -> read(trial, Passed.class)).hasMessageContaining("field passed");
     assertThatThrownBy(() -> read(trial, Readings.class)).hasMessageContaining("field readings");
+  }
+
+  @Test
+  void anArrayOfCharactersMayHoldWholeSurrogatePairs() {
+    record Label(char[] text) {}
+    char[] text = "a\uD83D\uDEA2b".toCharArray();
+    Ref<Label> label = store(new Label(text));
+    save(label, Label.class);
+    assertThat(read(label, Label.class).text()).isEqualTo(text);
+    assertThatThrownBy(() -> store(new Label(Arrays.copyOf(text, 2))))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void aWholeDecimalIsReadAsABigInteger() {
+    record Count(BigDecimal n) {}
+    @StoredAs("Count")
+    record Whole(BigInteger n) {}
+    assertThat(read(store(new Count(new BigDecimal("12.0"))), Whole.class).n()).isEqualTo(12);
+    assertThatThrownBy(() -> read(store(new Count(new BigDecimal("12.5"))), Whole.class))
+        .isInstanceOf(WrongTypeException.class);
   }
 }

@@ -132,4 +132,18 @@ class FallbackTest {
     assertThatThrownBy(() -> db.write(tx -> tx.put(plate, new Old.Other("q"))))
         .hasMessageContaining("cannot become");
   }
+
+  @Test
+  void aCommitsChangesIncludeTheKindsThatReadAsTheFallback() {
+    long commit =
+        db.write(
+            tx -> {
+              tx.create(new New.Pump("p", 40));
+              tx.create(new New.Room("R", null, null, Set.of(), List.of()));
+              tx.createIndex(String.class, New.Part.class);
+            });
+    assertThat(db.history().changes(commit, Old.Part.class))
+        .map(change -> change.after().orElseThrow())
+        .containsExactly(new Old.Other("p"));
+  }
 }

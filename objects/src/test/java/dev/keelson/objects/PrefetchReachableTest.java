@@ -46,6 +46,21 @@ class PrefetchReachableTest {
   }
 
   @Test
+  void refusesANameThatNoFieldIsStoredUnder() {
+    record Register(@StoredAs("all") Index<String, Part> entries) {}
+    Ref<Register> register =
+        writer.update(tx -> tx.create(new Register(tx.createIndex(String.class, Part.class))));
+    try (ObjectSnapshot view = db.snapshot()) {
+      view.prefetchReachable(register, 3, "all", "refs", "drawing");
+      for (String name : List.of("prats", "entries")) {
+        assertThatThrownBy(() -> view.prefetchReachable(register, 3, "all", name))
+            .isInstanceOf(IllegalArgumentException.class)
+            .hasMessageContainingAll(name, "parts");
+      }
+    }
+  }
+
+  @Test
   void copesWithCyclesAndDeletedObjects() {
     writer.write(
         tx -> {

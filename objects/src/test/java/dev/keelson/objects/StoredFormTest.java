@@ -296,4 +296,15 @@ class StoredFormTest {
       assertThatThrownBy(() -> encode(odd)).hasMessageContaining("would not read back");
     }
   }
+
+  @Test
+  void aWriteDoesNotDropAnotherProgramsTags() {
+    String fields = "a2" + "646e616d65" + "6143" + "626174" + "c1" + "01"; // A time, by its tag.
+    byte[] stored = HexFormat.of().parseHex("d94b4583" + "01" + "654372617465" + fields);
+    assertThat(decode(Crate.class, stored).name()).isEqualTo("C");
+    ObjectCodec<Crate> codec = ObjectCodec.of(Crate.class);
+    Written renamed = codec.write(new Crate("D", List.of(), Map.of()));
+    assertThatThrownBy(() -> codec.encodeOver(renamed, stored, _ -> {}))
+        .hasMessageContaining("field at has the CBOR tag 1");
+  }
 }
