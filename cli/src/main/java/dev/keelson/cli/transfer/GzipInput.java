@@ -14,7 +14,7 @@ import java.util.zip.ZipException;
  * Reads a gzip file (RFC 1952): one or more members, and then nothing but zeros.
  *
  * <p>The JDK's stream takes a damaged header of a later member for the end of the file, and that of
- * Commons Compress refuses padding and an empty extra field.
+ * Commons Compress refuses padding.
  */
 public final class GzipInput extends InputStream {
   /** The magic number and the method, which is deflate. */
