@@ -162,6 +162,23 @@ class ClocksTest {
     assertGives(during, last);
   }
 
+  @Test
+  void aMillisecondThatTwoLeadersShareLeadsToTheLaterCommit() {
+    Machine ahead = scene.leader();
+    ahead.setClockError(450);
+    User writer = scene.connect(scene.followers().getFirst());
+    writer.increment(counter);
+    scene.world.run(SECONDS);
+    long first = writer.increment(counter);
+    ahead.stopInOrder(() -> {});
+    scene.await("a handover", () -> !ahead.isUp());
+    long second = writer.increment(counter);
+
+    Instant time = writer.call(db -> db.history().commit(first).time());
+    assertThat(writer.<Instant>call(db -> db.history().commit(second).time())).isEqualTo(time);
+    assertGives(time, second);
+  }
+
   /** Works until the oldest commits have been dropped. */
   private void cutHistory() {
     scene.cluster.limitHistory(40_000, 1 << 24);

@@ -51,7 +51,10 @@ public record Timeline(PastReads reads) {
     for (int i = 0; i < runs.size(); i++) {
       Run run = runs.get(i);
       boolean hasBegun = !time.isBefore(run.from);
-      if (hasBegun && !time.isAfter(run.to)) {
+      // A leader whose clock is a little behind goes on from the last one's millisecond.
+      boolean goesOn =
+          i + 1 < runs.size() && time.equals(run.to) && time.equals(runs.get(i + 1).from);
+      if (hasBegun && !time.isAfter(run.to) && !goesOn) {
         found.add(search(run, time));
         foundIn = i;
       } else if (hasBegun
