@@ -5,10 +5,15 @@ public final class InDoubtException extends KeelsonException {
   private final String transactionId;
 
   public InDoubtException(String transactionId) {
-    super(
+    this(
+        transactionId,
         "The outcome of transaction "
             + transactionId
             + " is not known yet. Pass this id to Database.resolve once the cluster can be reached.");
+  }
+
+  public InDoubtException(String transactionId, String message) {
+    super(message);
     this.transactionId = transactionId;
   }
 

@@ -2,6 +2,7 @@ package dev.keelson.client.internal;
 
 import dev.keelson.client.Commit;
 import dev.keelson.client.History;
+import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.txn.Undo;
@@ -12,8 +13,10 @@ import dev.keelson.client.internal.view.PastView;
 import dev.keelson.client.internal.view.Revisions;
 import dev.keelson.client.internal.view.Timeline;
 import dev.keelson.protocol.CommitRecord;
+import dev.keelson.protocol.Limits;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -67,7 +70,9 @@ final class ClientHistory implements History {
 
   @Override
   public List<Change> changes(long commit) {
-    return changes(reads(), commit).stream().filter(each -> BaseView.isObject(each.id())).toList();
+    return changes(reads(), commit, Long.MAX_VALUE).stream()
+        .filter(each -> BaseView.isObject(each.id()))
+        .toList();
   }
 
   @Override
@@ -83,20 +88,35 @@ final class ClientHistory implements History {
           "There is no commit 0 to undo. A write or save returns 0 if it wrote nothing.");
     }
     PastReads reads = reads();
-    List<Change> changes = changes(reads, commit);
+    List<Change> changes = changes(reads, commit, Limits.TRANSACTION_BYTES);
     return client
         .runner
         .update(reads.cache(), tx -> Undo.apply(tx, commit, changes))
         .commitNumber();
   }
 
-  private static List<Change> changes(PastReads reads, long commit) {
+  /** The limit is on the earlier values, since a commit may have deleted any amount. */
+  private static List<Change> changes(PastReads reads, long commit, long limitBytes) {
     CommitRecord record = new CommitLog(reads).record(commit);
     long[] ids =
         LongStream.concat(Arrays.stream(record.written()), Arrays.stream(record.deleted()))
             .sorted()
             .toArray();
-    Map<Long, Copy> before = reads.objects(commit - 1, ids);
+    Map<Long, Copy> before = new HashMap<>();
+    long[] bytes = {0};
+    reads.forEachObject(
+        commit - 1,
+        ids,
+        (id, copy) -> {
+          before.put(id, copy);
+          bytes[0] += copy.value() instanceof byte[] value ? value.length : 0;
+          if (bytes[0] > limitBytes) {
+            throw new LimitExceededException(
+                ("Commit %d replaced or deleted over %d bytes, which is more than a transaction can"
+                        + " write. Nothing was changed. The values can be read as of commit %d.")
+                    .formatted(commit, limitBytes, commit - 1));
+          }
+        });
     Map<Long, Copy> after = reads.objects(commit, ids);
     return Arrays.stream(ids)
         .mapToObj(

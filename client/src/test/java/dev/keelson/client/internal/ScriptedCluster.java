@@ -9,6 +9,7 @@ import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.PageImage;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
@@ -302,6 +303,7 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
         forget.objects().forEach(id -> from.session.forget(Ids.page(id), Ids.bit(id)));
         yield Reply.DONE;
       }
+      case Request.Claims _ -> new Reply.Claims(List.of(), ObjectSet.EMPTY);
       case Request.Register _ -> new Reply.Registered(++lastClient);
       case Request.Allocate allocate -> {
         nextPage += allocate.pages();

@@ -1,5 +1,6 @@
 package dev.keelson.simulation;
 
+import dev.keelson.client.Database;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Transaction;
@@ -19,7 +20,10 @@ final class Body {
   /** The body's own way to give up. */
   static final class GaveUp extends RuntimeException {}
 
-  private static final int ROOTS = 3;
+  /** The first three have one hash code, and so share a bucket. */
+  private static final List<String> ROOT_NAMES = List.of("AaAa", "AaBB", "BBAa", "other");
+
+  private static final int ROOTS = ROOT_NAMES.size();
   private static final Decoder<byte[]> DECODER = bytes -> bytes;
 
   private final World world;
@@ -103,6 +107,28 @@ final class Body {
       throw new GaveUp();
     }
     run.end();
+  }
+
+  /** Builds on what a nested read sees, whose body also reads through the transaction. */
+  void buildOnNestedRead(Database database, Transaction tx, long id) {
+    run.nestRead();
+    byte[] seen =
+        database.<byte @Nullable []>read(
+            view -> {
+              byte[] value = view.get(id);
+              view.commitNumber();
+              workstation.sleep(world.spread(World.MILLIS, 200 * World.MILLIS));
+              get(tx, catalogue.some(4));
+              return value;
+            });
+    run.read(id, seen);
+    create(tx, 0);
+    run.end();
+  }
+
+  /** Gives a name to a new object. */
+  void name(Transaction tx) {
+    changeRoot(tx, create(tx, 0));
   }
 
   /** Replaces these objects without reading them. */
@@ -260,7 +286,7 @@ final class Body {
   }
 
   private static String name(int root) {
-    return "root " + root;
+    return ROOT_NAMES.get(root - 1);
   }
 
   private static byte[] encode(long id) {

@@ -260,7 +260,14 @@ final class Seat {
   private void perform(Task task) {
     switch (task) {
       case READ -> read(catalogue.some(6));
-      case UPDATE -> update(catalogue.some(4), catalogue.some(3));
+      case UPDATE -> {
+        if (world.chance(0.1)) {
+          long id = catalogue.some(1)[0];
+          write((body, tx) -> body.buildOnNestedRead(database(), tx, id));
+        } else {
+          update(catalogue.some(4), catalogue.some(3));
+        }
+      }
       case PLANS -> workOnPlans();
       case BULK -> {
         long[] ids = catalogue.takeBulk();
@@ -322,6 +329,13 @@ final class Seat {
   private long explicit(Operation operation) {
     try (OpenTransaction tx = database().begin()) {
       Body body = body(operation);
+      if (world.chance(0.3)) {
+        // It reads nothing that would move its snapshot before the commit.
+        body.name(tx);
+        body.finish(tx);
+        linger();
+        return tx.commit();
+      }
       body.read(tx, catalogue.some(3));
       if (world.chance(0.7)) {
         body.write(tx, catalogue.some(2));

@@ -81,6 +81,8 @@ class ClaimTest extends ClusterTest {
         .isInstanceOf(LockedException.class);
     assertThatThrownBy(() -> ann.write(tx -> tx.overwrite(x, bytes(5))))
         .isInstanceOf(LockedException.class);
+    assertThatThrownBy(() -> ann.write(tx -> tx.get(x))).isInstanceOf(LockedException.class);
+    ann.write(tx -> tx.get(y));
     increment(ann, y);
     increment(bob, x);
 

@@ -179,6 +179,18 @@ class HistoryTest {
     }
   }
 
+  @Test
+  void anUndoThatNoTransactionCanHoldIsRefusedBeforeAllIsFetched() {
+    long[] meshes =
+        LongStream.range(0, 96).map(_ -> ANN.update(tx -> tx.create(new byte[1 << 20]))).toArray();
+    long deletion = ANN.write(tx -> LongStream.of(meshes).forEach(tx::delete));
+    try (Database small = Database.connect(CLUSTER.options().withCacheBytes(16 << 20))) {
+      assertThatThrownBy(() -> small.history().undo(deletion))
+          .isInstanceOf(LimitExceededException.class);
+      assertThat(small.stats().bytesReceived()).isLessThan(80L << 20);
+    }
+  }
+
   private long put(int value) {
     return ANN.write(tx -> tx.put(id, new byte[] {(byte) value}));
   }

@@ -1,9 +1,14 @@
 package dev.keelson.client.internal.txn;
 
 import dev.keelson.client.Claim;
+import dev.keelson.client.InDoubtException;
 import dev.keelson.client.LimitExceededException;
+import dev.keelson.client.LockedException;
+import dev.keelson.client.OverloadedException;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.session.Caller;
+import dev.keelson.client.internal.session.Exchange;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.ClaimCall;
@@ -75,22 +80,67 @@ public final class Claims {
   /** Making a change twice does no harm, so one whose answer was lost goes again under a new id. */
   private Reply change(Cache cache, Function<TxId, ClaimCall.Change> change) {
     Caller caller = new Caller(session, timeoutNanos);
-    while (true) {
-      Incarnation incarnation = registrar.incarnation(cache, caller);
-      TxId id = incarnation.takeClaimId();
-      if (id == null) {
-        caller.pauseAfter(LANES_BUSY);
-        continue;
+    TxId sent = null;
+    try {
+      while (true) {
+        Incarnation incarnation = registrar.incarnation(cache, caller);
+        TxId id = incarnation.takeClaimId();
+        if (id == null) {
+          caller.pauseAfter(LANES_BUSY);
+          continue;
+        }
+        Exchange exchange = session.submit(cache, new Request.Claims(change.apply(id)), null);
+        Reply reply;
+        try {
+          reply = caller.finish(exchange);
+        } finally {
+          sent = exchange.sent ? id : sent;
+        }
+        if (reply instanceof Reply.Refused refused
+            && refused.reason() == Reply.Reason.UNKNOWN_CLIENT) {
+          incarnation.onForgotten();
+        } else if (!(reply instanceof Reply.Fenced)) {
+          return reply;
+        }
+        caller.checkTime();
       }
-      Reply reply = caller.call(cache, new Request.Claims(change.apply(id)));
-      if (reply instanceof Reply.Refused refused
-          && refused.reason() == Reply.Reason.UNKNOWN_CLIENT) {
-        incarnation.onForgotten();
-      } else if (!(reply instanceof Reply.Fenced)) {
-        return reply;
+    } catch (UnavailableException | OverloadedException e) {
+      if (sent == null) {
+        throw e;
       }
-      caller.checkTime();
+      // The ledger keeps no outcome of a change to claims, so its id is of no database.
+      InDoubtException inDoubt =
+          new InDoubtException(
+              new Doubt(0, sent).text(),
+              "The change to the claim may have taken effect. Make it again once the cluster can be reached.");
+      inDoubt.initCause(e);
+      throw inDoubt;
     }
+  }
+
+  /** For a commit without writes, which the sequencer never sees. */
+  void checkNoneBroken(Tx tx) {
+    for (long after = 0; ; ) {
+      List<Claim> some = claimsIn(call(tx, new ClaimCall.After(after, true)));
+      if (some.isEmpty()) {
+        return;
+      }
+      for (Claim claim : some) {
+        if (claim.brokenBy().isPresent()
+            && tx.reads.intersects(
+                Caller.expect(call(tx, new ClaimCall.Show(claim.number())), Reply.Claims.class)
+                    .objects())) {
+          throw new LockedException(
+              "This transaction relies on your claim \"%s\", which %s has broken. Release that claim, or take it again."
+                  .formatted(claim.name(), claim.brokenBy().get()));
+        }
+      }
+      after = some.getLast().number();
+    }
+  }
+
+  private Reply call(Tx tx, ClaimCall call) {
+    return new Caller(session, tx.deadline()).call(tx.cache, new Request.Claims(call));
   }
 
   private Reply call(ClaimCall call) {

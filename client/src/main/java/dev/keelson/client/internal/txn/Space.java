@@ -8,6 +8,8 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The room that a client has for new objects in one history. */
@@ -19,6 +21,9 @@ final class Space {
    * and a commit to one shard takes half the messages of one to two.
    */
   private static final int BATCHES_A_SHARD = 8;
+
+  /** How long a shard is taken to be sound after the cluster has handed out pages of it. */
+  private static final long TRUSTED_NANOS = 2_000_000_000;
 
   private static final int MAX_OPEN_PAGES = 1 << 16;
   private static final int MAX_HOMES = 1024;
@@ -34,6 +39,9 @@ final class Space {
 
   /** Partly filled pages, by the page whose overflow they take. */
   private final LinkedHashMap<Long, ArrayDeque<Long>> overflow = new LinkedHashMap<>();
+
+  /** By shard, when the cluster last handed out pages of it. */
+  private final Map<Integer, Long> offeredAt = new ConcurrentHashMap<>();
 
   private int batchPages = 1;
   private long fullBatches;
@@ -51,17 +59,18 @@ final class Space {
 
   /** A page that is empty and that nobody else will ever be given. */
   long takeEmptyPage() {
+    while (pollEmpty() instanceof Long page) {
+      if (takesObjects(page)) {
+        return page;
+      }
+    }
     Request.Allocate request;
     synchronized (this) {
-      if (!empty.isEmpty()) {
-        return empty.removeFirst();
-      }
       boolean stays = batchPages == MAX_PAGES_AT_ONCE && ++fullBatches % BATCHES_A_SHARD != 0;
       request = new Request.Allocate(stays ? Ids.of(lastPage, 0) : 0, batchPages);
       batchPages = Math.min(batchPages * 2, MAX_PAGES_AT_ONCE);
     }
-    Reply.Allocated allocated =
-        new Caller(session, timeoutNanos).call(cache, request, Reply.Allocated.class);
+    Reply.Allocated allocated = allocate(request);
     synchronized (this) {
       lastPage = allocated.firstPage();
       for (int i = 1; i < allocated.pages(); i++) {
@@ -71,11 +80,48 @@ final class Space {
     return allocated.firstPage();
   }
 
+  private synchronized @Nullable Long pollEmpty() {
+    return empty.pollFirst();
+  }
+
+  /**
+   * Whether the page's shard still has a majority and room. The cluster hands out pages only of
+   * such shards, so asking for one more tells. If not, the client gives up all its pages there.
+   */
+  private boolean takesObjects(long page) {
+    int shard = shardOf(page);
+    if (!session.isOpen()
+        || (offeredAt.get(shard) instanceof Long at
+            && session.platform.nanoTime() - at < TRUSTED_NANOS)) {
+      return true;
+    } else if (shardOf(allocate(new Request.Allocate(Ids.of(page, 0), 1)).firstPage()) == shard) {
+      return true;
+    }
+    synchronized (this) {
+      empty.removeIf(other -> shardOf(other) == shard);
+      open.keySet().removeIf(other -> shardOf(other) == shard);
+    }
+    return false;
+  }
+
+  private Reply.Allocated allocate(Request.Allocate request) {
+    Reply.Allocated allocated =
+        new Caller(session, timeoutNanos).call(cache, request, Reply.Allocated.class);
+    offeredAt.put(shardOf(allocated.firstPage()), session.platform.nanoTime());
+    return allocated;
+  }
+
+  private static int shardOf(long page) {
+    return Ids.shard(Ids.of(page, 0));
+  }
+
   /** Lends a page to one transaction, and returns its taken slots. Null if it is not open. */
   @Nullable Long borrow(long page) {
+    Long takenSlots;
     synchronized (this) {
-      return open.remove(page);
+      takenSlots = open.remove(page);
     }
+    return takenSlots != null && takesObjects(page) ? takenSlots : null;
   }
 
   /** Opens a page to later transactions. One that is forgotten only takes no more objects. */

@@ -450,6 +450,9 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
       checkReadsBeforeSnapshot();
       if (writes.isEmpty()) {
         if (!isKnownStale() && !restsOnDeferredValues() && catchUp()) {
+          if (reads.pageCount() > 0) {
+            shared.claims.checkNoneBroken(this);
+          }
           number = OptionalLong.of(Commit.NONE);
         }
       } else {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 
 /** Asks about the past of one database. The cache, which follows the present, is left alone. */
 public record PastReads(Session session, Fetcher fetcher, Cache cache) {
@@ -35,24 +36,42 @@ public record PastReads(Session session, Fetcher fetcher, Cache cache) {
 
   /** These objects with their values, by id. One that was never made by then is left out. */
   public Map<Long, Copy> objects(long commit, long... ids) {
+    Map<Long, Copy> found = new HashMap<>();
+    forEachObject(commit, ids, Limits.FETCH_PAGES, found::put);
+    return found;
+  }
+
+  /** Like {@link #objects}, as they come, so that the caller can stop before the heap is full. */
+  public void forEachObject(long commit, long[] ids, BiConsumer<Long, Copy> found) {
+    forEachObject(commit, ids, largeAtOnce(), found);
+  }
+
+  private void forEachObject(
+      long commit, long[] ids, int largeAtOnce, BiConsumer<Long, Copy> found) {
     ObjectSet set = ObjectSet.of(ids);
     List<PageQuery> queries = new ArrayList<>();
     for (int i = 0; i < set.pageCount(); i++) {
       queries.add(new PageQuery(set.page(i), set.mask(i), 0, false));
     }
-    Map<Long, Copy> found = new HashMap<>();
-    while (!queries.isEmpty()) {
-      List<Version> versions = fetch(commit, queries);
-      queries = new ArrayList<>();
-      for (Version version : versions) {
+    for (int from = 0, to = 0; from < queries.size(); from = to) {
+      for (int alone = 0;
+          to < queries.size() && to - from < Limits.FETCH_PAGES && alone < largeAtOnce;
+          to++) {
+        alone += to >= set.pageCount() ? 1 : 0;
+      }
+      for (Version version : fetch(commit, List.copyOf(queries.subList(from, to)))) {
         if (version.kind() == Version.Kind.WITHHELD) {
           queries.add(new PageQuery(Ids.page(version.id()), Ids.bit(version.id()), 0, false));
         } else {
-          found.put(version.id(), Copy.of(version, null));
+          found.accept(version.id(), Copy.of(version, null));
         }
       }
     }
-    return found;
+  }
+
+  /** The size of a large value is known only once it has come, so this assumes the worst. */
+  int largeAtOnce() {
+    return Math.clamp(cache.budget.cacheBytes() / Limits.OBJECT_BYTES, 2, Ids.SLOTS);
   }
 
   /** The versions that these queries find, of which some may be withheld. */

@@ -34,6 +34,11 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
   /** The largest of the values that last came one by one, as a guess at the next. */
   private long largeBytes = Limits.OBJECT_BYTES;
 
+  /**
+   * How many have come since one was much larger than the guess. It is trusted for as many more.
+   */
+  private long alike;
+
   /** The last object that was fetched ahead or alone, after which a miss continues a run. */
   private long lastLarge;
 
@@ -195,7 +200,8 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
   }
 
   private long batchSize() {
-    return Math.min(BATCH_BYTES, cache.budget.history.limit() / 4) / largeBytes;
+    long likely = Math.min(BATCH_BYTES, cache.budget.history.limit() / 4) / largeBytes;
+    return Math.min(likely, Math.max(reads.largeAtOnce(), alike));
   }
 
   private boolean isWithheld(long id) {
@@ -205,7 +211,9 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
   private Map<Long, Copy> loadLarge(long[] ids) {
     Map<Long, Copy> found = reads.objects(commit, ids);
     lastLarge = ids[ids.length - 1];
-    largeBytes = found.values().stream().mapToLong(Copy::weight).max().orElse(largeBytes);
+    long largest = found.values().stream().mapToLong(Copy::weight).max().orElse(largeBytes);
+    alike = largest > 2 * largeBytes ? 0 : alike + found.size();
+    largeBytes = largest;
     found.forEach(
         (id, copy) -> {
           if (pages.get(Ids.page(id)) instanceof Copy[] slots) {

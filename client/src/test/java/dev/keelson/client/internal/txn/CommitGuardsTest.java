@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.client.Checkout;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.Database;
+import dev.keelson.client.InDoubtException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.LockedException;
 import dev.keelson.client.NoSuchObjectException;
@@ -87,6 +88,38 @@ class CommitGuardsTest extends ScriptedTest {
     db.close();
     assertThat(Thread.interrupted()).isTrue();
     assertThat(cluster.seen(Request.Unlock.class)).hasSize(2);
+  }
+
+  @Test
+  void aClaimThatWasSentAndNotAnsweredIsInDoubt() {
+    Database impatient =
+        cluster.connect(ScriptedCluster.options().withTimeout(Duration.ofSeconds(1)));
+    cluster.always(Request.Claims.class, _ -> true);
+    assertThatThrownBy(() -> impatient.releaseClaim("deck")).isInstanceOf(InDoubtException.class);
+    assertThatThrownBy(() -> impatient.claim("deck", X))
+        .isInstanceOfSatisfying(
+            InDoubtException.class,
+            doubt ->
+                assertThat(db.resolve(doubt.transactionId())).isEqualTo(new Outcome.Unknown()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void newObjectsLeaveAShardThatTheClusterNoLongerHandsOut(boolean apart) {
+    for (int i = 0; i < 4; i++) {
+      db.write(tx -> tx.createApart(bytes(1)));
+    }
+    db.write(tx -> tx.create(bytes(1)));
+    cluster.always(
+        Request.Allocate.class,
+        call -> {
+          Reply.Allocated pages = (Reply.Allocated) call.carryOut();
+          call.answer(new Reply.Allocated(Ids.pageOf(1, pages.firstPage()), pages.pages()));
+          return true;
+        });
+    cluster.compute(Duration.ofSeconds(3));
+    long made = db.update(tx -> apart ? tx.createApart(bytes(1)) : tx.create(bytes(1)));
+    assertThat(Ids.shard(made)).isOne();
   }
 
   @Test

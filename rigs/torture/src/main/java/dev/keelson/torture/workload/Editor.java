@@ -10,8 +10,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works in editing sessions on contended objects, and after a conflict discards or redoes what
@@ -92,11 +95,25 @@ final class Editor {
       boolean showsEdits =
           session.read(
               view -> {
-                view.getMany(shown);
+                checkShared(view, shown);
                 return edits.stream().allMatch(edit -> shows(view, edit));
               });
       if (!showsEdits) {
         throw new IllegalStateException("A session's display lacks one of its edits");
+      }
+    }
+
+    /** Threads that share a display see the same, while one of them fetches through it. */
+    private static void checkShared(View view, long[] shown) {
+      var fetched =
+          CompletableFuture.supplyAsync(() -> view.getMany(shown), Thread::startVirtualThread);
+      List<byte @Nullable []> read = Arrays.stream(shown).mapToObj(view::get).toList();
+      try {
+        if (!Arrays.deepEquals(read.toArray(), fetched.join().toArray())) {
+          throw new IllegalStateException("Two threads saw different values in one display");
+        }
+      } catch (CompletionException e) {
+        throw e.getCause() instanceof RuntimeException cause ? cause : e;
       }
     }
 

@@ -1,0 +1,32 @@
+package dev.keelson.client.internal.view;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.client.Database;
+import dev.keelson.client.Snapshot;
+import dev.keelson.client.internal.ScriptedTest;
+import dev.keelson.protocol.Ids;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** The size of a large value is known only once it has come, so few are asked for at once. */
+class LargePastTest extends ScriptedTest {
+  private static final long HEADER = Ids.of(20, 0);
+  private static final int MESH_BYTES = 1 << 20;
+
+  @Test
+  void aSmallValueDoesNotBringAPageOfLargeOnesAfterIt() {
+    Map<Long, byte[]> values = new HashMap<>(Map.of(HEADER, new byte[10_000]));
+    byte[] mesh = new byte[MESH_BYTES];
+    LongStream.range(1, 60).forEach(slot -> values.put(HEADER + slot, mesh));
+    long commit = cluster.commit(values);
+    Database db = cluster.connect();
+    try (Snapshot past = db.history().asOf(commit)) {
+      past.get(HEADER);
+      past.get(HEADER + 1);
+    }
+    assertThat(db.stats().bytesReceived()).isLessThan(8L * MESH_BYTES);
+  }
+}
