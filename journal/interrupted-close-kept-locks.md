@@ -4,7 +4,7 @@ Part of K98. Found by an independent model tester. Colleagues waited until the l
 
 **Cause.** The interrupt ended the wait for the release at once, and the connection closed before that had left. `close` also passed over releases that were waiting to be repeated.
 
-**Fix.** A release sets the interrupt aside for up to a second. `close` sends the unconfirmed ones again.
+**Fix.** A release sets the interrupt aside for up to a second. `close` sends the unconfirmed ones again. At first a second `close` did so too, and threw: the simulation found that.
 
 **Test.** `CommitGuardsTest.anInterruptedThreadStillReleasesLocksAsItCloses`.
 

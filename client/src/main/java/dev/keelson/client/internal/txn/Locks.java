@@ -58,6 +58,7 @@ public final class Locks implements Session.Tenant {
 
   private @Nullable Incarnation owner;
   private long lastLock;
+  private boolean closed;
 
   Locks(Session session, Registrar registrar, long timeoutNanos) {
     this.session = session;
@@ -183,7 +184,8 @@ public final class Locks implements Session.Tenant {
   public void close(long patienceNanos) {
     List<Held> all;
     try (var guard = session.lock()) {
-      all = Stream.concat(open.stream(), releasing.stream()).toList();
+      all = Stream.concat(open.stream(), closed ? Stream.empty() : releasing.stream()).toList();
+      closed = true;
     }
     long deadline = session.platform.nanoTime() + patienceNanos;
     for (Held held : all) {

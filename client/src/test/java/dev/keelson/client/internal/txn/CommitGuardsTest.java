@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.txn;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.Checkout;
@@ -120,6 +121,14 @@ class CommitGuardsTest extends ScriptedTest {
     cluster.compute(Duration.ofSeconds(3));
     long made = db.update(tx -> apart ? tx.createApart(bytes(1)) : tx.create(bytes(1)));
     assertThat(Ids.shard(made)).isOne();
+  }
+
+  @Test
+  void aClientWhoseReleaseWasNotConfirmedCanBeClosedAgain() {
+    db.lock(X);
+    cluster.always(Request.Unlock.class, _ -> true);
+    db.close();
+    assertThatCode(db::close).doesNotThrowAnyException();
   }
 
   @Test
