@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Works in editing sessions on contended objects, and after a conflict discards or redoes what
@@ -107,9 +106,9 @@ final class Editor {
     private static void checkShared(View view, long[] shown) {
       var fetched =
           CompletableFuture.supplyAsync(() -> view.getMany(shown), Thread::startVirtualThread);
-      List<byte @Nullable []> read = Arrays.stream(shown).mapToObj(view::get).toList();
+      Object[] read = Arrays.stream(shown).mapToObj(view::get).toArray();
       try {
-        if (!Arrays.deepEquals(read.toArray(), fetched.join().toArray())) {
+        if (!Arrays.deepEquals(read, fetched.join().toArray())) {
           throw new IllegalStateException("Two threads saw different values in one display");
         }
       } catch (CompletionException e) {
