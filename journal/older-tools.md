@@ -1,5 +1,7 @@
 # Writes by a tool that sees only part of an object
 
+Later changes to these rules are in [guessed-pairs.md](guessed-pairs.md), [copies-lost-exact-values.md](copies-lost-exact-values.md) and [cut-and-rebuilt.md](cut-and-rebuilt.md).
+
 ## The problem
 
 `2506db9` paired the elements of a list by equality, then by first field, then by position, and gave a nested record whatever unknown fields
