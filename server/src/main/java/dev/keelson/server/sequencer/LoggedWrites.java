@@ -28,6 +28,9 @@ final class LoggedWrites {
   /** Past this much that is not committed yet, staging is the quicker way. */
   private static final long MAX_BACKLOG_BYTES = 1 << 20;
 
+  /** Past this much in commits that wait for reservations, further ones wait staged. */
+  private static final long MAX_WAITING_BYTES = 4 << 20;
+
   /** A node that says it is busy is believed for this long, unless it says otherwise. */
   private static final long BUSY_MICROS = 1_500_000;
 
@@ -49,6 +52,8 @@ final class LoggedWrites {
 
   /** When the kept writes so far are paid for. Up to a second's worth may be owed. */
   private long paidMicros = Long.MIN_VALUE;
+
+  private long waitingBytes;
 
   LoggedWrites(CoreContext context, Raft raft, Feed feed, SpeculativeState speculative) {
     this.context = context;
@@ -75,8 +80,16 @@ final class LoggedWrites {
       }
     }
     return raft.backlog() + speculative.unproposedBytes() < MAX_BACKLOG_BYTES
+        && waitingBytes < MAX_WAITING_BYTES
         && (areOnVoters(shards)
             || (paidMicros < now + 1_000_000 && holdsOfMajorities(shards, raft::isInStep)));
+  }
+
+  /** Counts the writes of a commit that may have to wait, until the returned task is run. */
+  Runnable whileWaiting(Decide request) {
+    long bytes = request.unstaged().isEmpty() ? 0 : Staged.weightOf(request.unstaged());
+    waitingBytes += bytes;
+    return () -> waitingBytes -= bytes;
   }
 
   /** Logs a commit, with its writes unless they are staged, and acknowledges it when it may be. */

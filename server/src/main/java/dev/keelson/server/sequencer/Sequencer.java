@@ -185,21 +185,28 @@ public final class Sequencer {
   }
 
   private boolean admit(int from, Decide request) {
-    return reservations.admitCommit(
-        request.name(),
-        request.reservation(),
-        request.commit().written(),
-        request.commit().deleted(),
-        () -> deferred.tryToDefer(from, request),
-        granted -> {
-          if (deferred.number(request)) {
-            return;
-          } else if (granted) {
-            decide(from, request, true);
-          } else {
-            speculative.answer(from, request.call(), busy());
-          }
-        });
+    Runnable endWait = loggedWrites.whileWaiting(request);
+    boolean goesAtOnce =
+        reservations.admitCommit(
+            request.name(),
+            request.reservation(),
+            request.commit().written(),
+            request.commit().deleted(),
+            () -> deferred.tryToDefer(from, request),
+            granted -> {
+              endWait.run();
+              if (deferred.number(request)) {
+                return;
+              } else if (granted) {
+                decide(from, request, true);
+              } else {
+                speculative.answer(from, request.call(), busy());
+              }
+            });
+    if (goesAtOnce) {
+      endWait.run();
+    }
+    return goesAtOnce;
   }
 
   private void answerReserve(int from, long call, Request.Reserve reserve, boolean granted) {

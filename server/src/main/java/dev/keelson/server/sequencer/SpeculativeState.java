@@ -31,6 +31,7 @@ final class SpeculativeState {
   private static final long IDLE_ENTRY_MICROS = 500_000;
   private static final long LONGEST_TIME_STEP_MICROS = 1_000_000;
   private static final int BATCH_IDS = 100_000;
+  private static final long BATCH_BYTES = 1 << 20;
   private static final int RECENT_CHANGES = 1 << 18;
 
   /** An entry, the commit number that it ends at, and the commit results that wait for it. */
@@ -153,6 +154,8 @@ final class SpeculativeState {
       batchForTheseVoters = writes.kept() ? batchForTheseVoters : batch;
     } else if (command instanceof Command.Defer defer) {
       batchBytes += Staged.weightOf(defer.writes());
+    } else if (command instanceof Command.Message message) {
+      batchBytes += message.text().length();
     } else if (command instanceof Command.Lock lock) {
       batchIds += lock.objects().pageCount();
     } else if (command instanceof Command.TakeClaim take) {
@@ -202,7 +205,7 @@ final class SpeculativeState {
   /** Hands on the index of the entry that holds all that has been logged, once it is committed. */
   void whenCommitted(LongConsumer then) {
     waiters.add(then);
-    if (batchIds > BATCH_IDS) {
+    if (batchIds > BATCH_IDS || batchBytes > BATCH_BYTES) {
       propose();
     }
   }

@@ -1,11 +1,13 @@
 package dev.keelson.server.guards;
 
 import static dev.keelson.server.guards.Client.assertRefused;
+import static dev.keelson.server.guards.Client.blind;
 import static dev.keelson.server.guards.Client.put;
 import static dev.keelson.server.guards.Client.text;
 import static dev.keelson.server.support.ScriptedNetwork.ANY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.support.ScriptedNode;
@@ -14,7 +16,9 @@ import dev.keelson.server.wire.PeerMessage.Exactly;
 import dev.keelson.server.wire.PeerMessage.Read;
 import dev.keelson.server.wire.PeerMessage.Stage;
 import dev.keelson.server.wire.PeerMessage.StageFirst;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +77,28 @@ class LoggedWritesTest {
 
       assertThat(cluster.sent(StageFirst.class, 1, 2)).hasSize(1);
       assertThat(cluster.replica(1, number)).isEqualTo("1,0");
+    }
+
+    @Test
+    void commitsThatHaveWaitedTogetherMakeNoHugeEntry() {
+      Cluster roomy = new Cluster(3, 64 << 10);
+      Client reader = roomy.connect(1, "reader");
+      reader.ask(
+          new Request.Reserve(
+              1, ObjectSet.of(roomy.a), ObjectSet.EMPTY, 900, 2000, List.of(), false));
+      Client writer = roomy.connect(2);
+      List<CompletableFuture<Reply>> waiting = new ArrayList<>();
+      for (int i = 0; i < 100; i++) {
+        waiting.add(writer.send(writer.transaction(blind(roomy.a, "x".repeat(60_000)))));
+      }
+      roomy.runUntil(() -> roomy.measure(1, "commits_parked") == waiting.size());
+      assertThat(roomy.sent(StageFirst.class, 1, 2)).as("sent back to be staged").isNotEmpty();
+
+      var _ = reader.send(new Request.Release(1));
+
+      assertThat(waiting).allMatch(one -> writer.await(one) instanceof Reply.Committed);
+      assertThat(roomy.sent(Append.class, 1, 2).stream().flatMap(one -> one.entries().stream()))
+          .allMatch(entry -> entry.weight() < 2 << 20);
     }
 
     @Test
