@@ -57,6 +57,7 @@ public final class NodeCore implements NodeLogic {
   private final Gateways gateways;
   private final Checkpointer checkpointer;
   private final Outliers outliers;
+  private final Readmission readmission;
   private final Period reporting = new Period(REPORT_MICROS);
   private final Period offering = new Period(PeerMessage.LoadReport.PERIOD_MICROS);
   private @Nullable Sequencer sequencer;
@@ -152,7 +153,7 @@ public final class NodeCore implements NodeLogic {
     locate(feed.ledger().topology());
     // An election may need a node that only the log's unapplied end has the address of.
     raft.unapplied().flatMap(Feed::topologiesIn).forEach(this::locate);
-    quorumRead.whenPresent(shards::onPresent);
+    readmission = new Readmission(context, raft, feed, shards::onPresent);
   }
 
   @Override
@@ -334,6 +335,7 @@ public final class NodeCore implements NodeLogic {
 
   private void tick() {
     raft.tick();
+    readmission.tick();
     outliers.tick();
     reader.tick();
     shards.tick();

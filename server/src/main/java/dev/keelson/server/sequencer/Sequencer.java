@@ -97,6 +97,7 @@ public final class Sequencer {
       case PeerMessage.Renew renew -> renew(renew);
       case PeerMessage.Release release ->
           reservations.release(release.name(), release.reservation());
+      case PeerMessage.Started started -> placer.onStarted(from, started);
       case PeerMessage.LoadReport load -> balancer.onLoadReport(from, load);
       case PeerMessage.Report report -> {
         placer.onReport(from, report);

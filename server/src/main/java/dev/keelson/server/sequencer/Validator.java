@@ -83,7 +83,8 @@ final class Validator {
     }
     return placements == request.placements()
         ? null
-        : new Refused(Reason.UNAVAILABLE, "A shard moved while the writes were being staged");
+        : new Refused(
+            Reason.UNAVAILABLE, "A replica moved or restarted while the writes were staged");
   }
 
   private static @Nullable Refused checkOwnLocks(Decide request, Ledger ledger) {

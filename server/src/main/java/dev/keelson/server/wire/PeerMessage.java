@@ -270,6 +270,13 @@ public sealed interface PeerMessage {
       List<ReplicaReport> replicas)
       implements ToSequencer {}
 
+  /**
+   * The sender has started, and may have lost what it staged before. Answered {@link CommitResult},
+   * and repeated until then.
+   */
+  @Tag(17)
+  record Started(long identity, long call) implements ToSequencer {}
+
   /** How many sessions a gateway has. Only one that is ready for more says. */
   @Tag(15)
   record LoadReport(int sessions) implements ToSequencer {

@@ -23,7 +23,8 @@ public record Topology(List<Node> nodes, List<Placement> shards, int replication
    * Where a shard lives. In a move the joining node copies the shard and then takes the place of
    * the leaving one, which keeps its copy until the new replicas have checkpointed.
    *
-   * @param version rises with each change of replicas; a commit staged under another is refused
+   * @param version rises with each change or restart of a replica; a commit staged under another is
+   *     refused
    * @param replicas the nodes whose majority makes a write durable
    * @param joining a node that is copying the shard and does not count yet, or 0
    * @param leaving the replica that is being or has been replaced, or 0
@@ -89,6 +90,18 @@ public record Topology(List<Node> nodes, List<Placement> shards, int replication
     } else {
       changed.set(shard, placement);
     }
+    return new Topology(nodes, changed, replication);
+  }
+
+  /** This topology, in which nothing that was staged so far on that node's shards can commit. */
+  public Topology withNewVersionsOn(int node) {
+    List<Placement> changed = new ArrayList<>(shards);
+    changed.replaceAll(
+        old ->
+            old.replicas.contains(node)
+                ? new Placement(
+                    old.version + 1, old.replicas, old.joining, old.leaving, old.changedAt)
+                : old);
     return new Topology(nodes, changed, replication);
   }
 

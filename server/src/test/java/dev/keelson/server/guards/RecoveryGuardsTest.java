@@ -47,9 +47,10 @@ class RecoveryGuardsTest {
   void checkpointKeepsWritesThatAreStagedAndUndecided() {
     Decide request = cluster.stageOnly(writer, writer.transaction(put(a, "1")));
     cluster.nodes().forEach(node -> cluster.awaitCheckpoint(node.id));
+    cluster.nodes().forEach(node -> node.checkpointsStalled = true);
+    assertThat(cluster.decide(request)).isInstanceOf(Reply.Committed.class);
     restartAll();
 
-    assertThat(cluster.decide(request)).isInstanceOf(Reply.Committed.class);
     assertThat(cluster.connect(3).readPage()).isEqualTo("1,0");
   }
 

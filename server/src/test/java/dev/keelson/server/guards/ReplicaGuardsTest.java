@@ -18,10 +18,10 @@ import dev.keelson.server.support.ScriptedNetwork;
 import dev.keelson.server.support.ScriptedNode;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Append;
+import dev.keelson.server.wire.PeerMessage.CommitResult;
 import dev.keelson.server.wire.PeerMessage.Decide;
 import dev.keelson.server.wire.PeerMessage.Exactly;
 import dev.keelson.server.wire.PeerMessage.PagesAt;
-import dev.keelson.server.wire.PeerMessage.Present;
 import dev.keelson.server.wire.PeerMessage.Read;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Report;
@@ -131,7 +131,7 @@ class ReplicaGuardsTest {
 
   @Test
   void neitherCountsNorServesAfterARestartUntilItHasSeenThePresent() {
-    var answers = cluster.hold(Present.class, ANY, 3);
+    var answers = cluster.hold(CommitResult.class, ANY, 3);
     three.restart();
     cluster.run(500);
     assertDoesNotCount();
