@@ -39,6 +39,9 @@ final class Reserver {
    */
   private static final int CHANCE_LOSSES = 4;
 
+  /** A reservation's time runs from its grant, about this long before the body can begin. */
+  private static final long GRANT_MILLIS = 25;
+
   private static final long SLACK = 8;
   private static final long SHORTEST_LIMIT_MILLIS = 100;
 
@@ -162,7 +165,7 @@ final class Reserver {
     if (losses >= CHANCE_LOSSES && tx.reads.pageCount() <= MODEST_PAGES) {
       read.addAll(tx.reads.without(tx.created));
     }
-    if (tx.ranReserved() && millis(tx.computeNanos()) > limitMillis) {
+    if (tx.ranReserved() && millis(tx.computeNanos()) + GRANT_MILLIS > limitMillis) {
       overruns++;
     } else if (tx.ranReserved() && isLong() && reservation instanceof Reservation held) {
       firm |= tx.conflicts.stream().anyMatch(newer -> held.covers(newer.id()));
