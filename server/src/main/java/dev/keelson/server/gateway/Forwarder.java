@@ -16,6 +16,10 @@ import java.util.function.Consumer;
 /** Passes repeatable requests to the sequencer's leader, again and again until it answers. */
 final class Forwarder {
   private static final long RESEND_MICROS = 500_000;
+
+  /** A request of many megabytes takes a while to arrive, and must not queue behind itself. */
+  private static final long BULK_RESEND_MICROS = 5_000_000;
+
   private static final long SILENT_MICROS = 400_000;
   static final int MAX_IN_FLIGHT = 1 << 15;
 
@@ -103,14 +107,14 @@ final class Forwarder {
           && (core.term() != sentTerm || context.now() >= resendMicros)
           && !isHeldBack.getAsBoolean()) {
         sentTerm = core.term();
-        resendMicros = context.now() + RESEND_MICROS;
+        resendMicros = context.now() + (message.bulk() ? BULK_RESEND_MICROS : RESEND_MICROS);
         context.send(core.leader(), message);
       }
     }
 
     private void onCommitResult(CommitResult commitResult) {
       if (commitResult.index() == 0) {
-        resendMicros = context.now();
+        resendMicros = context.now() + (message.bulk() ? RESEND_MICROS : 0);
       } else {
         end();
         core.whenApplied(commitResult.index(), () -> then.accept(commitResult.reply()));

@@ -3,7 +3,8 @@ package dev.keelson.server.sequencer;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.ObjectSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Objects;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +12,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which reservations want which objects, by page. Adding, moving or removing an entry takes
  * constant time, and a commit looks only at holders, so a long queue slows nothing else.
+ *
+ * <p>Filing a million pages would stall the leader. So a <em>wide</em> read set is kept as it came,
+ * and gets an entry only on the pages where another reservation has one.
  */
 final class ReservationIndex {
+  private static final int WIDE_PAGES = 1 << 14;
+  private static final int WIDE_PAGES_PER_ENTRY = 8;
+
   /** The slots of one page that a reservation reads, and those that it writes. */
   static final class Entry {
     final Reservation reservation;
@@ -105,16 +112,34 @@ final class ReservationIndex {
   }
 
   private final Long2ObjectOpenHashMap<Page> pages = new Long2ObjectOpenHashMap<>();
+  private final Map<Reservation, ObjectSet> wideReads = new LinkedHashMap<>();
   private int size;
 
+  /** The memory that it takes, counted in entries. */
   int size() {
     return size;
+  }
+
+  /** What these reads add to the size. Only a few dozen wide ones fit, since each is searched. */
+  static int sizeOf(ObjectSet shared) {
+    int count = shared.pageCount();
+    return count <= WIDE_PAGES ? count : Math.max(WIDE_PAGES, count / WIDE_PAGES_PER_ENTRY);
   }
 
   void add(Reservation reservation, ObjectSet shared, ObjectSet exclusive) {
     for (int i = 0; i < exclusive.pageCount(); i++) {
       long page = exclusive.page(i);
       add(reservation, page, shared.maskOf(page) & ~exclusive.mask(i), exclusive.mask(i));
+    }
+    if (shared.pageCount() > WIDE_PAGES) {
+      for (Page page : pages.values()) {
+        if (exclusive.maskOf(page.id) == 0) {
+          fileReads(reservation, shared, page);
+        }
+      }
+      wideReads.put(reservation, shared);
+      size += sizeOf(shared);
+      return;
     }
     for (int i = 0; i < shared.pageCount(); i++) {
       if (exclusive.maskOf(shared.page(i)) == 0) {
@@ -139,6 +164,9 @@ final class ReservationIndex {
       }
     }
     size -= reservation.entries.size();
+    if (wideReads.remove(reservation) instanceof ObjectSet reads) {
+      size -= sizeOf(reads);
+    }
   }
 
   /** Whether a holder of one of these objects, which ascend, passes the test. */
@@ -149,7 +177,9 @@ final class ReservationIndex {
       while (next < ids.length && Ids.page(ids[next]) == pageId) {
         mask |= Ids.bit(ids[next++]);
       }
-      if (pages.get(pageId) instanceof Page page) {
+      if (anyWideHolder(pageId, mask, test)) {
+        return true;
+      } else if (pages.get(pageId) instanceof Page page) {
         long slots = mask;
         Predicate<Entry> matches =
             entry ->
@@ -228,12 +258,41 @@ final class ReservationIndex {
     return null;
   }
 
+  /** Looks only where the wide read sets have no entries. */
+  private boolean anyWideHolder(long pageId, long mask, Predicate<Reservation> test) {
+    return !wideReads.isEmpty()
+        && !pages.containsKey(pageId)
+        && wideReads.entrySet().stream()
+            .anyMatch(
+                wide ->
+                    wide.getKey().holds()
+                        && (wide.getValue().maskOf(pageId) & mask) != 0
+                        && test.test(wide.getKey()));
+  }
+
   private void add(Reservation reservation, long pageId, long shared, long exclusive) {
-    Page page = Objects.requireNonNull(pages.computeIfAbsent(pageId, _ -> new Page(pageId)));
-    Entry entry = new Entry(reservation, page, shared, exclusive);
+    Page page = pages.get(pageId);
+    if (page == null) {
+      page = new Page(pageId);
+      pages.put(pageId, page);
+      for (Map.Entry<Reservation, ObjectSet> wide : wideReads.entrySet()) {
+        fileReads(wide.getKey(), wide.getValue(), page);
+      }
+    }
+    file(new Entry(reservation, page, shared, exclusive));
+  }
+
+  private void fileReads(Reservation reservation, ObjectSet reads, Page page) {
+    long mask = reads.maskOf(page.id);
+    if (mask != 0) {
+      file(new Entry(reservation, page, mask, 0));
+    }
+  }
+
+  private void file(Entry entry) {
     entry.line.add(entry);
-    page.entries++;
-    reservation.entries.add(entry);
+    entry.page.entries++;
+    entry.reservation.entries.add(entry);
     size++;
   }
 }

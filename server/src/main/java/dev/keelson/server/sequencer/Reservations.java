@@ -229,7 +229,7 @@ final class Reservations {
   }
 
   private boolean enqueue(Reservation request, ObjectSet shared, ObjectSet exclusive) {
-    if (!hasRoomFor(shared.pageCount() + exclusive.pageCount())) {
+    if (!hasRoomFor(ReservationIndex.sizeOf(shared) + exclusive.pageCount())) {
       request.waiter.onOutcome(false);
       return false;
     }

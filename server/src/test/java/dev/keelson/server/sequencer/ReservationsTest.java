@@ -2,6 +2,8 @@ package dev.keelson.server.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.host.Tuning;
@@ -354,6 +356,51 @@ class ReservationsTest {
     release(2);
     release(1);
     assertThat(committed).containsExactly(-1L);
+  }
+
+  @Test
+  void theLargestReadSetsCanBeReservedSideBySideAndHoldUpTheirWriters() {
+    ObjectSet ship = objectsApart(Limits.TRANSACTION_READS);
+    write(1, apart(7));
+    reserve(2, ship, ObjectSet.of(PLAN), 20, NO_LIMIT);
+    reserve(3, ship, ObjectSet.of(KEEL), 20, NO_LIMIT);
+    assertThat(granted).containsExactly(1L);
+    commit(1, apart(7));
+    assertThat(granted).containsExactly(1L, 2L, 3L);
+
+    commit(0, apart(1_999_999) + 1);
+    assertThat(committed).containsExactly(1L, 0L);
+    commit(4, apart(1_999_999));
+    write(5, apart(12));
+    release(2);
+    assertThat(committed).containsExactly(1L, 0L);
+    assertThat(granted).containsExactly(1L, 2L, 3L);
+    release(3);
+    assertThat(committed).containsExactly(1L, 0L, 4L);
+    assertThat(granted).endsWith(5L);
+  }
+
+  @Test
+  void aLargeReadSetIsFiledOnlyWhereAnotherReservationMeetsIt() {
+    ReservationIndex index = new ReservationIndex();
+    Reservation large = new Reservation(1, "ann", 1, _ -> {});
+    Reservation small = new Reservation(2, "bob", 2, _ -> {});
+    index.add(large, objectsApart(800_000), ObjectSet.of(PLAN));
+    index.add(small, ObjectSet.EMPTY, ObjectSet.of(apart(5)));
+
+    assertThat(large.entries).hasSize(2);
+    assertThat(index.findClash(small, (_, _) -> true)).isEqualTo(large);
+    index.remove(large);
+    index.remove(small);
+    assertThat(index.size()).isZero();
+  }
+
+  private static ObjectSet objectsApart(int count) {
+    return ObjectSet.of(LongStream.range(0, count).map(ReservationsTest::apart).toArray());
+  }
+
+  private static long apart(long number) {
+    return Ids.of(1000 + number, 0);
   }
 
   private void read(long reservation, long id) {
