@@ -26,7 +26,18 @@ public record NodeStatus(
     List<Measure> gauges,
     List<Contended> contended,
     List<Slow> slow,
-    List<Histogram> latencies) {
+    List<Histogram> latencies,
+    Standing standing) {
+  /**
+   * The majorities that cannot count on this node.
+   *
+   * @param rejoining whether it has restarted, and does not count for the sequencer yet
+   * @param shardsBehind those of its replicas that do not count for new writes
+   * @param unheard the other nodes that it has not heard for some seconds
+   */
+  public record Standing(boolean rejoining, List<Integer> shardsBehind, List<Integer> unheard) {
+    public static final Standing GOOD = new Standing(false, List.of(), List.of());
+  }
 
   public record Member(int node, String address, String zone, boolean voter, boolean draining) {}
 

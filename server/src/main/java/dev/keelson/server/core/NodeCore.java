@@ -57,6 +57,7 @@ public final class NodeCore implements NodeLogic {
   private final Gateways gateways;
   private final Checkpointer checkpointer;
   private final Outliers outliers;
+  private final RollCall rollCall;
   private final Readmission readmission;
   private final Period reporting = new Period(REPORT_MICROS);
   private final Period offering = new Period(PeerMessage.LoadReport.PERIOD_MICROS);
@@ -153,6 +154,7 @@ public final class NodeCore implements NodeLogic {
     locate(feed.ledger().topology());
     // An election may need a node that only the log's unapplied end has the address of.
     raft.unapplied().flatMap(Feed::topologiesIn).forEach(this::locate);
+    rollCall = new RollCall(context, feed);
     readmission = new Readmission(context, raft, feed, shards::onPresent);
   }
 
@@ -167,6 +169,7 @@ public final class NodeCore implements NodeLogic {
       case PeerMessage.ToQuorumRead toRead -> quorumRead.onMessage(from, toRead);
       case PeerMessage.ToOutliers toOutliers -> outliers.onMessage(from, toOutliers);
       case PeerMessage.ToShards toShards -> shards.onMessage(from, toShards);
+      case PeerMessage.Here here -> rollCall.onHere(from, here);
       case PeerMessage.Shed shed -> gateways.onShed(from, shed);
       case PeerMessage.Result result when AgentContext.callerOf(result) != CORE ->
           gateways.onResult(from, result);
@@ -282,7 +285,17 @@ public final class NodeCore implements NodeLogic {
         gauges,
         gateways.contended(),
         outliers.status(),
-        AgentContext.latencies(agents));
+        AgentContext.latencies(agents),
+        standing());
+  }
+
+  private NodeStatus.Standing standing() {
+    List<Integer> behind =
+        shards.reports().stream()
+            .filter(replica -> !replica.ready() || replica.starved())
+            .map(PeerMessage.ReplicaReport::shard)
+            .toList();
+    return new NodeStatus.Standing(raft.isRejoining(), behind, rollCall.unheard());
   }
 
   private boolean isRevoked(int node) {
@@ -336,6 +349,7 @@ public final class NodeCore implements NodeLogic {
   private void tick() {
     raft.tick();
     readmission.tick();
+    rollCall.tick();
     outliers.tick();
     reader.tick();
     shards.tick();

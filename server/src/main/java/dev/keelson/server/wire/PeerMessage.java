@@ -161,6 +161,10 @@ public sealed interface PeerMessage {
   @Tag(63)
   record Avoid(long identity, List<Outlier> outliers) implements ToOutliers {}
 
+  /** Shows that the link works. It is answered at once if the sender does not hear the receiver. */
+  @Tag(66)
+  record Here(long identity, boolean hearsYou) implements PeerMessage {}
+
   /** For a node's quorum reads. */
   sealed interface ToQuorumRead extends PeerMessage {}
 

@@ -171,7 +171,8 @@ final class Puppet implements NodeLogic, GatewayLogic, AutoCloseable {
         List.of(),
         List.of(),
         List.of(),
-        List.of());
+        List.of(),
+        NodeStatus.Standing.GOOD);
   }
 
   /** Fails if the node had halted. */

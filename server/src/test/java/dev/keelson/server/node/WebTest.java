@@ -149,7 +149,8 @@ class WebTest {
             new Measure("jvm_uptime_millis", 1000 * seconds)),
         List.of(new Contended(128, 31, HOLDER)),
         List.of(new NodeStatus.Slow(1, "disk", "has a slow disk")),
-        List.of(new Histogram("commit", commitCounts(400 * seconds), 1_000_000 * seconds)));
+        List.of(new Histogram("commit", commitCounts(400 * seconds), 1_000_000 * seconds)),
+        NodeStatus.Standing.GOOD);
   }
 
   /** All of them took between 2 and 3 ms. */

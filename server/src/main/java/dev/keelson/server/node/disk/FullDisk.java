@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,10 +24,27 @@ final class FullDisk {
   private static final String NO_SPACE_IN_ENGLISH = "No space left";
   private static final String NO_SPACE = provokeNoSpace();
 
+  /** This process's threads that wait here. */
+  private static final Set<Thread> WAITING = ConcurrentHashMap.newKeySet();
+
   private FullDisk() {}
+
+  /** The writes that wait for room. A disk may refuse them with bytes to spare, as for a quota. */
+  static int waitingWrites() {
+    return WAITING.size();
+  }
 
   /** Repeats the attempt until there is room for it, or the thread is interrupted. */
   static void outlast(String what, Attempt attempt) throws IOException, InterruptedException {
+    try {
+      repeat(what, attempt);
+    } finally {
+      WAITING.remove(Thread.currentThread());
+    }
+  }
+
+  private static void repeat(String what, Attempt attempt)
+      throws IOException, InterruptedException {
     for (boolean first = true; ; first = false) {
       try {
         attempt.run();
@@ -37,6 +56,7 @@ final class FullDisk {
         if (!isCauseOf(e)) {
           throw e;
         } else if (first) {
+          WAITING.add(Thread.currentThread());
           LOG.warn("The disk has no room for {}. Free some space; nothing is lost", what);
         }
         Thread.sleep(RETRY);

@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -49,7 +48,7 @@ public record Health(
           .build();
 
   public enum State {
-    /** Every group counts every node, so any one may be stopped. */
+    /** Every group counts every node, and any one of several may be stopped. */
     HEALTHY,
     /** Everything is served, with less to spare than there should be. */
     DEGRADED,
@@ -179,26 +178,11 @@ public record Health(
     for (NodeStatus.Member member : view.members()) {
       nodes.add(examine(member, view, answers, problems));
     }
-    Set<Integer> up =
-        nodes.stream().filter(Member::up).map(Member::node).collect(Collectors.toSet());
-    List<Integer> voters = nodes.stream().filter(Member::voter).map(Member::node).toList();
-    boolean led = view.leader() == view.node() && hasMajority(voters, up);
-    List<Integer> stranded =
-        view.shards().stream()
-            .filter(shard -> !hasMajority(shard.replicas(), up))
-            .map(NodeStatus.Shard::shard)
-            .toList();
-    Set<Integer> withRoom =
-        nodes.stream()
-            .filter(node -> node.up && node.measures.getOrDefault("disk_full", 0L) == 0)
-            .map(Member::node)
-            .collect(Collectors.toSet());
-    List<Integer> full =
-        view.shards().stream()
-            .filter(shard -> hasMajority(shard.replicas(), up))
-            .filter(shard -> !hasMajority(shard.replicas(), withRoom))
-            .map(NodeStatus.Shard::shard)
-            .toList();
+    Majorities majorities = new Majorities(view, nodes, answers);
+    problems.addAll(majorities.cutLinks());
+    boolean led = majorities.isLed();
+    List<Integer> stranded = majorities.shardsWithoutOne();
+    List<Integer> full = majorities.shardsWithoutRoom();
     if (!full.isEmpty()) {
       problems.addFirst(
           "Too few replicas have disk space for %s, so only deletions pass there."
@@ -206,7 +190,7 @@ public record Health(
     }
     if (!stranded.isEmpty()) {
       problems.addFirst(
-          "Too few replicas answer for %s, so writes there wait."
+          "Too few replicas answer and have caught up for %s, so writes there wait."
               .formatted(some("shard", stranded)));
     }
     if (!led) {
@@ -282,6 +266,9 @@ public record Health(
       if (waiting.isEmpty() && measures.getOrDefault("history_fetching", 0L) > 0) {
         problems.add("Node " + id + " has yet to hear whether another has history that it lacks.");
       }
+      if (measures.getOrDefault("disk_writes_refused", 0L) > 0) {
+        problems.add(who + " cannot write to its disk, which has no bytes, inodes or quota left.");
+      }
       if (hasDamagedIndex(measures)) {
         problems.add(
             who
@@ -329,10 +316,6 @@ public record Health(
       activity.add("Moving " + some("shard", moving) + ".");
     }
     return activity;
-  }
-
-  private static boolean hasMajority(List<Integer> group, Set<Integer> up) {
-    return 2 * group.stream().filter(up::contains).count() > group.size();
   }
 
   /** Such as "shard 4", "shards 1, 2" or "40 shards". */

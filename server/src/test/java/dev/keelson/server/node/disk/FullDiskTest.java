@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,8 +19,16 @@ class FullDiskTest {
     Path full = Path.of("/dev/full");
     assumeTrue(Files.isWritable(full));
     Deque<Path> targets = new ArrayDeque<>(List.of(full, full, Path.of("/dev/null")));
-    FullDisk.outlast("a test", () -> Files.write(targets.remove(), new byte[1]));
+    List<Integer> waiting = new ArrayList<>();
+    FullDisk.outlast(
+        "a test",
+        () -> {
+          waiting.add(FullDisk.waitingWrites());
+          Files.write(targets.remove(), new byte[1]);
+        });
     assertThat(targets).isEmpty();
+    assertThat(waiting).containsExactly(0, 1, 1);
+    assertThat(FullDisk.waitingWrites()).isZero();
   }
 
   @Test

@@ -129,6 +129,48 @@ class HealthTest {
     assertThat(whole(List.of("a", "a", "b"), spread, spread, 3).isHealthy()).isTrue();
   }
 
+  @Test
+  void aReplicaThatIsRefillingIsNoPartOfAMajority() {
+    Answer refilling = standing(4, new NodeStatus.Standing(false, List.of(1), List.of()));
+    Health health = Health.of(List.of(up(1), up(2), down(3), refilling));
+    assertThat(health.state()).isEqualTo(Health.State.UNAVAILABLE);
+    assertThat(health.problems().getFirst()).contains("shard 1");
+  }
+
+  @Test
+  void aVoterThatIsRejoiningIsNoPartOfAMajority() {
+    Answer restarted = standing(2, new NodeStatus.Standing(true, List.of(), List.of()));
+    Health health = Health.of(List.of(up(1), restarted, down(3), up(4)));
+    assertThat(health.state()).isEqualTo(Health.State.UNAVAILABLE);
+  }
+
+  @Test
+  void aCutLinkBetweenFollowersDegrades() {
+    Answer deaf = standing(2, new NodeStatus.Standing(false, List.of(), List.of(3)));
+    Health health = Health.of(List.of(up(1), deaf, up(3), up(4)));
+    assertThat(health.state()).isEqualTo(Health.State.DEGRADED);
+    assertThat(health.problems()).containsExactly("Node 2 does not hear node 3.");
+  }
+
+  @Test
+  void aDiskThatRefusesWritesWithBytesToSpareCountsAsFull() {
+    var refused = List.of(new NodeStatus.Measure("disk_writes_refused", 1));
+    Answer three = given(3, DATABASE, refused, List.of(), List.of());
+    Answer four = given(4, DATABASE, refused, List.of(), List.of());
+    assertThat(Health.of(List.of(up(1), up(2), up(3), four)).state())
+        .isEqualTo(Health.State.DEGRADED);
+    assertThat(Health.of(List.of(up(1), up(2), three, four)).state())
+        .isEqualTo(Health.State.UNAVAILABLE);
+  }
+
+  private static Answer standing(int node, NodeStatus.Standing standing) {
+    return new Answer.Given(
+        address(node),
+        new NodeStatus(
+            node, DATABASE, 1, 5, 9, List.of(), MEMBERS, SHARDS, List.of(), List.of(), List.of(),
+            List.of(), List.of(), standing));
+  }
+
   /** A cluster with a node in each of these zones and one shard, in which nothing is amiss. */
   private static Health whole(
       List<String> zones, List<Integer> voters, List<Integer> replicas, int replication) {
@@ -160,7 +202,8 @@ class HealthTest {
                             gauges,
                             List.of(),
                             List.of(),
-                            List.of())))
+                            List.of(),
+                            NodeStatus.Standing.GOOD)))
             .toList());
   }
 
@@ -190,8 +233,20 @@ class HealthTest {
     return new Answer.Given(
         address(node),
         new NodeStatus(
-            node, database, 1, 5, 9, waiting, MEMBERS, SHARDS, counters, List.of(), List.of(), slow,
-            List.of()));
+            node,
+            database,
+            1,
+            5,
+            9,
+            waiting,
+            MEMBERS,
+            SHARDS,
+            counters,
+            List.of(),
+            List.of(),
+            slow,
+            List.of(),
+            NodeStatus.Standing.GOOD));
   }
 
   private static String address(int node) {

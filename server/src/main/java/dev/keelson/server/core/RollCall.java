@@ -1,0 +1,58 @@
+package dev.keelson.server.core;
+
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.support.CoreContext;
+import dev.keelson.server.support.Period;
+import dev.keelson.server.wire.PeerMessage;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds the nodes that this one does not hear. A link between two followers may carry nothing until
+ * a third node fails, and an operator must know beforehand that it is cut.
+ */
+final class RollCall {
+  private static final long PERIOD_MICROS = 1_000_000;
+  private static final long SILENT_MICROS = 5_000_000;
+
+  private final CoreContext context;
+  private final LedgerView feed;
+  private final Period period = new Period(PERIOD_MICROS);
+  private final Map<Integer, Long> heardMicros = new HashMap<>();
+
+  RollCall(CoreContext context, LedgerView feed) {
+    this.context = context;
+    this.feed = feed;
+  }
+
+  void tick() {
+    if (feed.identity() != 0 && period.isDue(context.now())) {
+      heardMicros.keySet().retainAll(feed.members());
+      feed.members().stream().filter(node -> node != context.node()).forEach(this::greet);
+    }
+  }
+
+  void onHere(int from, PeerMessage.Here here) {
+    if (here.identity() == feed.identity() && feed.members().contains(from)) {
+      heardMicros.put(from, context.now());
+      if (!here.hearsYou()) {
+        greet(from);
+      }
+    }
+  }
+
+  List<Integer> unheard() {
+    return feed.members().stream()
+        .filter(node -> node != context.node() && !isHeard(node))
+        .toList();
+  }
+
+  private void greet(int node) {
+    context.send(node, new PeerMessage.Here(feed.identity(), isHeard(node)));
+  }
+
+  private boolean isHeard(int node) {
+    return heardMicros.get(node) instanceof Long micros && context.now() - micros < SILENT_MICROS;
+  }
+}
