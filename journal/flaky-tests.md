@@ -15,7 +15,7 @@ so we read every test that uses threads, sockets or a clock, and made the machin
 
 - **Bulk staging had a fixed deadline,** 2 s and a second for each 10 MB. A slower disk got a refusal that blamed the replicas, and then the same 48 MB again. It now goes on while pieces become durable, up to the life of staged writes.
 - **A cluster's only node closed its sessions** when a read index took a second, so that they would try another node. They came back and sent their large calls again.
-- **A bulk commit whose session ended while it was being resolved** left its staged writes in the way of its own retry until they expired. In the simulation that retry took 20.7 s, and now 2.2 s. It is our best explanation of the refused 60 MB, which 24 more runs did not repeat. A gateway that crashes still leaves such writes for 20 s.
+- **A bulk commit whose session ended while it was being resolved** left its staged writes in the way of its own retry until they expired. In the simulation that retry took 20.7 s, and now 2.2 s. It is our best explanation of the refused 60 MB, which 24 more runs did not repeat.
 - **A large object that turned hot was sent whole once,** since its new value came with the feed and the one before was not kept.
 
 ## Faults of the tests

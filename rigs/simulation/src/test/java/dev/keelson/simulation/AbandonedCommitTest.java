@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.world.Connection;
+import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Tap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -37,5 +38,19 @@ class AbandonedCommitTest {
 
     assertThat(scene.total("commits_resolved")).isOne();
     assertThat(scene.total("stages_declined") + scene.total("stages_expired")).isZero();
+  }
+
+  @Test
+  void theWritesOfAFencedCommitAreDroppedThoughItsGatewayHasCrashed() {
+    Machine gateway = scene.followers().getFirst();
+    Scene.User user = scene.connect(gateway);
+    scene.loseNext(PeerMessage.Decide.class, gateway::crash);
+
+    user.call(
+        db -> db.write(tx -> IntStream.range(0, 12).forEach(_ -> tx.create(new byte[1 << 20]))));
+    scene.await("staging to empty", () -> scene.total("staged_bytes") == 0);
+
+    assertThat(gateway.isUp()).isFalse();
+    assertThat(scene.total("stages_expired")).isZero();
   }
 }

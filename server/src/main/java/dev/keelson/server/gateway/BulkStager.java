@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway;
 
+import dev.keelson.protocol.TxId;
 import dev.keelson.server.gateway.Stager.Part;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.limits.GatewayLimits;
@@ -74,6 +75,7 @@ final class BulkStager {
   /** One commit's upload to its replicas. It must be closed when the commit ends. */
   final class Upload {
     private final long key;
+    private final TxId id;
     private final long call = context.openCall(this::onResult);
     private final Runnable onCredit;
     private final Map<Integer, Target> targets = new TreeMap<>();
@@ -82,7 +84,8 @@ final class BulkStager {
     private long renewMicros = context.now() + RENEW_MICROS;
 
     /** Starts to wait for credit. {@code onCredit} runs later, and should call {@link #send}. */
-    Upload(long key, List<Part> parts, Runnable onCredit) {
+    Upload(long key, TxId id, List<Part> parts, Runnable onCredit) {
+      this.id = id;
       this.key = key;
       this.onCredit = onCredit;
       for (Part part : parts) {
@@ -172,7 +175,7 @@ final class BulkStager {
     }
 
     private void request(Target target, long bytes) {
-      context.send(target.node, new PeerMessage.StageCredit(call, key, bytes));
+      context.send(target.node, new PeerMessage.StageCredit(call, key, id, bytes));
     }
 
     private boolean isSilent(int node) {

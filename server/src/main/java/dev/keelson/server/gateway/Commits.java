@@ -297,7 +297,7 @@ final class Commits {
       parts = stager.split(key, expiryMillis, request.writes(), request.makesRoom(), feed.ledger());
       if (upload == null) {
         deadlineMicros = arrivedMicros + GatewayLimits.BULK_COMMIT_QUEUE_MICROS;
-        upload = bulkStager.new Upload(key, parts, this::proceed);
+        upload = bulkStager.new Upload(key, request.id(), parts, this::proceed);
       } else {
         upload.send(parts);
         beginStaging(Long.MAX_VALUE);

@@ -1,8 +1,12 @@
 package dev.keelson.server.shard;
 
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.TxId;
 import dev.keelson.server.flow.Credits;
 import dev.keelson.server.flow.Credits.Claim;
 import dev.keelson.server.host.DiskSpace;
+import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.PeerMessage.CreditResult;
 import dev.keelson.server.wire.PeerMessage.StageCredit;
@@ -12,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
 
 /**
  * Grants gateways the credit to stage bulk commits on this node, as fast as its checkpoints store
@@ -27,6 +30,9 @@ final class StageCredits {
   /** After this long without room, gateways are told to go on without this node. */
   private static final long STUCK_MICROS = 5_000_000;
 
+  /** A commit whose writes may be staged here, until they expire. */
+  private record Undecided(TxId id, long untilMicros) {}
+
   private static final class Lease {
     final Claim claim;
     final long bytes;
@@ -40,20 +46,24 @@ final class StageCredits {
   }
 
   private final CoreContext context;
-  private final LongConsumer onEnded;
+  private final Feed feed;
+  private final Staging staging;
   private final Credits credits = new Credits(LIMIT, LIMIT);
   private final Map<Integer, Credits.Account> accounts = new HashMap<>();
 
   /** By stage key. */
   private final Map<Long, Lease> leases = new LinkedHashMap<>();
 
+  /** By stage key. These outlast their leases, and so their gateways. */
+  private final Map<Long, Undecided> undecided = new LinkedHashMap<>();
+
   private long roomMicros;
   private long overdraftBytes;
 
-  /** {@code onEnded} is given the stage key of each commit of which no more pieces will come. */
-  StageCredits(CoreContext context, LongConsumer onEnded) {
+  StageCredits(CoreContext context, Feed feed, Staging staging) {
     this.context = context;
-    this.onEnded = onEnded;
+    this.feed = feed;
+    this.staging = staging;
     roomMicros = context.now();
   }
 
@@ -102,6 +112,8 @@ final class StageCredits {
       leases.put(request.key(), lease);
     }
     lease.renewedMicros = context.now();
+    long untilMicros = context.now() + GatewayLimits.STAGE_LIFE_MILLIS * 1000;
+    undecided.put(request.key(), new Undecided(request.id(), untilMicros));
     boolean stuck = context.now() > roomMicros + STUCK_MICROS;
     context.send(from, new CreditResult(request.call(), lease.claim.isHeld() || stuck));
   }
@@ -115,6 +127,7 @@ final class StageCredits {
   }
 
   void tick() {
+    dropFenced();
     for (Map.Entry<Long, Lease> entry : List.copyOf(leases.entrySet())) {
       if (context.now() > entry.getValue().renewedMicros + LEASE_MICROS) {
         end(entry.getKey());
@@ -122,10 +135,25 @@ final class StageCredits {
     }
   }
 
+  /** A gateway that has crashed cannot take its writes back, and they would hold up the retry. */
+  private void dropFenced() {
+    for (Map.Entry<Long, Undecided> entry : List.copyOf(undecided.entrySet())) {
+      long key = entry.getKey();
+      Reply outcome = feed.ledger().clients().outcome(entry.getValue().id);
+      if (outcome instanceof Reply.Fenced) {
+        end(key);
+        staging.drop(key);
+      }
+      if (outcome != null || context.now() > entry.getValue().untilMicros) {
+        undecided.remove(key);
+      }
+    }
+  }
+
   private void end(long key) {
     if (leases.remove(key) instanceof Lease lease) {
       lease.claim.release();
-      onEnded.accept(key);
+      staging.dropPieces(key);
     }
   }
 }

@@ -48,6 +48,11 @@ final class Staging {
     pieces.drop(key);
   }
 
+  /** Drops a commit's writes on every shard. It must be known never to commit. */
+  void drop(long key) {
+    byShard.keySet().forEach(shard -> take(shard, key));
+  }
+
   /** Keeps the writes in memory only. Returns whether they are new. */
   boolean keep(Staged staged) {
     boolean added = on(staged.shard()).putIfAbsent(staged.key(), staged) == null;

@@ -7,6 +7,7 @@ import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Tag;
+import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import java.util.List;
@@ -321,7 +322,7 @@ public sealed interface PeerMessage {
    * @param bytes 0 ends it, unanswered, and drops the commit's pieces if some are missing
    */
   @Tag(40)
-  record StageCredit(long call, long key, long bytes) implements ToShards {
+  record StageCredit(long call, long key, TxId id, long bytes) implements ToShards {
     @Override
     public boolean bulk() {
       return true; // It must stay in order with the pieces.
