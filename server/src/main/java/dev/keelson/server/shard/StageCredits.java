@@ -54,7 +54,7 @@ final class StageCredits {
   /** By stage key. */
   private final Map<Long, Lease> leases = new LinkedHashMap<>();
 
-  /** By stage key. These outlast their leases, and so their gateways. */
+  /** By stage key. One stays after its lease only if its gateway has fallen silent. */
   private final Map<Long, Undecided> undecided = new LinkedHashMap<>();
 
   private long roomMicros;
@@ -102,6 +102,7 @@ final class StageCredits {
   void onRequest(int from, StageCredit request) {
     if (request.bytes() == 0) {
       end(request.key());
+      undecided.remove(request.key());
       return;
     }
     Lease lease = leases.get(request.key());
@@ -140,8 +141,9 @@ final class StageCredits {
     for (Map.Entry<Long, Undecided> entry : List.copyOf(undecided.entrySet())) {
       long key = entry.getKey();
       Reply outcome = feed.ledger().clients().outcome(entry.getValue().id);
-      if (outcome instanceof Reply.Fenced) {
-        end(key);
+      if (leases.containsKey(key)) {
+        continue;
+      } else if (outcome instanceof Reply.Fenced) {
         staging.drop(key);
       }
       if (outcome != null || context.now() > entry.getValue().untilMicros) {
