@@ -44,6 +44,9 @@ public final class Limits {
   /** The most pins and the most reservations that one heartbeat keeps alive. */
   public static final int HEARTBEAT_ITEMS = 1024;
 
+  /** A heartbeat that lists this many snapshots pins every commit after the last of them too. */
+  public static final int HEARTBEAT_PINS = 50_000;
+
   public static final long SESSION_LEASE_MILLIS = 10_000;
 
   /** Leaves room for a sequencer fail-over within the promised 10 seconds. */

@@ -37,10 +37,20 @@ public sealed interface Request {
    *
    * @param lockingClient the incarnation whose locks to renew, or 0
    * @param reservations those held or waited for
-   * @param pins the snapshots whose versions the servers should keep
+   * @param pins the snapshots whose versions the servers should keep, in place of those that its
+   *     holder has named before
+   * @param holder a random number that the client keeps through all its sessions, or 0 if it has
+   *     never pinned anything
+   * @param turn rises with each heartbeat of that holder
    */
   @Tag(2)
-  record Heartbeat(long lockingClient, long[] reservations, long[] pins) implements Request {}
+  record Heartbeat(long lockingClient, long[] reservations, long[] pins, long holder, long turn)
+      implements Request {
+    /** Leaves any pins as they are. */
+    public Heartbeat(long lockingClient, long[] reservations) {
+      this(lockingClient, reservations, new long[0], 0, 0);
+    }
+  }
 
   /**
    * Asks for the present: the answer's changes cover every commit acknowledged before this arrived.

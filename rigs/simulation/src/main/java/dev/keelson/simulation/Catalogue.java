@@ -86,7 +86,7 @@ final class Catalogue {
   }
 
   int newLength() {
-    long length = world.spread(8, 300);
+    long length = world.spread(8, 300) * (world.chance(0.3) ? 8 : 1);
     if (world.chance(largeShare)) {
       length = bulky && world.chance(0.3) ? BULKY_BYTES : Limits.SMALL_OBJECT_BYTES + length - 50;
     }

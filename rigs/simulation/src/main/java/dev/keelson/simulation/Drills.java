@@ -76,7 +76,9 @@ final class Drills {
     long capacity = workload.oracle().history().liveBytes() + SMALL_DISK_ROOM_BYTES;
     small.forEach(machine -> machine.setCapacity(capacity));
     world.trace().note("operator", "has small disks", small.toString(), capacity);
-    workload.oracle().excuseLostHistory();
+    if (small.size() > tolerableLosses) {
+      workload.oracle().excuseLostHistory();
+    }
 
     Seat seat = workload.newVisitor();
     List<Long> fillers = fill(seat, small.size() <= tolerableLosses);

@@ -26,6 +26,7 @@ final class HistoryAudit {
   private static final long SMOOTHED_MILLIS = 2000;
 
   private final World world;
+  private final Cluster cluster;
   private final Oracle oracle;
   private final Clocks clocks;
   private final Seat seat;
@@ -33,29 +34,37 @@ final class HistoryAudit {
 
   HistoryAudit(Workload workload, Seat seat) {
     this.world = workload.world();
+    this.cluster = workload.cluster();
     this.oracle = workload.oracle();
     this.clocks = workload.clocks();
     this.seat = seat;
     this.historian = new Historian(workload, seat);
   }
 
-  /** All from {@code oldest()} on can be read, and that is all there ever was unless excused. */
+  /** All from {@code oldest()} on can be read, and only age or a full share has taken the rest. */
   Optional<KeelsonException> checkPast() {
     return historian.attempt(
         history -> {
           long oldest = history.oldest();
-          if (oracle.mustKeepAllHistory() && oldest != 0) {
+          if (!mayHaveGone(oldest)) {
             throw new Violation("history", "all before commit " + oldest + " is lost");
           }
           try {
             readFrom(history, oldest);
           } catch (SnapshotTooOldException e) {
-            if (oracle.mustKeepAllHistory() || history.oldest() <= oldest) {
+            long later = history.oldest();
+            if (later <= oldest || !mayHaveGone(later)) {
               throw new Violation("history", "it begins at " + oldest + ", and yet: " + e);
             }
           }
           world.trace().count(oldest == 0 ? "whole histories checked" : "cut histories checked", 1);
         });
+  }
+
+  private boolean mayHaveGone(long before) {
+    return before == 0
+        || !oracle.mustKeepAllHistory()
+        || oracle.wasSentBy(before, cluster.historyDueFromMicros());
   }
 
   /** A time that led to a commit during the faults leads to no other now. */

@@ -218,7 +218,8 @@ final class Nemesis implements Tap {
         later(() -> machine.setDiskStuck(false));
       }
       case FULL_DISK -> {
-        workload.oracle().excuseLostHistory();
+        mayLackHistory(machine);
+        machine.setCrammed(world.chance(0.5));
         machine.setDiskFull(true);
         later(() -> machine.setDiskFull(false));
       }
@@ -273,13 +274,18 @@ final class Nemesis implements Tap {
   private void damage(Machine machine, Disk disk) {
     if (damaged.contains(machine) || damaged.size() < tolerableLosses) {
       damaged.add(machine);
-      if (lackingHistory.add(machine) && lackingHistory.size() > tolerableLosses) {
-        workload.oracle().excuseLostHistory();
-      }
+      mayLackHistory(machine);
       world.trace().note(machine, "loses data");
       machine.replaceDisk(disk);
     }
     crash(machine);
+  }
+
+  /** The history is promised only while fewer than half of a shard's replicas lack it. */
+  private void mayLackHistory(Machine machine) {
+    if (lackingHistory.add(machine) && lackingHistory.size() > tolerableLosses) {
+      workload.oracle().excuseLostHistory();
+    }
   }
 
   private void freeze(Program program) {

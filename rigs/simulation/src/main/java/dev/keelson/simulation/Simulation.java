@@ -67,7 +67,6 @@ public final class Simulation {
     world.trace().note("setup", "runs", setup.toString());
     if (world.chance(0.5)) {
       cluster.limitHistory(world.spread(1000, 60_000), world.spread(1 << 10, 4 << 20));
-      oracle.excuseLostHistory();
     } else {
       cluster.limitHistory(Duration.ofDays(1).toMillis(), Long.MAX_VALUE);
     }

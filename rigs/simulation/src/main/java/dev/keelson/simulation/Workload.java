@@ -57,6 +57,10 @@ final class Workload implements AutoCloseable {
     this.longestPauseMicros = setup.stormMicros() / world.spread(2, 20);
   }
 
+  Cluster cluster() {
+    return cluster;
+  }
+
   World world() {
     return world;
   }

@@ -314,6 +314,22 @@ class HistoryTest {
   }
 
   @Test
+  void aSnapshotThatOneNodeHasIsCopiedWithinASecond() {
+    work(5);
+    settle();
+    Machine keeper = scene.followers().getFirst();
+    List<Machine> others = founders.stream().filter(other -> !other.equals(keeper)).toList();
+    others.forEach(Machine::keepNoHistory);
+    settle();
+    Snapshot snapshot = user.call(db -> db.history().asOf(1));
+    scene.world.run(SECONDS);
+    keeper.replaceDisk(new Disk());
+    keeper.start();
+    settle();
+    assertThat(scan(snapshot)).containsExactly((byte) 0, (byte) 0, (byte) 0);
+  }
+
+  @Test
   void shortReadsOfOldCommitsMakeNoNodeFetch() {
     scene.cluster.limitHistory(2000, 1 << 20);
     work(20);

@@ -97,7 +97,11 @@ final class Scene {
 
   /** A cluster of any shape, in which small writes may go in the log. */
   Scene(Consumer<Cluster> founder) {
-    this(Conditions.CALM, tuning(5, 1 << 12, 1 << 20), founder);
+    this(founder, 1 << 20);
+  }
+
+  Scene(Consumer<Cluster> founder, long retainedLogBytes) {
+    this(Conditions.CALM, tuning(5, 1 << 12, retainedLogBytes), founder);
   }
 
   private Scene(Conditions conditions, Tuning tuning, Consumer<Cluster> founder) {

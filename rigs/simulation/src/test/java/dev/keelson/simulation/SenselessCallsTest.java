@@ -120,7 +120,9 @@ class SenselessCallsTest {
     private Request request() {
       return switch (random.nextInt(24)) {
         case 0 -> new Request.Open(small(), small(), number());
-        case 1 -> new Request.Heartbeat(client(), longs(this::small), longs(this::number));
+        case 1 ->
+            new Request.Heartbeat(
+                client(), longs(this::small), longs(this::number), small(), number());
         case 2 -> {
           List<Request.Held> wanted = some(() -> new Request.Held(id(), number()));
           yield number() % 2 == 0

@@ -13,6 +13,7 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Network;
 import dev.keelson.simulation.world.Tap;
@@ -104,8 +105,8 @@ class SnapshotsTest {
     for (int second = 0; second < 20; second++) {
       for (int i = 0; i < greedy.size(); i++) {
         long first = 1_000_000L * (i + 1);
-        long[] pins = LongStream.range(first, first + Limits.HEARTBEAT_ITEMS).toArray();
-        scene.ask(greedy.get(i), new Request.Heartbeat(0, new long[0], pins));
+        long[] pins = LongStream.range(first, first + Limits.HEARTBEAT_PINS - 1).toArray();
+        scene.ask(greedy.get(i), new Request.Heartbeat(0, new long[0], pins, i + 1, second));
       }
       age(1);
     }
@@ -128,6 +129,72 @@ class SnapshotsTest {
 
     loseOldVersionsOn(third, gateway);
     assertThat(reader.<Byte>call(_ -> snapshot.get(x)[0])).isZero();
+  }
+
+  @Test
+  void aSnapshotOutlastsAnOutageThatIsLongerThanAnyLease() {
+    Snapshot snapshot = reader.call(Database::snapshot);
+    age(20);
+    List.of(keeper, third).forEach(Machine::crash);
+    scene.world.run(scene.cluster.tuning().deadNodeMicros() + 20 * SECONDS);
+    gateway.crash();
+    gateway.start();
+    keeper.start();
+    scene.world.run(30 * SECONDS);
+    third.start();
+    awaitReadiness();
+    assertThat(reader.<Byte>call(_ -> snapshot.get(x)[0])).isZero();
+  }
+
+  @Test
+  void aSleepersSnapshotOutlastsRestartsNewDisksAndTheSilenceOfADeadNode() {
+    scene.cluster.keepSilentPinsFor(Long.MAX_VALUE);
+    Snapshot snapshot = reader.call(Database::snapshot);
+    age(1);
+    reader.workstation.program().freeze();
+    age(20);
+    scene.cluster.machines().forEach(Machine::crash);
+    scene.cluster.machines().forEach(Machine::start);
+    for (Machine machine : scene.cluster.machines()) {
+      awaitReadiness();
+      machine.replaceDisk(new Disk());
+      machine.start();
+    }
+    scene.world.run(scene.cluster.tuning().deadNodeMicros());
+    age(20);
+    reader.workstation.program().thaw();
+    assertThat(reader.<Byte>call(_ -> snapshot.get(x)[0])).isZero();
+  }
+
+  @Test
+  void aNodeThatWasAwayLearnsThatASnapshotWasClosed() {
+    scene.cluster.keepSilentPinsFor(Long.MAX_VALUE);
+    reader.call(Database::snapshot);
+    age(6);
+    third.crash();
+    reader.call(
+        db -> {
+          db.close();
+          return true;
+        });
+    age(3);
+    assertThat(scene.total("pinned_snapshots")).isZero();
+    third.start();
+    assertThat(third.measure("pinned_snapshots")).isOne();
+    scene.await("release", () -> scene.total("pinned_snapshots") == 0);
+  }
+
+  @Test
+  void theLastOfThousandsOfSnapshotsIsKept() {
+    for (int i = 0; i < 1100; i++) {
+      writer.increment(x);
+      reader.call(Database::snapshot);
+    }
+    age(5);
+    int expected = writer.read(x);
+    Snapshot snapshot = reader.call(Database::snapshot);
+    age(20);
+    assertThat(reader.<Byte>call(_ -> snapshot.get(x)[0])).isEqualTo((byte) expected);
   }
 
   private static List<Byte> scan(Snapshot snapshot) {

@@ -26,6 +26,6 @@ public record NodeImage(LogSnapshot log, ShardsImage shards) {
     Input in = Input.ofOwn(state, 0, state.length);
     NodeImage node = CODEC.read(in);
     return new WithHistory(
-        node, in.remaining() == 0 ? HistoryImage.EMPTY : HistoryImage.CODEC.decode(in));
+        node, in.remaining() == 0 ? HistoryImage.EMPTY : HistoryImage.decode(in));
   }
 }

@@ -98,7 +98,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
             new CommitRoute(context, feed, hot));
     this.deltaWrites = new DeltaWrites(context, feed, values, commits::bytesInFlight);
     this.readIndex = new ReadIndex(context, core, feed, sessions);
-    this.heartbeats = new Heartbeats(context, feed, sessions, forwarder);
+    this.heartbeats = new Heartbeats(context, feed, forwarder);
     this.openings = new Openings(context, feed, sessions, readIndex, revocations);
     feed.subscribe(this);
     feed.subscribe(openings);
@@ -157,6 +157,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
 
       @Override
       public void onClosed() {
+        heartbeats.onHungUp(session);
         sessions.close(session);
       }
     };

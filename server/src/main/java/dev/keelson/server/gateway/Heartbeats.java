@@ -6,51 +6,41 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.ledger.LedgerView;
-import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.wire.PeerMessage;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.ArrayDeque;
+import dev.keelson.server.wire.PinHold;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Passes on what heartbeats keep alive: leases to the sequencer, and pins to every node. */
 final class Heartbeats {
   private static final long RENEW_MICROS = 250_000;
   private static final int NO_RELAY = -1;
 
-  private static final long LEASE_MICROS = Limits.SESSION_LEASE_MILLIS * 1000;
+  /** Holds are passed on once a second, or once they list this many pins. */
+  private static final int MAX_GATHERED_PINS = 1 << 14;
 
-  /**
-   * A workstation that fell silent. It may only be asleep, and counts as dead when a node would.
-   */
-  private record Sleeper(String name, long[] pins, long untilMicros) {}
+  /** What a session last said of its pins. The lists may be long, so they are not kept. */
+  record Pinning(long holder, long turn, long digest, boolean isEmpty) {}
 
   private final AgentContext context;
   private final LedgerView feed;
-  private final Sessions sessions;
   private final Forwarder forwarder;
-  private final LongOpenHashSet announcedPins = new LongOpenHashSet();
-
-  /** The sessions that have pins, and when they last said so. */
-  private final Map<Session, Long> pinning = new LinkedHashMap<>();
-
-  private final ArrayDeque<Sleeper> sleepers = new ArrayDeque<>();
+  private final List<PinHold> gathered = new ArrayList<>();
+  private int gatheredPins;
   private int relayTurn;
 
-  Heartbeats(AgentContext context, LedgerView feed, Sessions sessions, Forwarder forwarder) {
+  Heartbeats(AgentContext context, LedgerView feed, Forwarder forwarder) {
     this.context = context;
     this.feed = feed;
-    this.sessions = sessions;
     this.forwarder = forwarder;
   }
 
   void onHeartbeat(Session session, long call, Request.Heartbeat heartbeat) {
-    if (Math.max(heartbeat.reservations().length, heartbeat.pins().length)
-        > Limits.HEARTBEAT_ITEMS) {
+    if (heartbeat.reservations().length > Limits.HEARTBEAT_ITEMS
+        || heartbeat.pins().length > Limits.HEARTBEAT_PINS) {
       session.link.send(
           new Answer(
               call,
@@ -62,9 +52,7 @@ final class Heartbeats {
       session.lockingClient = heartbeat.lockingClient();
       session.reservations = heartbeat.reservations();
       renewLeases(session);
-      session.pins = heartbeat.pins();
-      announce(session.pins);
-      notePins(session);
+      notePins(session, heartbeat);
     }
     session.link.send(new Answer(call, null, Reply.DONE));
   }
@@ -86,47 +74,50 @@ final class Heartbeats {
     }
   }
 
+  /** Its client has closed the connection, or its process has ended. */
+  void onHungUp(Session session) {
+    if (!session.closed && session.pinning instanceof Pinning last && !last.isEmpty) {
+      feed.members()
+          .forEach(node -> context.send(node, new PeerMessage.HungUp(last.holder, last.turn)));
+    }
+  }
+
   /** Called once a second. One node relays the pins, and another the next time. */
   void renewPins() {
-    announcedPins.clear();
-    // Every session's first pin, then every session's second, so that none crowds out the others.
-    List<long[]> lists = new ArrayList<>();
-    sessions.all().forEach(session -> lists.add(session.pins));
-    findSleepers();
-    sleepers.forEach(sleeper -> lists.add(sleeper.pins));
-    for (int rank = 0; !lists.isEmpty() && announcedPins.size() < GatewayLimits.MAX_PINS; rank++) {
-      int at = rank;
-      lists.removeIf(pins -> pins.length == at);
-      lists.forEach(pins -> announcedPins.add(pins[at]));
-    }
-    tellNodes(announcedPins.toLongArray(), relayTurn++ % Math.max(1, feed.members().size()));
-  }
-
-  private void notePins(Session session) {
-    if (session.pins.length == 0) {
-      pinning.remove(session);
-    } else if (pinning.put(session, context.now()) == null) {
-      sleepers.removeIf(
-          sleeper ->
-              sleeper.name.equals(session.name) && Arrays.equals(sleeper.pins, session.pins));
+    if (!gathered.isEmpty()) {
+      relayTurn = (relayTurn + 1) % Math.max(1, feed.members().size());
+      tellNodes(List.copyOf(gathered), relayTurn);
+      gathered.clear();
+      gatheredPins = 0;
     }
   }
 
-  /** A workstation that closes or dies is heard from until just before its session ends. */
-  private void findSleepers() {
-    long now = context.now();
-    pinning.forEach(
-        (session, heardMicros) -> {
-          if (session.closed && now - heardMicros >= LEASE_MICROS / 2) {
-            sleepers.add(
-                new Sleeper(
-                    session.name, session.pins, heardMicros + context.tuning().deadNodeMicros()));
-          }
-        });
-    pinning.keySet().removeIf(session -> session.closed);
-    while (!sleepers.isEmpty()
-        && (sleepers.getFirst().untilMicros < now || sleepers.size() > GatewayLimits.MAX_PINS)) {
-      sleepers.removeFirst();
+  /** The nodes hear of a change at once. */
+  private void notePins(Session session, Request.Heartbeat heartbeat) {
+    if (heartbeat.holder() == 0) {
+      return;
+    }
+    long[] pins = Arrays.stream(heartbeat.pins()).sorted().distinct().toArray();
+    long digest = Arrays.stream(pins).reduce(1, (sum, pin) -> HashCommon.mix(sum) + pin);
+    boolean changed = session.pinning == null || session.pinning.digest != digest;
+    session.pinning = new Pinning(heartbeat.holder(), heartbeat.turn(), digest, pins.length == 0);
+    PinHold hold =
+        new PinHold(
+            heartbeat.holder(),
+            heartbeat.turn(),
+            pins,
+            pins.length == Limits.HEARTBEAT_PINS,
+            false,
+            0);
+    if (changed) {
+      tellNodes(List.of(hold), NO_RELAY);
+    }
+    if (changed || !hold.isEmpty()) {
+      gathered.add(hold);
+      gatheredPins += 1 + pins.length;
+      if (gatheredPins > MAX_GATHERED_PINS) {
+        renewPins();
+      }
     }
   }
 
@@ -138,22 +129,10 @@ final class Heartbeats {
     }
   }
 
-  /** Tells every node of the pins that it has not heard of in this second. */
-  private void announce(long[] pins) {
-    if (pins.length > 0) {
-      tellNodes(
-          Arrays.stream(pins)
-              .filter(
-                  pin -> announcedPins.size() < GatewayLimits.MAX_PINS && announcedPins.add(pin))
-              .toArray(),
-          NO_RELAY);
-    }
-  }
-
-  private void tellNodes(long[] pins, int relayIndex) {
-    List<Integer> nodes = pins.length == 0 ? List.of() : feed.members();
+  private void tellNodes(List<PinHold> holds, int relayIndex) {
+    List<Integer> nodes = feed.members();
     for (int i = 0; i < nodes.size(); i++) {
-      context.send(nodes.get(i), new PeerMessage.Pins(pins, i == relayIndex));
+      context.send(nodes.get(i), new PeerMessage.Pins(holds, i == relayIndex));
     }
   }
 }

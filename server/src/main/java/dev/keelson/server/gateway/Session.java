@@ -89,7 +89,7 @@ final class Session {
   long nextPushMicros = Long.MIN_VALUE;
 
   // What its heartbeats keep alive, and when the sequencer was last told so.
-  long[] pins = {};
+  Heartbeats.@Nullable Pinning pinning;
   long lockingClient;
   long[] reservations = {};
   long renewedMicros;

@@ -42,6 +42,14 @@ public interface HistoryStore {
     return new Budget(0, 0, 0, 0);
   }
 
+  /**
+   * How long the snapshots of a silent workstation are kept, room permitting. It may be asleep for
+   * a holiday, but one that was switched off never says so.
+   */
+  default long silentPinMillis() {
+    return 90 * 86_400_000L;
+  }
+
   /** Store snapshots with a lower name are kept only for pins, and are not charged to the share. */
   default void chargeFrom(long name) {}
 

@@ -61,9 +61,6 @@ public final class GatewayLimits {
   /** The least time between pushes to a watch, so that a hot object cannot flood its watchers. */
   public static final long WATCH_INTERVAL_MICROS = 100_000;
 
-  /** The pinned snapshots that a gateway announces each second. Every node is told of each. */
-  public static final int MAX_PINS = 4096;
-
   /**
    * An object is hot if it has changed this often in the last one to two {@link
    * #HOT_PERIOD_MICROS}.

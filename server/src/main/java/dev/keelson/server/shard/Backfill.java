@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,7 @@ final class Backfill {
   private static final long MOMENT_MICROS = 15_000_000;
 
   /** A snapshot that is closed sooner than this costs no copy. */
-  private static final long SHORT_READ_MICROS = 200_000;
+  private static final long SHORT_READ_MICROS = 300_000;
 
   /** Something that a shard's history lacks. */
   sealed interface Want {
@@ -78,7 +79,11 @@ final class Backfill {
     /** A peer has it, but the disk has no room. */
     NO_ROOM,
     /** No peer has it, or it is older than this node may keep. */
-    GONE
+    GONE;
+
+    boolean isOpen() {
+      return this == NEEDED || this == UNCONFIRMED;
+    }
   }
 
   /**
@@ -110,9 +115,8 @@ final class Backfill {
   private @Nullable Fetch fetch;
   private long fetchedVersions;
 
-  // What was fetched is safe once a checkpoint that began after it is stored.
-  private long fetches;
-  private long savedFetches;
+  /** What was fetched, oldest first. It is safe once a checkpoint that began after it is stored. */
+  private final List<Want> unsaved = new ArrayList<>();
 
   Backfill(
       CoreContext context,
@@ -163,8 +167,7 @@ final class Backfill {
 
   /** Whether it lacks part of it, or has yet to hear that from a peer. */
   boolean mayLack(int shard) {
-    return hasWant(
-        shard, want -> stateOf(want) == State.NEEDED || stateOf(want) == State.UNCONFIRMED);
+    return hasWant(shard, want -> stateOf(want).isOpen());
   }
 
   /** Whether it ran out of room for part of it only a moment ago. */
@@ -174,6 +177,16 @@ final class Backfill {
         want ->
             stateOf(want) == State.NO_ROOM
                 && context.now() - attempt(want).sinceMicros < MOMENT_MICROS);
+  }
+
+  /** Whether a peer may have versions after one number and up to another that its disk lacks. */
+  boolean mayLackBetween(int shard, long after, long through) {
+    ShardHistory past = history.shard(shard);
+    return Stream.concat(
+            holes(past, past.ranges(history.spans), through).stream()
+                .filter(hole -> stateOf(hole).isOpen()),
+            unsaved.stream())
+        .anyMatch(want -> want instanceof Hole && want.shard() == past && want.number() > after);
   }
 
   boolean lacksRoomForPin() {
@@ -193,7 +206,7 @@ final class Backfill {
   }
 
   boolean hasUnsavedFetches() {
-    return fetches > savedFetches;
+    return !unsaved.isEmpty();
   }
 
   long fetchedVersions() {
@@ -206,8 +219,8 @@ final class Backfill {
 
   /** What to do once a checkpoint that starts now is stored. */
   Runnable afterCheckpoint() {
-    long fetchesThen = fetches;
-    return () -> savedFetches = fetchesThen;
+    int covered = unsaved.size();
+    return () -> unsaved.subList(0, covered).clear();
   }
 
   private boolean hasWant(int shard, Predicate<Want> test) {
@@ -242,7 +255,7 @@ final class Backfill {
   private List<Want> wants(ShardHistory shard) {
     long newest = applied.applyAsLong(shard.shard);
     Ranges ranges = shard.soundRanges(history.spans);
-    List<Want> wants = holes(shard, ranges);
+    List<Want> wants = holes(shard, ranges, newest);
     long pin = shard.shard == CommitLog.SHARD ? Long.MAX_VALUE : pins.named(0);
     while (pin <= newest) {
       if (ranges.atOrBelow(pin) instanceof Ranges.Range range && pin <= range.through()) {
@@ -255,9 +268,9 @@ final class Backfill {
     return wants;
   }
 
-  private List<Want> holes(ShardHistory shard, Ranges ranges) {
+  private List<Want> holes(ShardHistory shard, Ranges ranges, long newest) {
     List<Want> holes = new ArrayList<>(0);
-    for (long number = applied.applyAsLong(shard.shard);
+    for (long number = newest;
         ranges.atOrBelow(number) instanceof Ranges.Range range && range.from() > shard.forgotten;
         number = range.from() - 1) {
       holes.add(new Hole(shard, range.from()));
@@ -275,7 +288,8 @@ final class Backfill {
           !shard.patchesFrom(number).isEmpty() || history.requestOnDisk(shard.shard, number);
       case Pinned(ShardHistory shard, long number) ->
           pins.heldMicros(number) >= SHORT_READ_MICROS
-              && holes(shard, shard.soundRanges(history.spans)).stream()
+              && holes(shard, shard.soundRanges(history.spans), applied.applyAsLong(shard.shard))
+                  .stream()
                   .noneMatch(hole -> hole.number() > number && attempt(hole).equals(UNTRIED));
     };
   }
@@ -316,17 +330,16 @@ final class Backfill {
           case UNANSWERED -> before == State.NEEDED ? State.UNCONFIRMED : before;
         };
     if (end == Fetch.End.FILLED) {
-      fetches++;
+      unsaved.add(want);
       attempts.remove(want);
       retention.onFetched();
     } else {
-      boolean open = state == State.NEEDED || state == State.UNCONFIRMED;
       attempts.put(
           want,
           new Attempt(
               state,
               state == last.state ? last.sinceMicros : context.now(),
-              context.now() + (open ? Fetch.RETRY_MICROS : RECHECK_MICROS),
+              context.now() + (state.isOpen() ? Fetch.RETRY_MICROS : RECHECK_MICROS),
               state == State.NO_ROOM ? bytes : 0,
               end == Fetch.End.WITHDRAWN));
     }

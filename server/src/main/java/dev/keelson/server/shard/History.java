@@ -99,7 +99,8 @@ final class History {
               span.closedMillis,
               span.through.get(CommitLog.SHARD),
               spans.stream().filter(each -> each.saved).map(Span::image).toList(),
-              shards.values().stream().map(ShardHistory::image).toList());
+              shards.values().stream().map(ShardHistory::image).toList(),
+              List.of());
     }
 
     /** Writes the generation's file, if there is room, and returns what to record. Any thread. */

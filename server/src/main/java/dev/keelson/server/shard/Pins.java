@@ -1,108 +1,279 @@
 package dev.keelson.server.shard;
 
-import dev.keelson.protocol.Limits;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.CoreContext;
+import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.PeerMessage;
-import java.util.HashMap;
-import java.util.Map;
+import dev.keelson.server.wire.PinHold;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Objects;
-import java.util.Set;
+import java.util.SequencedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The snapshots that clients are still reading, each under a lease that their gateways renew. */
+/**
+ * The snapshots that clients have open. Every node knows them all, and stores them in its
+ * checkpoints.
+ *
+ * <p>A pin ends when its client says so. Otherwise it outlasts a closed connection by as long as a
+ * node may be silent, and mere silence by far longer, since the workstation may be asleep. That
+ * time is the log's, which stands still while the cluster does not serve. Nodes compare the holds
+ * that are not being renewed, so one that was away learns of those that began and ended meanwhile.
+ */
 final class Pins {
-  private static final long LEASE_MICROS = Limits.SESSION_LEASE_MILLIS * 1000;
+  /** Longer than short reads take, and than a few heartbeats. */
+  private static final long LASTING_MICROS = 3_500_000;
 
-  /** A pin that has not been heard of for this long is probably of a snapshot that was closed. */
-  private static final long RENEWED_MICROS = 3_500_000;
+  /** The log's time may leap when this node catches up with it. */
+  private static final long LONGEST_STEP_MILLIS = 2000;
+
+  /** Pins alone bring on a checkpoint no more often than this. */
+  private static final long SAVING_MICROS = 10_000_000;
+
+  /** Past this many in all, further holds are {@link PinHold#widened}. */
+  private static final int MAX_LISTED = 200_000;
+
+  /** Past this many, the hold that has been silent for longest ends. */
+  private static final int MAX_HOLDS = 100_000;
+
+  private static final int MAX_ENDED = 4096;
+
+  private static final class Pin {
+    final long startMicros;
+    int holds;
+    boolean saved;
+
+    Pin(long startMicros) {
+      this.startMicros = startMicros;
+    }
+  }
+
+  private record Heard(PinHold hold, long atMillis) {}
 
   private final CoreContext context;
   private final LedgerView feed;
+  private final Period reviewing = new Period(1_000_000);
 
-  /** By snapshot, when its pin expires. */
-  private final TreeMap<Long, Long> expiries = new TreeMap<>();
+  /** By holder, the most recently changed last. */
+  private final SequencedMap<Long, Heard> holds = new LinkedHashMap<>();
 
-  /** By snapshot, when this node first heard of its pin. */
-  private final Map<Long, Long> starts = new HashMap<>();
+  /** Remembered so that older word of them, from a node that was away, is not believed. */
+  private final SequencedMap<Long, PinHold> ended = new LinkedHashMap<>();
 
-  private final Set<Long> lasting = new TreeSet<>();
+  private final TreeMap<Long, Pin> pins = new TreeMap<>();
+  private long listed;
 
-  Pins(CoreContext context, LedgerView feed) {
+  /** Every commit from this one on counts as pinned. */
+  private long allFrom = Long.MAX_VALUE;
+
+  private long servedMillis;
+  private long logMillis;
+  private boolean unsaved;
+  private long savedMicros;
+  private int peerTurn;
+
+  Pins(CoreContext context, LedgerView feed, List<PinHold> stored) {
     this.context = context;
     this.feed = feed;
+    logMillis = feed.ledger().timeMillis();
+    savedMicros = context.now() - SAVING_MICROS;
+    stored.forEach(this::learn);
+    pins.values().forEach(pin -> pin.saved = true);
   }
 
   int size() {
-    return expiries.size();
+    return pins.size();
   }
 
   void renew(PeerMessage.Pins wanted) {
-    for (long snapshot : wanted.snapshots()) {
-      expiries.put(snapshot, context.now() + LEASE_MICROS);
-      if (context.now() - starts.computeIfAbsent(snapshot, _ -> context.now()) > RENEWED_MICROS) {
-        lasting.add(snapshot);
-      }
-    }
+    wanted.holds().forEach(this::learn);
     if (wanted.relay()) {
-      PeerMessage.Pins relayed = new PeerMessage.Pins(wanted.snapshots(), false);
+      PeerMessage.Pins relayed = new PeerMessage.Pins(wanted.holds(), false);
       feed.members().forEach(node -> context.send(node, relayed));
     }
   }
 
-  /**
-   * Tells a peer that is about to copy a shard or its history, and may not have heard from the
-   * gateways yet. It does not pass them on, so two nodes cannot keep a pin alive between them.
-   */
-  void tell(int peer) {
-    long[] renewed =
-        expiries.entrySet().stream()
-            .filter(pin -> pin.getValue() > unrenewedExpiry())
-            .mapToLong(Map.Entry::getKey)
-            .toArray();
-    if (renewed.length > 0) {
-      context.send(peer, new PeerMessage.KnownPins(renewed));
+  void onHungUp(PeerMessage.HungUp word) {
+    if (holds.get(word.holder()) instanceof Heard known) {
+      learn(present(known).hungUpAfter(word.turn()));
     }
   }
 
-  void onTold(PeerMessage.KnownPins known) {
-    for (long snapshot : known.snapshots()) {
-      expiries.merge(snapshot, unrenewedExpiry(), Math::max);
-      starts.putIfAbsent(snapshot, context.now());
+  /** Tells a peer that is about to copy a shard or its history, and may have heard of none yet. */
+  void tell(int peer) {
+    send(peer, holds.values().stream().map(this::present).toList());
+  }
+
+  /** Answers with what it knows better. */
+  void onTold(int peer, PeerMessage.KnownPins told) {
+    List<PinHold> later = new ArrayList<>();
+    for (PinHold hold : told.holds()) {
+      learn(hold);
+      if (known(hold.holder()) instanceof PinHold own && own.follows(hold)) {
+        later.add(own);
+      }
     }
+    send(peer, later);
   }
 
   boolean holds(long snapshot) {
-    return expiries.getOrDefault(snapshot, Long.MIN_VALUE) > unrenewedExpiry()
-        || hasLasted(snapshot);
+    return pins.containsKey(snapshot);
   }
 
-  /** The lowest pin at or above a number, or {@link Long#MAX_VALUE}. */
+  /** The lowest pin that is listed at or above a number, or {@link Long#MAX_VALUE}. */
   long named(long from) {
-    return Objects.requireNonNullElse(expiries.ceilingKey(from), Long.MAX_VALUE);
+    return Objects.requireNonNullElse(pins.ceilingKey(from), Long.MAX_VALUE);
   }
 
-  boolean hasLasted(long snapshot) {
-    return lasting.contains(snapshot);
+  /**
+   * Gives the lowest commit to keep at or above a number, or {@link Long#MAX_VALUE}.
+   *
+   * @param lacksRoom whether those must give way whose clients have long been silent
+   */
+  LongUnaryOperator toKeep(boolean lacksRoom) {
+    if (!lacksRoom) {
+      return from -> Math.min(named(from), Math.max(from, allFrom));
+    }
+    long[] heard =
+        holds.values().stream()
+            .filter(each -> servedMillis - each.atMillis < deadMillis())
+            .flatMapToLong(each -> Arrays.stream(each.hold.snapshots()))
+            .sorted()
+            .toArray();
+    return from -> {
+      int found = Arrays.binarySearch(heard, from);
+      int at = found < 0 ? -found - 1 : found;
+      return Math.min(at < heard.length ? heard[at] : Long.MAX_VALUE, Math.max(from, allFrom));
+    };
   }
 
   long heldMicros(long snapshot) {
-    return hasLasted(snapshot) ? RENEWED_MICROS : 0;
+    return pins.get(snapshot) instanceof Pin pin ? context.now() - pin.startMicros : 0;
   }
 
+  boolean hasLasted(long snapshot) {
+    return heldMicros(snapshot) > LASTING_MICROS;
+  }
+
+  /** Whether it was held at this time, or word of it may have been on its way. */
   boolean wasHeldAbout(long snapshot, long micros) {
-    return starts.getOrDefault(snapshot, Long.MAX_VALUE) <= micros + RENEWED_MICROS;
+    return pins.get(snapshot) instanceof Pin pin && pin.startMicros <= micros + LASTING_MICROS;
   }
 
-  void expire() {
-    expiries.values().removeIf(expiry -> expiry < context.now());
-    starts.keySet().retainAll(expiries.keySet());
-    lasting.retainAll(expiries.keySet());
+  void tick() {
+    long millis = feed.ledger().timeMillis();
+    servedMillis += Math.clamp(millis - logMillis, 0, LONGEST_STEP_MILLIS);
+    logMillis = millis;
+    if (reviewing.isDue(context.now()) && !(holds.isEmpty() && allFrom == Long.MAX_VALUE)) {
+      review();
+    }
   }
 
-  /** A pin that expires no later than this is no longer being renewed. */
-  private long unrenewedExpiry() {
-    return context.now() + LEASE_MICROS - RENEWED_MICROS;
+  boolean needsCheckpoint() {
+    return unsaved && context.now() - savedMicros >= SAVING_MICROS;
+  }
+
+  /** For a checkpoint that starts now. */
+  List<PinHold> cut() {
+    unsaved = false;
+    savedMicros = context.now();
+    pins.values().forEach(pin -> pin.saved = true);
+    return Stream.concat(ended.values().stream(), holds.values().stream().map(this::present))
+        .toList();
+  }
+
+  private void review() {
+    List<PinHold> silent = new ArrayList<>();
+    allFrom = Long.MAX_VALUE;
+    for (PinHold hold : holds.values().stream().map(this::present).toList()) {
+      if (hold.silentMillis()
+          > (hold.hungUp() ? deadMillis() : context.host().history().silentPinMillis())) {
+        learn(hold.ended());
+      } else {
+        noteWidening(hold);
+        if (hold.silentMillis() > LASTING_MICROS / 1000) {
+          silent.add(hold);
+        }
+      }
+    }
+    unsaved |=
+        pins.entrySet().stream().anyMatch(pin -> !pin.getValue().saved && hasLasted(pin.getKey()));
+    List<Integer> members = feed.members();
+    if (!members.isEmpty()) {
+      peerTurn = (peerTurn + 1) % members.size();
+      send(members.get(peerTurn), silent);
+    }
+  }
+
+  private void learn(PinHold word) {
+    long holder = word.holder();
+    PinHold before = known(holder);
+    if (before != null && !word.follows(before)) {
+      return;
+    }
+    long[] had = before == null ? new long[0] : before.snapshots();
+    PinHold hold =
+        word.snapshots().length > 1 && listed - had.length + word.snapshots().length > MAX_LISTED
+            ? word.widened()
+            : word;
+    if (!Arrays.equals(had, hold.snapshots())) {
+      count(hold.snapshots(), 1);
+      count(had, -1);
+    }
+    holds.remove(holder);
+    ended.remove(holder);
+    if (hold.isEmpty()) {
+      ended.put(holder, hold);
+      if (ended.size() > MAX_ENDED) {
+        ended.pollFirstEntry();
+      }
+    } else {
+      holds.put(holder, new Heard(hold, servedMillis - hold.silentMillis()));
+      noteWidening(hold);
+      if (holds.size() > MAX_HOLDS) {
+        learn(holds.values().iterator().next().hold.ended());
+      }
+    }
+  }
+
+  private void count(long[] snapshots, int change) {
+    listed += (long) change * snapshots.length;
+    for (long snapshot : snapshots) {
+      Pin pin = pins.computeIfAbsent(snapshot, _ -> new Pin(context.now()));
+      pin.holds += change;
+      if (pin.holds == 0) {
+        pins.remove(snapshot);
+        unsaved |= pin.saved;
+      }
+    }
+  }
+
+  private void noteWidening(PinHold hold) {
+    if (hold.andLater()) {
+      allFrom = Math.min(allFrom, hold.snapshots()[hold.snapshots().length - 1]);
+    }
+  }
+
+  private @Nullable PinHold known(long holder) {
+    return holds.get(holder) instanceof Heard heard ? present(heard) : ended.get(holder);
+  }
+
+  private PinHold present(Heard heard) {
+    return heard.hold.silentFor(servedMillis - heard.atMillis);
+  }
+
+  private long deadMillis() {
+    return context.tuning().deadNodeMicros() / 1000;
+  }
+
+  private void send(int peer, List<PinHold> known) {
+    if (!known.isEmpty() && peer != context.node()) {
+      context.send(peer, new PeerMessage.KnownPins(known));
+    }
   }
 }

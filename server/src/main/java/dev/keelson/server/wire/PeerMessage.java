@@ -296,14 +296,18 @@ public sealed interface PeerMessage {
    * One replica: whether it has caught up, and up to what number it has checkpointed.
    *
    * @param starved whether it lacks writes because its disk had no room for them
+   * @param highestFloor how far the shard's floor may rise for its sake
+   * @param awaitsRoom whether it lacks history for which it ran out of room only a moment ago
    */
   record ReplicaReport(
       int shard,
       boolean ready,
       boolean starved,
       long checkpointed,
+      long highestFloor,
       long bytes,
-      boolean fetchingHistory) {}
+      boolean fetchingHistory,
+      boolean awaitsRoom) {}
 
   /** For a node's shard replicas. Nothing is done for a node of another database. */
   sealed interface ToShards extends PeerMessage {}
@@ -354,11 +358,15 @@ public sealed interface PeerMessage {
    * @param relay whether the receiver should tell all nodes, in case the sender cannot reach one
    */
   @Tag(22)
-  record Pins(long[] snapshots, boolean relay) implements ToShards {}
+  record Pins(List<PinHold> holds, boolean relay) implements ToShards {}
 
-  /** The pins that the sender has heard of, for a node that asks it for history. */
+  /** The connection of a client with open snapshots was closed after this heartbeat. */
+  @Tag(28)
+  record HungUp(long holder, long turn) implements ToShards {}
+
+  /** Pins that the receiver may not have heard of. It answers with any later word of them. */
   @Tag(24)
-  record KnownPins(long[] snapshots) implements ToShards {}
+  record KnownPins(List<PinHold> holds) implements ToShards {}
 
   /** Answered {@link ReadResult}. */
   @Tag(23)

@@ -222,7 +222,7 @@ class SequencerGuardsTest {
     assertRefused(bob.ask(ann.locking(2, b)), Reason.DENIED);
     assertRefused(bob.ask(new Request.Unlock(ann.id, 1)), Reason.DENIED);
     for (long passed = 0; passed < Limits.LOCK_LEASE_MILLIS + 1000; passed += 500) {
-      bob.ask(new Request.Heartbeat(ann.id, new long[0], new long[0]));
+      bob.ask(new Request.Heartbeat(ann.id, new long[0]));
       cluster.run(500);
     }
     assertThat(bob.ask(new Request.Inspect(a))).isEqualTo(Reply.DONE);

@@ -285,7 +285,7 @@ public final class Cache {
         .mapToLong(Reader::snapshot)
         .sorted()
         .distinct()
-        .limit(Limits.HEARTBEAT_ITEMS)
+        .limit(Limits.HEARTBEAT_PINS)
         .toArray();
   }
 

@@ -2,8 +2,10 @@ package dev.keelson.client.internal.session;
 
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Request;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.LongSupplier;
 
 /** What heartbeats keep alive, and how often that needs one. The public methods need no lock. */
 public final class Leases {
@@ -16,6 +18,11 @@ public final class Leases {
   /** The incarnation that holds locks, or 0. */
   private volatile long lockingClient;
 
+  /** The pins that the servers were last told of, and under what name. See the heartbeat. */
+  private long[] announced = new long[0];
+
+  private long holder;
+  private long turn;
   private int ticksSinceHeartbeat;
   private int ticksSinceCall;
 
@@ -46,13 +53,14 @@ public final class Leases {
   }
 
   /** Whether a heartbeat is due. */
-  boolean tick(boolean pinning) {
+  boolean tick(long[] pins) {
     ticksSinceCall++;
     ticksSinceHeartbeat++;
     idle |= ticksSinceCall >= IDLE_TICKS;
     return ticksSinceCall >= IDLE_TICKS
         || (!reservations.isEmpty() && ticksSinceHeartbeat >= RESERVING_TICKS)
-        || ((pinning || lockingClient != 0) && ticksSinceHeartbeat >= HOLDING_TICKS);
+        || (hasAnnouncedPins() && !Arrays.equals(pins, announced))
+        || ((pins.length > 0 || lockingClient != 0) && ticksSinceHeartbeat >= HOLDING_TICKS);
   }
 
   /** Passes over the ticks before an idle client's next heartbeat, and returns how many. */
@@ -63,9 +71,17 @@ public final class Leases {
     return skipped;
   }
 
-  Request.Heartbeat heartbeat(long[] pins) {
+  boolean hasAnnouncedPins() {
+    return announced.length > 0;
+  }
+
+  Request.Heartbeat heartbeat(long[] pins, LongSupplier random) {
+    if (holder == 0 && pins.length > 0) {
+      holder = random.getAsLong() | 1;
+    }
+    announced = pins;
     ticksSinceHeartbeat = 0;
     long[] held = reservations.stream().limit(Limits.HEARTBEAT_ITEMS).mapToLong(id -> id).toArray();
-    return new Request.Heartbeat(lockingClient, held, pins);
+    return new Request.Heartbeat(lockingClient, held, pins, holder, ++turn);
   }
 }

@@ -318,7 +318,12 @@ public final class Session {
   }
 
   private void postHeartbeat() {
-    send(new Exchange(leases.heartbeat(cache.pins(platform.nanoTime())), null, null, null));
+    send(
+        new Exchange(
+            leases.heartbeat(cache.pins(platform.nanoTime()), platform::randomLong),
+            null,
+            null,
+            null));
   }
 
   public void flush() {
@@ -347,6 +352,7 @@ public final class Session {
   }
 
   public void close() {
+    releasePins();
     try (var held = lock()) {
       closed = true;
       if (failed) {
@@ -359,6 +365,17 @@ public final class Session {
       }
       failQueued(Session::closedException);
     }
+  }
+
+  /** If this does not arrive, the servers keep them for some minutes more. */
+  private void releasePins() {
+    try (var held = lock()) {
+      if (!leases.hasAnnouncedPins()) {
+        return;
+      }
+      post(leases.heartbeat(new long[0], platform::randomLong), null);
+    }
+    flush();
   }
 
   static IllegalStateException closedException() {
@@ -785,7 +802,7 @@ public final class Session {
       drop(current, failure, false);
       return;
     }
-    if (leases.tick(cache.pins(platform.nanoTime()).length > 0) || liveness.wantsPing()) {
+    if (leases.tick(cache.pins(platform.nanoTime())) || liveness.wantsPing()) {
       postHeartbeat();
     }
     if (current.open) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The client's lock guards it.
  */
 final class Standby implements Platform.Listener {
-  private static final Request PING = new Request.Heartbeat(0, new long[0], new long[0]);
+  private static final Request PING = new Request.Heartbeat(0, new long[0]);
 
   /** Short, since whatever struck the client's gateway may have struck this one too. */
   private static final int FIRST_PATIENCE_TICKS = 4;

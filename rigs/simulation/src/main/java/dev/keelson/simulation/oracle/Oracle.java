@@ -166,7 +166,11 @@ public final class Oracle implements Tap {
     return micros >= fate.sentMicros - errorMicros && micros <= fate.answeredMicros + errorMicros;
   }
 
-  /** Something has happened for which the nodes may drop history, such as a full disk. */
+  public boolean wasSentBy(long number, long micros) {
+    return commits.get((int) number - 1).sentMicros <= micros;
+  }
+
+  /** More disks are lost or full at once than the history is promised to survive. */
   public void excuseLostHistory() {
     mustKeepAllHistory = false;
   }

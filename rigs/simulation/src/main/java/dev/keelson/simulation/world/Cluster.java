@@ -29,6 +29,8 @@ public final class Cluster {
   /** The time of day at which a simulation starts. */
   public static final long START_MILLIS = 1_800_000_000_000L;
 
+  private long shareFilledMicros = Long.MIN_VALUE;
+  private long silentPinMillis;
   private HistoryStore.Budget historyBudget =
       new HistoryStore.Budget(Long.MAX_VALUE, Long.MAX_VALUE, 0, 1L << 30);
 
@@ -179,6 +181,26 @@ public final class Cluster {
 
   public HistoryStore.Budget historyBudget() {
     return historyBudget;
+  }
+
+  void onShareFilled() {
+    shareFilledMicros = world.nowMicros();
+  }
+
+  /** History from before this time may have gone for its age, or for a share that was full. */
+  public long historyDueFromMicros() {
+    // A node's clock may run fast.
+    long keptMicros = Math.min(historyBudget.keepMillis(), Integer.MAX_VALUE) * 1000 * 3 / 4;
+    return Math.max(shareFilledMicros, world.nowMicros() - keptMicros);
+  }
+
+  /** At first as long as a node may be silent, so that a run can wait for pins to expire. */
+  long silentPinMillis() {
+    return Math.max(silentPinMillis, tuning().deadNodeMicros() / 1000);
+  }
+
+  public void keepSilentPinsFor(long millis) {
+    silentPinMillis = millis;
   }
 
   /** Limits each node's history from now on. At first there is no limit. */

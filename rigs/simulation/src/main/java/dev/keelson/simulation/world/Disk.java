@@ -158,6 +158,10 @@ public final class Disk {
     syncedRecords += records;
   }
 
+  long historyBytes() {
+    return historyFiles.values().stream().mapToLong(file -> file.length).sum();
+  }
+
   long logBytes() {
     return log.stream().mapToLong(record -> record.length).sum();
   }

@@ -28,9 +28,17 @@ final class HistoryDisk implements HistoryStore {
   @Override
   public Budget budget() {
     Budget budget = cluster.historyBudget();
+    if (budget.shareBytes() < Long.MAX_VALUE && disk.historyBytes() > budget.shareBytes()) {
+      cluster.onShareFilled();
+    }
     long spareBytes = machine.diskIsFull() ? -budget.spareBytes() : machine.spareForHistory();
     return new Budget(
         budget.keepMillis(), machine.keepsHistory() ? budget.shareBytes() : 0, 0, spareBytes);
+  }
+
+  @Override
+  public long silentPinMillis() {
+    return cluster.silentPinMillis();
   }
 
   @Override

@@ -88,7 +88,10 @@ public final class Nemesis {
   }
 
   private Supervisor.Room roomForHistory(List<Strike> strikes) {
-    if (strikes.stream().anyMatch(strike -> strike.kind.fillsDisks())) {
+    if (strikes.stream()
+        .anyMatch(
+            strike ->
+                strike.kind.fillsDisks() && (strikes.size() > 1 || strike.crowdsOutHistory))) {
       return Supervisor.Room.NONE;
     }
     return rig.isHistoryNearItsShare() ? Supervisor.Room.SHORT : Supervisor.Room.AMPLE;

@@ -50,6 +50,9 @@ final class Strike {
   /** Whether callers are promised no error, if no other fault overlaps. */
   boolean tolerated = true;
 
+  /** Whether most of a shard's replicas may have had no room for its history. */
+  boolean crowdsOutHistory;
+
   /** Whether a node may be killed while it drains, which loses one more disk. */
   boolean mayKillForGood;
 
@@ -292,6 +295,7 @@ final class Strike {
     List<Integer> nodes = everyNodeLeft();
     List<Integer> small = nodes.subList(0, random.nextInt((nodes.size() - 1) / 2) + 1);
     tolerated = small.size() <= (rig.replication - 1) / 2;
+    crowdsOutHistory = !tolerated;
     notes.add("on " + small);
     SmallDisks disks = new SmallDisks(scene, small);
     disks.install();

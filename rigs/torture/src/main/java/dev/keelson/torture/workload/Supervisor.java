@@ -34,7 +34,7 @@ public final class Supervisor implements AutoCloseable {
     AMPLE,
     /** It has reached its share, so its older half may go. */
     SHORT,
-    /** A disk was full, so all of it may go. */
+    /** Most of a shard's disks were too small, or one was full amid other faults, so all may go. */
     NONE
   }
 

@@ -1,0 +1,16 @@
+# A young snapshot went with a replaced disk (K4)
+
+From the project's own journal.
+
+**How it showed.** Only one node's history reached an old commit. A snapshot of it was opened, that node's disk was replaced a second later, and the snapshot was too old.
+
+**Cause.** Nodes could not tell an open snapshot from one that had just been closed, so they copied a pin only once it had been renewed for 3.5 s.
+
+**Fix.** Clients now say when they close one. A node that lacks it begins to copy after 0.3 s, and stops if it is closed. A young pin still holds up a move, or `status`, only if it was open while the replica caught up.
+
+**What cannot be closed.** Such a snapshot has one copy until the others have made theirs, which takes as long as a shard is large. `asOf` could only wait for that, past any timeout.
+A snapshot of the present is on every replica from the start.
+
+**Test.** `HistoryTest.aSnapshotThatOneNodeHasIsCopiedWithinASecond` in the simulation.
+
+**Cost.** Reads of commits that only some nodes still have may start copies that are thrown away.

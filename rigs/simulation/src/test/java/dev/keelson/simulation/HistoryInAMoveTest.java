@@ -1,0 +1,163 @@
+package dev.keelson.simulation;
+
+import static dev.keelson.simulation.world.World.MILLIS;
+import static dev.keelson.simulation.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Conditions;
+import dev.keelson.simulation.world.Disk;
+import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Tap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/**
+ * While a shard moves, a replica that is away keeps the use of its staged writes, even if its own
+ * log lacks their decisions.
+ */
+class HistoryInAMoveTest implements Tap {
+  private final Set<Integer> withoutLog = new HashSet<>();
+  private boolean fetches = true;
+
+  @Test
+  void theOnlyReplicaCrashesAfterItWasCopiedAndLosesNoVersion() {
+    Scene scene = new Scene(cluster -> cluster.found(6, 2, 1), 1000);
+    long counter = scene.connect(scene.leader()).create(1)[0];
+    Machine holder = replicas(scene, counter).getFirst();
+    Machine gateway = stranger(scene, counter);
+    User user = scene.connect(gateway);
+    if (scene.leader().equals(holder)) {
+      holder.crash();
+      scene.world.run(2 * SECONDS);
+      holder.start();
+    }
+    scene.world.run(5 * SECONDS);
+    scene.cluster.addTap(this);
+
+    withoutLog.add(holder.id());
+    overwrite(user, counter, 3);
+    holder.setDiskStuck(true);
+    withoutLog.clear();
+    fetches = false;
+    scene.order(gateway, new Request.Admin.DrainNode(holder.id()));
+    scene.await("copy", () -> !replicas(scene, counter).contains(holder));
+    holder.crash();
+    holder.setDiskStuck(false);
+    overwrite(user, counter, 40);
+    scene.world.run(5 * SECONDS);
+    holder.start();
+    fetches = true;
+
+    assertWholeOnceDrained(scene, counter, 44);
+  }
+
+  @Test
+  void oneLostDiskAmongThreeReplicasLosesNoVersion() {
+    Scene scene = new Scene(5, 1 << 12, Conditions.CALM, 1000);
+    long counter = scene.connect(scene.leader()).create(1)[0];
+    List<Machine> followers =
+        replicas(scene, counter).stream().filter(scene.followers()::contains).toList();
+    Machine holder = followers.getFirst();
+    Machine lagging = followers.getLast();
+    Machine drained =
+        replicas(scene, counter).stream()
+            .filter(machine -> !machine.equals(holder) && !machine.equals(lagging))
+            .findFirst()
+            .orElseThrow();
+    Machine gateway = stranger(scene, counter);
+    User user = scene.connect(gateway);
+    scene.world.run(5 * SECONDS);
+    scene.cluster.addTap(this);
+
+    fetches = false;
+    withoutLog.add(lagging.id());
+    overwrite(user, counter, 40);
+    scene.world.run(5 * SECONDS);
+    withoutLog.add(holder.id());
+    overwrite(user, counter, 3);
+    scene.world.run(20 * MILLIS);
+    holder.crash();
+    withoutLog.clear();
+    scene.world.run(5 * SECONDS);
+    scene.order(gateway, new Request.Admin.DrainNode(drained.id()));
+    scene.await("copy", () -> !replicas(scene, counter).contains(drained));
+    overwrite(user, counter, 40);
+    scene.world.run(5 * SECONDS);
+    holder.start();
+    scene.world.run(10 * SECONDS);
+    drained.replaceDisk(new Disk());
+    drained.start();
+    fetches = true;
+
+    assertWholeOnceDrained(scene, counter, 84);
+  }
+
+  @Test
+  void theLastHolderStaysWhileItsSuccessorIsShortOfRoomForAMoment() {
+    Scene scene = new Scene(cluster -> cluster.found(6, 2, 1), 1000);
+    long counter = scene.connect(scene.leader()).create(1)[0];
+    Machine holder = replicas(scene, counter).getFirst();
+    Machine gateway = stranger(scene, counter);
+    overwrite(scene.connect(gateway), counter, 9);
+    scene.world.run(5 * SECONDS);
+    scene.cluster.machines().stream()
+        .filter(
+            machine ->
+                machine.status().shards().stream()
+                    .noneMatch(shard -> shard.replicas().contains(machine.id())))
+        .forEach(machine -> machine.setSpareForHistory(-1));
+    scene.order(gateway, new Request.Admin.DrainNode(holder.id()));
+    scene.await("copy", () -> !replicas(scene, counter).contains(holder));
+    scene.world.run(8 * SECONDS);
+    scene.cluster.machines().forEach(machine -> machine.setSpareForHistory(1 << 30));
+
+    assertWholeOnceDrained(scene, counter, 10);
+  }
+
+  private static void assertWholeOnceDrained(Scene scene, long counter, int versions) {
+    int nodes = scene.cluster.machines().size();
+    scene.world.run(10 * SECONDS);
+    scene.await("drain", () -> scene.leader().status().members().size() < nodes);
+    User reader = scene.connect(scene.leader());
+    assertThat(reader.<Long>call(db -> db.history().oldest())).isZero();
+    assertThat(reader.<Long>call(db -> db.history().versions(counter).count())).isEqualTo(versions);
+  }
+
+  /** It reads nothing, so it needs no replica that follows the log. */
+  private static void overwrite(User user, long id, int times) {
+    for (int i = 0; i < times; i++) {
+      byte[] value = {(byte) i};
+      var _ = user.call(db -> db.write(tx -> tx.put(id, value)));
+    }
+  }
+
+  private static List<Machine> replicas(Scene scene, long id) {
+    List<Integer> nodes =
+        scene.cluster.running().getLast().status().shards().get(Ids.shard(id)).replicas();
+    return scene.cluster.machines().stream().filter(each -> nodes.contains(each.id())).toList();
+  }
+
+  /** A node without the object's shard. */
+  private static Machine stranger(Scene scene, long id) {
+    List<Machine> replicas = replicas(scene, id);
+    return scene.cluster.machines().stream()
+        .filter(machine -> !replicas.contains(machine))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Override
+  public boolean passes(int from, int to, PeerMessage message) {
+    return switch (message) {
+      case PeerMessage.Append _, PeerMessage.Install _ -> !withoutLog.contains(to);
+      case PeerMessage.Read read when read.query() instanceof PeerMessage.Past -> fetches;
+      default -> true;
+    };
+  }
+}
