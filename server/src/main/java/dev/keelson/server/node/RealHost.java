@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The host of a real node. Only its clock may be used by any agent but the core. */
 final class RealHost implements Host, Closeable {
-  private static final long IDENTITY_CHECK_MICROS = 250_000;
+  private static final long STATUS_CHECK_MICROS = 250_000;
 
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Scheduler scheduler;
@@ -61,7 +61,7 @@ final class RealHost implements Host, Closeable {
   private @Nullable NodeLogic logic;
   private boolean hasUnsubmitted;
   private boolean joined;
-  private long nextIdentityCheckMicros;
+  private long nextStatusCheckMicros;
 
   /** Opens the data folder. {@code halt} hears of other threads' fatal failures. */
   RealHost(
@@ -255,7 +255,7 @@ final class RealHost implements Host, Closeable {
       core.wakeBy(syncs.dueMicros());
     }
     network.flush();
-    noteIdentity();
+    checkStatus();
   }
 
   private void serveWeb(Channel channel, Principal principal) {
@@ -271,17 +271,23 @@ final class RealHost implements Host, Closeable {
     return Objects.requireNonNull(logic);
   }
 
-  /** A node that starts with an empty folder learns its database's identity from the others. */
-  private void noteIdentity() {
-    if (!joined && nowMicros() >= nextIdentityCheckMicros) {
-      nextIdentityCheckMicros = nowMicros() + IDENTITY_CHECK_MICROS;
+  private void checkStatus() {
+    if (nowMicros() >= nextStatusCheckMicros) {
+      nextStatusCheckMicros = nowMicros() + STATUS_CHECK_MICROS;
       NodeStatus status = logic().status();
-      long identity = status.identity();
-      joined = identity != 0;
-      disk.joined(identity);
-      if (joined) {
-        network.haltIfCopy(identity, addressIn(status), halt);
-      }
+      noteIdentity(status);
+      disk.setOnlyCopy(
+          status.members().stream().filter(NodeStatus.Member::voter).count() < 2
+              || status.shards().stream().anyMatch(shard -> shard.replicas().size() < 2));
+    }
+  }
+
+  /** A node that starts with an empty folder learns its database's identity from the others. */
+  private void noteIdentity(NodeStatus status) {
+    if (!joined && status.identity() != 0) {
+      joined = true;
+      disk.joined(status.identity());
+      network.haltIfCopy(status.identity(), addressIn(status), halt);
     }
   }
 

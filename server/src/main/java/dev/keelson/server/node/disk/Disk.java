@@ -203,6 +203,11 @@ public final class Disk implements Closeable {
     joinedDatabase = database;
   }
 
+  /** Says whether some commits are on no other node, as is assumed until then. */
+  public void setOnlyCopy(boolean isOnlyCopy) {
+    log.setOnlyCopy(isOnlyCopy);
+  }
+
   public List<Measure> counters() {
     WriteAheadLog.Totals totals = log.totals();
     List<Measure> own =

@@ -16,9 +16,9 @@ import java.util.NoSuchElementException;
 /**
  * The log as a starting node finds it, from a checkpoint's cut to its last whole batch.
  *
- * <p>A batch is begun only once the one before it is durable. So a bad batch with nothing after it
- * is a write that a crash cut short, and that nobody was told of. With anything after it, it is
- * damage.
+ * <p>A batch is begun only once the one before it is durable, and is confirmed only once the {@link
+ * LogMark} is past it. So a bad batch with nothing after it, not even the mark, is a write that a
+ * crash cut short, and that nobody was told of. Any other is damage.
  */
 final class RecoveredLog implements Iterable<WalRecord> {
   private final List<Segment> segments = new ArrayList<>();
@@ -32,9 +32,15 @@ final class RecoveredLog implements Iterable<WalRecord> {
     if (!Files.isDirectory(folder)) {
       throw UnusableFolderException.damaged(folder, "it is missing");
     }
+    LogPosition mark = LogMark.read(folder);
     long last = Segment.numbersIn(folder).stream().reduce(cut.segment(), Math::max);
     for (long number = cut.segment(); number <= last; number++) {
       check(Segment.fileOf(folder, number), number);
+    }
+    if (end.batch() < mark.batch()) {
+      throw UnusableFolderException.damaged(
+          Segment.fileOf(folder, mark.segment()),
+          "the log was durable up to its byte " + mark.offset() + ", and now ends before that");
     }
     DurableFiles.sync(unfilled().getFirst().file());
     DurableFiles.sync(folder);

@@ -105,7 +105,7 @@ record Segment(Path file, long number, long salt) {
     return false;
   }
 
-  private static int crc(ByteBuffer bytes) {
+  static int crc(ByteBuffer bytes) {
     CRC32C crc = new CRC32C();
     crc.update(bytes);
     return (int) crc.getValue();

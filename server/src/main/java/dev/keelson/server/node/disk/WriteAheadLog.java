@@ -41,6 +41,7 @@ final class WriteAheadLog implements Closeable {
   private final int segmentBytes;
   private final SegmentSupply supply;
   private final SegmentWriter writer;
+  private final LogMark mark;
   private final LongConsumer onDurable;
   private final Worker writing;
   private final Worker supplying;
@@ -54,6 +55,7 @@ final class WriteAheadLog implements Closeable {
   private long lastTicket;
   private long appendedWeight;
   private long groupedWeight;
+  private volatile boolean isOnlyCopy = true;
 
   // Written by the log's thread.
   private volatile long durableWeight;
@@ -73,6 +75,7 @@ final class WriteAheadLog implements Closeable {
     this.onDurable = onDurable;
     segmentBytes = layout.segmentBytes();
     supply = new SegmentSupply(folder, log, segmentBytes, layout.maxSpares());
+    mark = new LogMark(folder, log.end());
     writer = new SegmentWriter(log.unfilled().getFirst(), log.end());
     writing = new Worker("keelson-log", this::writeBatches, halt);
     supplying = new Worker("keelson-log-supply", supply::run, halt);
@@ -126,6 +129,15 @@ final class WriteAheadLog implements Closeable {
     return cut;
   }
 
+  /**
+   * Says whether some commits are on no other node. The mark is then synced before a batch is
+   * confirmed. Otherwise a log that loses its end along with its mark is merely an old disk, which
+   * the other nodes bring up to date (I9).
+   */
+  void setOnlyCopy(boolean isOnlyCopy) {
+    this.isOnlyCopy = isOnlyCopy;
+  }
+
   void discardBefore(LogPosition cut) throws IOException {
     supply.discardBefore(cut.segment());
   }
@@ -139,7 +151,9 @@ final class WriteAheadLog implements Closeable {
   public void close() throws IOException {
     writing.close();
     supplying.close();
-    writer.close();
+    try (mark) {
+      writer.close();
+    }
   }
 
   private void endGroup(@Nullable CompletableFuture<LogPosition> cut) {
@@ -184,6 +198,10 @@ final class WriteAheadLog implements Closeable {
       writer.moveTo(supply.next());
     }
     writer.write(batch.array(), batch.size());
+    FullDisk.outlast("the log's mark", () -> mark.write(writer.end()));
+    if (isOnlyCopy) {
+      mark.sync();
+    }
     Totals before = totals;
     long nanos = System.nanoTime() - start;
 

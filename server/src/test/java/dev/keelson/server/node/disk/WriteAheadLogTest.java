@@ -1,5 +1,6 @@
 package dev.keelson.server.node.disk;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
@@ -90,8 +92,10 @@ class WriteAheadLogTest {
     LogPosition start = write(700);
     List<String> kept = List.copyOf(written);
     for (int lost = 0; lost < 5000; lost += 512) {
+      byte[] markBeforeTheSync = Files.readAllBytes(LogMark.fileIn(folder));
       write(5000);
       log.close();
+      Files.write(LogMark.fileIn(folder), markBeforeTheSync);
       overwrite(start.segment(), start.offset() + lost, new byte[512]);
       assertThat(reopen(LogPosition.START)).isEqualTo(kept);
     }
@@ -114,6 +118,65 @@ class WriteAheadLogTest {
       overwrite(1, at, new byte[] {good[at]});
     }
     assertThat(reopen(LogPosition.START)).isEqualTo(written);
+  }
+
+  @Test
+  void anyFlippedByteInTheLastConfirmedBatchIsDamage() throws Exception {
+    LogPosition start = write(1);
+    LogPosition end = write(55); // A batch that needs no padding.
+    log.close();
+    byte[] good = Files.readAllBytes(Segment.fileOf(folder, 1));
+    for (int at = start.offset(); at < end.offset(); at++) {
+      overwrite(1, at, new byte[] {(byte) (good[at] ^ 0x10)});
+      assertRefused("1.log is damaged");
+      overwrite(1, at, new byte[] {good[at]});
+    }
+    assertThat(reopen(LogPosition.START)).isEqualTo(written);
+  }
+
+  @Test
+  void aLogThatIsCutShortAnywhereIsDamage() throws Exception {
+    write(3000);
+    LogPosition between = write(3000);
+    LogPosition end = write(55);
+    log.close();
+    for (int length : List.of(end.offset() - 1, between.offset(), 8192, Segment.FIRST_OFFSET)) {
+      try (RandomAccessFile file = new RandomAccessFile(Segment.fileOf(folder, 1).toFile(), "rw")) {
+        file.setLength(length);
+      }
+      assertRefused("1.log is damaged");
+    }
+  }
+
+  @Test
+  void missingLastSegmentsAreDamage() throws Exception {
+    fillUpTo(2);
+    log.close();
+    Files.delete(Segment.fileOf(folder, 2));
+    Files.deleteIfExists(Segment.fileOf(folder, 3));
+    assertRefused("2.log is damaged");
+  }
+
+  /** The node acts on what it recovers, whether or not that was confirmed before. */
+  @Test
+  void aLogWithoutASoundMarkOpensAndIsMarkedAgain() throws Exception {
+    LogPosition end = write(55);
+    for (byte[] mark : List.of(new byte[0], new byte[24], "x".repeat(99).getBytes(US_ASCII))) {
+      log.close();
+      Files.write(LogMark.fileIn(folder), mark);
+      assertThat(reopen(LogPosition.START)).isEqualTo(written);
+    }
+    log.close();
+    overwrite(1, end.offset() - 8, new byte[8]);
+    assertRefused("1.log is damaged");
+  }
+
+  @Test
+  void theMarkIsSyncedUnlessOtherNodesHaveCopies(@TempDir Path scratch) throws Exception {
+    String mark = LogMark.fileIn(folder).toString();
+    assertThat(syncedBy(() -> write(10), scratch)).contains(mark);
+    log.setOnlyCopy(false);
+    assertThat(syncedBy(() -> write(10), scratch)).isNotEmpty().doesNotContain(mark);
   }
 
   @Test
@@ -164,15 +227,9 @@ class WriteAheadLogTest {
   void recoveryMakesWhatItFindsDurable(@TempDir Path scratch) throws Exception {
     write(10);
     log.close();
-    try (Recording fsyncs = new Recording()) {
-      fsyncs.enable("jdk.FileForce").withoutThreshold();
-      fsyncs.start();
-      assertThat(new RecoveredLog(folder, LogPosition.START)).hasSize(1);
-      fsyncs.stop();
-      fsyncs.dump(scratch.resolve("fsyncs.jfr"));
-    }
-    assertThat(RecordingFile.readAllEvents(scratch.resolve("fsyncs.jfr")))
-        .extracting(event -> event.getString("path"))
+    assertThat(
+            syncedBy(
+                () -> assertThat(new RecoveredLog(folder, LogPosition.START)).hasSize(1), scratch))
         .contains(Segment.fileOf(folder, 1).toString(), folder.toString());
   }
 
@@ -196,6 +253,19 @@ class WriteAheadLogTest {
     assertThat(List.of(identityOf(5), identityOf(6))).contains(firstFile);
     assertThat(reopen(cut)).isEqualTo(written);
     assertThat(reopen(end)).isEmpty();
+  }
+
+  private static List<String> syncedBy(Callable<?> work, Path scratch) throws Exception {
+    try (Recording fsyncs = new Recording()) {
+      fsyncs.enable("jdk.FileForce").withoutThreshold();
+      fsyncs.start();
+      work.call();
+      fsyncs.stop();
+      fsyncs.dump(scratch.resolve("fsyncs.jfr"));
+    }
+    return RecordingFile.readAllEvents(scratch.resolve("fsyncs.jfr")).stream()
+        .map(event -> event.getString("path"))
+        .toList();
   }
 
   private LogPosition fillUpTo(long segment) throws Exception {
