@@ -31,6 +31,9 @@ They take commits until the first later node calls. Changes from before the upgr
 
 **Wrong guesses.** Refusing empty voters is not enough: an old disk is not empty. Comparing epochs shows that two histories differ, but not which is right.
 
+The first version of the last rule asked for old voters that count. If one of two restarted just then, it could never be admitted, and commits stopped for good. The simulation found that.
+Holding the entry is enough. The table is from before that change, and the test's smaller searches cover it.
+
 **Tests.** `OldVotersTest`, and `RejoiningTest` for the model.
 
 **Cost.** A restart of all nodes takes up to a second longer. When most disks are lost the survivor waits for `vouch`, where it used to go on in silence. A new kind of log entry, a field in the ledger's image, and a byte in four messages.

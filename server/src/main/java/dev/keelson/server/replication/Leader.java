@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 
 /** A leader's term: sends the log to every member, and works out how far it is committed. */
@@ -160,22 +161,29 @@ final class Leader {
   /**
    * The highest index of this term that a majority holds on disk, or 0. Until a new voter is
    * committed, that takes a majority of the voters before it too. Otherwise half of those could
-   * lose their disks, and re-form the old group with the half that never heard of the change.
+   * lose their disks, and re-form the old group with the half that never heard of the change. For
+   * that it is enough that they hold it, whether or not they count: one that is rejoining could
+   * otherwise never be admitted.
+   *
+   * @param before the voters that are known to be committed
    */
-  long committedIndex(long commitIndex) {
+  long committedIndex(List<Integer> before) {
     List<Integer> voters = log.voters();
-    List<Integer> before = log.votersAt(commitIndex);
-    long index = heldByMajority(voters);
+    long index = heldByMajority(voters, this::heldBy);
     if (voters.size() == before.size() + 1 && voters.containsAll(before)) {
-      index = Math.min(index, heldByMajority(before));
+      index = Math.min(index, heldByMajority(before, this::storedBy));
     }
     return index >= openingIndex ? index : 0;
   }
 
-  private long heldByMajority(List<Integer> voters) {
+  private long storedBy(int node) {
+    return followers.get(node) instanceof Progress progress ? progress.match : heldBy(node);
+  }
+
+  private static long heldByMajority(List<Integer> voters, IntToLongFunction heldBy) {
     long[] held = new long[voters.size()];
     for (int i = 0; i < held.length; i++) {
-      held[i] = heldBy(voters.get(i));
+      held[i] = heldBy.applyAsLong(voters.get(i));
     }
     Arrays.sort(held);
     return held[(held.length - 1) / 2];

@@ -360,7 +360,11 @@ public final class Raft {
   /** Applies what is committed, or a bounded part of it. */
   public void applyCommitted() {
     if (leading != null) {
-      commitIndex = Math.max(commitIndex, leading.committedIndex(commitIndex));
+      // After a restart the note may know of a commit that the commit index has yet to reach.
+      boolean isNoted =
+          known.identity() == machine.identity() && known.changes() == log.voterChanges();
+      List<Integer> before = isNoted ? log.voters() : log.votersAt(commitIndex);
+      commitIndex = Math.max(commitIndex, leading.committedIndex(before));
     }
     for (long weight = 0; appliedIndex < commitIndex && weight < APPLY_WEIGHT; ) {
       LogEntry entry = log.entry(++appliedIndex);

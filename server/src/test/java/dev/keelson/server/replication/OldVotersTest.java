@@ -122,6 +122,18 @@ class OldVotersTest {
     assertThat(group.text(1)).isEqualTo("a");
   }
 
+  @Test
+  void thirdVoterIsCommittedAlthoughOneOfTheFirstTwoRestarts() {
+    group = RaftGroup.of(2, 1);
+    group.node(2).restart();
+    var answers = group.hold(Appended.class, 2, 1);
+    group.raft(1).changeVoters(List.of(1, 2, 3));
+    group.propose(1, "a");
+    answers.release();
+
+    group.runUntil(() -> group.text(1).equals("a") && !group.raft(2).isRejoining());
+  }
+
   private void grow() {
     group.propose(1, "a");
     oldDisks = group.nodes().stream().map(node -> List.copyOf(node.log())).toList();

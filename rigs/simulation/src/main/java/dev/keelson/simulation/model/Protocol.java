@@ -227,8 +227,10 @@ final class Protocol {
     for (int index = Log.length(c.log()); index > c.commit(); index--) {
       int wanted = index;
       Predicate<Replica> holds = r -> r.parts[number].counted(c.commit()) >= wanted;
+      Predicate<Replica> stores =
+          holds.or(r -> Log.startsWith(r.disk.log(), Log.prefix(c.log(), wanted)));
       if (group.count(changes, holds) >= bounds.majority(changes)
-          && group.count(before, holds) >= bounds.majority(before)) {
+          && group.count(before, stores) >= bounds.majority(before)) {
         group.campaigns[number] = new Campaign(c.term(), c.log(), c.opening(), index, c.changes());
         for (int node = 0; node < bounds.replicas(); node++) {
           Replica replica = group.edit(node);

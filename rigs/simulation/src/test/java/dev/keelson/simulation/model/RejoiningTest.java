@@ -77,7 +77,7 @@ class RejoiningTest {
   @ParameterizedTest
   @CsvSource({"NO_NOTES, 3, 1 3 7", "NEW_MAJORITY_ALONE, 3, 3 7"})
   void oldVotersReformWithAShortcut(Shortcut shortcut, int replicas, String voters) {
-    assertThat(Search.run(changing(replicas, 1, 1, voters), shortcut).counterexample())
+    assertThat(Search.run(changing(replicas, 2, 1, voters), shortcut).counterexample())
         .isNotEmpty();
   }
 
