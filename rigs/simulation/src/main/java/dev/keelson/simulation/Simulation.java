@@ -154,6 +154,22 @@ public final class Simulation {
       }
     }
     cluster.machines().forEach(Machine::start);
+    goBackOnPurpose();
     audit.awaitHealth();
+  }
+
+  /**
+   * A node that has heard of later voters than its disk has waits for those. The manual then has
+   * the operator vouch for every node. For an empty disk that only makes it forget them.
+   */
+  private void goBackOnPurpose() {
+    world.run(SECONDS / 2);
+    boolean anyWaits =
+        cluster.running().stream()
+            .flatMap(machine -> machine.status().waiting().stream())
+            .anyMatch(reason -> reason.contains("before the voters changed"));
+    cluster.running().stream()
+        .filter(machine -> anyWaits || machine.status().identity() == 0)
+        .forEach(Machine::vouch);
   }
 }

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -48,6 +49,7 @@ public final class Oracle implements Tap {
   private final List<Holding> holdings = new ArrayList<>();
   private final List<Watching> watches = new ArrayList<>();
   private final List<Fate> commits = new ArrayList<>();
+  private final Set<Long> indexNodes = new HashSet<>();
 
   /** From each tick on, the commit number that real time forbids a transaction to precede. */
   private final NavigableMap<Long, Long> floors = new TreeMap<>();
@@ -259,6 +261,17 @@ public final class Oracle implements Tap {
     return number == 0 ? 0 : commits.get((int) number - 1).sentAt;
   }
 
+  /**
+   * Whether this is a node of an index that was written, after one commit and up to another,
+   * together with a second node. A split or a join is, and may leave its bytes as they were.
+   */
+  boolean mayHaveAnotherRange(long id, long after, long through) {
+    return indexNodes.contains(id)
+        && LongStream.rangeClosed(after + 1, through)
+            .mapToObj(this::objectsOf)
+            .anyMatch(ids -> ids.contains(id) && ids.size() > 1);
+  }
+
   private void replayCommits() {
     int known = commits.size();
     for (Fate fate : fates.committed()) {
@@ -298,6 +311,7 @@ public final class Oracle implements Tap {
                 .map(base -> history.at(base.id(), base.number()))
                 .map(base -> Delta.apply(Objects.requireNonNull(base.value()), write.value()))
                 .orElse(write.value());
+        indexNodes.add(write.id());
         fate.run.writes.put(write.id(), write.kind() == Write.Kind.DELETE ? null : value);
       }
     }

@@ -188,11 +188,13 @@ public final class Run {
 
   /** An undo was refused, since an object is no longer as this commit left it. */
   public void sawChangedSince(long id, long commit) {
-    History history = operation.oracle.history();
+    Oracle oracle = operation.oracle;
     see(
         id,
         "changed since " + commit,
-        state -> !Arrays.equals(state.value(), history.at(id, commit).value()));
+        state ->
+            !Arrays.equals(state.value(), oracle.history().at(id, commit).value())
+                || oracle.mayHaveAnotherRange(id, commit, state.number()));
   }
 
   /** As an undo, finds each object as the commit left it, and puts back what it had been. */
