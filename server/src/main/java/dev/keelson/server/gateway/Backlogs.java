@@ -70,6 +70,9 @@ final class Backlogs {
   /** The seats that hold the object whose change is being noted. */
   private final IntArrayList holders = new IntArrayList();
 
+  /** What the shared list keeps alive. It has a budget as large as that of all the others. */
+  private long sharedBytes;
+
   private long pendingChanges;
   private long pendingBytes;
 
@@ -144,7 +147,8 @@ final class Backlogs {
 
   /** Empties a shared list that has grown long, into the lists of those who are behind in it. */
   void step() {
-    if (shared.size() >= GatewayLimits.MAX_PENDING_CHANGES) {
+    if (shared.size() >= GatewayLimits.MAX_PENDING_CHANGES
+        || sharedBytes > context.tuning().valueCacheBytes() / 2) {
       for (Session session : List.copyOf(sessions)) {
         for (int at = session.sharedHeard; at < shared.size() && !session.closed; at++) {
           if (shared.get(at).seats.get(session.seat)) {
@@ -154,6 +158,7 @@ final class Backlogs {
         session.sharedHeard = 0;
       }
       shared.clear();
+      sharedBytes = 0;
     }
   }
 
@@ -290,7 +295,9 @@ final class Backlogs {
     for (int i = 0; i < holders.size(); i++) {
       seats.set(holders.getInt(i));
     }
-    shared.add(new Shared(change, seats));
+    Change noted = sharedBytes < context.tuning().valueCacheBytes() ? change : change.bare();
+    sharedBytes += noted.pendingBytes();
+    shared.add(new Shared(noted, seats));
     for (Session watcher : watchers) {
       if (!watcher.pushDue && seats.get(watcher.seat) && watcher.watches(change.id)) {
         listener.onWatchedChange(watcher);

@@ -2,6 +2,7 @@ package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Difference;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Version;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,9 @@ final class Change {
   long dueMicros;
   long keptBytes;
 
+  /** The value or difference that backlogs count for it, once it has joined one. */
+  private byte @Nullable [] counted;
+
   Change(long id, long number, boolean deleted) {
     this.id = id;
     this.number = number;
@@ -65,12 +69,29 @@ final class Change {
     return bare;
   }
 
-  /** The size of what it keeps alive for as long as a session points at it. */
+  /**
+   * The most that it keeps alive once {@link Values} has let go: what could be pushed when this was
+   * first asked. So it is the same for every backlog, whatever is filled in later.
+   */
   int pendingBytes() {
-    if (difference != null && difference.length > 0) {
-      return difference.length;
+    if (counted == null) {
+      byte[] pushed =
+          difference != null && difference.length > 0
+              ? difference
+              : Values.isPushed(this) ? value : null;
+      counted =
+          pushed != null && pushed.length <= Limits.SMALL_OBJECT_BYTES ? pushed : Difference.NONE;
     }
-    return value != null && Values.isPushedWhole(this) ? value.length : 0;
+    return counted.length;
+  }
+
+  /** Frees all that {@link #pendingBytes} has not counted. */
+  @SuppressWarnings("ReferenceEquality") // It is the very array that was counted.
+  void shed() {
+    previous = null;
+    shortcuts = null;
+    value = value == counted ? value : null;
+    difference = difference == counted ? difference : null;
   }
 
   /**

@@ -95,10 +95,6 @@ final class Values {
         || (long) change.length * change.hot.changesPerSecond() <= PUSHED_BYTES_A_SECOND;
   }
 
-  static boolean isPushedWhole(Change change) {
-    return isPushed(change) && !isLarge(change);
-  }
-
   /**
    * Takes in a write of the feed whose value is at hand.
    *
@@ -340,17 +336,16 @@ final class Values {
     newest.remove(change.id, change);
     bytes -= change.keptBytes;
     change.keptBytes = 0;
-    change.previous = null;
-    change.shortcuts = null;
-    if (!isPushedWhole(change) || (change.difference != null && change.difference.length > 0)) {
-      change.value = null;
-    }
+    change.shed();
   }
 
+  /** Counts what was just filled in, or frees it if the change has been dropped meanwhile. */
   private void charge(Change change, long more) {
     if (change.isKept()) {
       change.keptBytes += more;
       bytes += more;
+    } else {
+      change.shed();
     }
   }
 
