@@ -30,6 +30,10 @@ final class Gateways {
     order.addFirst(address);
   }
 
+  List<String> all() {
+    return List.copyOf(order);
+  }
+
   String next() {
     next %= order.size();
     return order.get(next++);

@@ -71,6 +71,11 @@ public final class Leases {
     return skipped;
   }
 
+  /** A heartbeat for the locks alone. */
+  Request.Heartbeat lockRenewal() {
+    return new Request.Heartbeat(lockingClient, new long[0]);
+  }
+
   boolean hasAnnouncedPins() {
     return announced.length > 0;
   }

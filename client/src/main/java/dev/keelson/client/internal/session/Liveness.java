@@ -96,16 +96,20 @@ public final class Liveness {
     connecting = false;
     heard = true;
     onlyNode |= reply instanceof Reply.Welcome welcome && welcome.gateways().size() == 1;
-    Reply.Reason refusal = reply instanceof Reply.Refused refused ? refused.reason() : null;
-    if (refusal == Reply.Reason.UNAVAILABLE) {
+    if (reply instanceof Reply.Refused refused && refused.reason() == Reply.Reason.UNAVAILABLE) {
       turnedAway = true;
-    } else if (refusal == Reply.Reason.OVERLOADED
-        || reply instanceof Reply.Synced
-        || reply instanceof Reply.Committed
-        || reply instanceof Reply.Welcome) {
+    } else if (showsQuorum(reply)) {
       stalledTicks = 0;
       ticksSinceQuorum = 0;
     }
+  }
+
+  /** Whether a gateway that gives this reply reaches the sequencer. */
+  static boolean showsQuorum(Reply reply) {
+    return (reply instanceof Reply.Refused refused && refused.reason() == Reply.Reason.OVERLOADED)
+        || reply instanceof Reply.Synced
+        || reply instanceof Reply.Committed
+        || reply instanceof Reply.Welcome;
   }
 
   /**

@@ -90,6 +90,7 @@ public final class Session {
   private final Gateways gateways;
   private final Succession succession;
   private final Liveness liveness = new Liveness();
+  private final Lifeline lifeline;
   private final List<Tenant> tenants = new ArrayList<>();
   private final Set<Exchange> queued = new LinkedHashSet<>();
   private final Map<Long, Exchange> sent = new LinkedHashMap<>();
@@ -124,6 +125,7 @@ public final class Session {
     this.platform = platform;
     this.hello = new Hello.Client(options.name());
     this.gateways = new Gateways(platform, options.addresses());
+    this.lifeline = new Lifeline(this, hello, gateways);
     this.succession = new Succession(options.addresses());
     this.cache = cache;
     this.wanted = options.rehearsal() ? Wanted.REHEARSAL : Wanted.LIVE;
@@ -359,6 +361,7 @@ public final class Session {
         mend();
       }
       closeStandby();
+      lifeline.rest();
       Connection current = connection;
       if (current != null) {
         drop(current, "the client was closed", false);
@@ -458,10 +461,12 @@ public final class Session {
           };
       send(new Exchange(new Request.Admin.Status(), null, identify, null));
     }
-    Request open =
-        new Request.Open(cache.identity(), cache.epoch(), cache.through(), operator, wanted);
-    send(new Exchange(open, null, null, null));
+    send(new Exchange(opening(), null, null, null));
     flushLater();
+  }
+
+  Request opening() {
+    return new Request.Open(cache.identity(), cache.epoch(), cache.through(), operator, wanted);
   }
 
   private void prepareToMove(String address, Motive motive) {
@@ -541,6 +546,9 @@ public final class Session {
       open(from, reply, changes);
       return null;
     }
+    if (from.open && Liveness.showsQuorum(reply)) {
+      lifeline.rest();
+    }
     if (changes != null && from.open) {
       cache.advance(changes);
       movedAtNanos = now;
@@ -610,6 +618,7 @@ public final class Session {
     tenants.forEach(Tenant::onOpened);
     if (counters.sessions() > 1) {
       postHeartbeat();
+      lifeline.rest();
     }
     sendQueued();
   }
@@ -777,6 +786,7 @@ public final class Session {
     }
     cache.dropUnneededCopies();
     cache.budget.edits.releaseCollected();
+    lifeline.tick();
     Connection current = connection;
     if (current == null) {
       if (++unconnectedTicks > UNCONNECTED_TICKS) {
