@@ -81,6 +81,27 @@ public final class OnVirtualThreads {
     }
   }
 
+  public void anyNumberOfClientsWorkWhileThreadsCompute() throws Exception {
+    List<Database> clients = new ArrayList<>();
+    while (clients.size() < 40) {
+      clients.add(Database.connect(options.withCacheBytes(1 << 20)));
+    }
+    CountDownLatch computing = new CountDownLatch(1);
+    Thread.startVirtualThread(
+        () -> {
+          computing.countDown();
+          while (true) {
+            Thread.onSpinWait();
+          }
+        });
+    computing.await();
+    for (Database db : clients) {
+      long id = db.update(tx -> tx.create(new byte[100]));
+      db.lock(id).close();
+      db.close();
+    }
+  }
+
   /** Writes until the cache file has been seen to grow twice. */
   private void writeDuringSaves(Consumer<Runnable> caller) throws Exception {
     AtomicBoolean done = new AtomicBoolean();

@@ -17,6 +17,7 @@ class VirtualThreadsTest {
     "21, writersMayHoldMonitors",
     "21, threadsThatComputeHoldUpNoOthers",
     "current, threadsThatComputeHoldUpNoOthers",
+    "current, anyNumberOfClientsWorkWhileThreadsCompute",
   })
   void theClientGoesOn(String java, String scenario) throws Exception {
     String home =

@@ -76,7 +76,6 @@ final class SocketLink implements Platform.Link {
   private final AtomicBoolean writing = new AtomicBoolean(true);
 
   private volatile OutputStream out = OutputStream.nullOutputStream();
-  private volatile boolean readerIsPlatformThread;
   private volatile boolean closed;
   private volatile long bytesSent;
   private volatile long bytesReceived;
@@ -139,7 +138,7 @@ final class SocketLink implements Platform.Link {
     Thread caller = Thread.currentThread();
     if (encoded.size() > CHUNK_BYTES
         || caller.isInterrupted()
-        || (caller.isVirtual() && readerIsPlatformThread)) {
+        || caller.isVirtual()) {
       writers.execute(this::write);
     } else {
       write();
@@ -233,7 +232,6 @@ final class SocketLink implements Platform.Link {
     }
     Wire.HELLO.writeFrame(hello, encoded);
     out = stream;
-    readerIsPlatformThread = !Thread.currentThread().isVirtual();
     write();
     byte[] preamble = new byte[Wire.PREAMBLE_BYTES];
     try {
