@@ -19,6 +19,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.AclEntry;
 import java.nio.file.attribute.AclFileAttributeView;
+import java.security.Provider;
+import java.security.Security;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -68,6 +70,22 @@ class PortabilityTest {
     assertThatNoException().isThrownBy(() -> PrivateFiles.syncFolderOf(unsyncable));
     assertThatIOException()
         .isThrownBy(() -> PrivateFiles.syncFolderOf(scratch.resolve("missing/file")));
+  }
+
+  @Test
+  void aRuntimeWithoutEllipticCurvesNamesTheModuleThatItLacks() throws IOException {
+    ClusterFolder cluster = new ClusterFolder(PrivateFiles.newFolder(scratch.resolve("cluster")));
+    cluster.secure();
+    Provider curves = Security.getProvider("SunEC");
+    int place = List.of(Security.getProviders()).indexOf(curves) + 1;
+    Security.removeProvider(curves.getName());
+    try {
+      assertThatIOException()
+          .isThrownBy(() -> Credentials.load(cluster.admin()))
+          .withMessageContaining("jdk.crypto.ec");
+    } finally {
+      Security.insertProviderAt(curves, place);
+    }
   }
 
   /** No address here is called. */

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyStore;
+import java.security.NoSuchAlgorithmException;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.Certificate;
@@ -229,6 +230,11 @@ public final class Credentials {
     try {
       byte[] encoded = Base64.getMimeDecoder().decode(pem.group(1));
       return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(encoded));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IOException(
+          "This Java runtime cannot use %s keys such as %s. On Java 21, link the module jdk.crypto.ec"
+              .formatted(algorithm, file),
+          e);
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw new IOException(file + " is not the " + algorithm + " key that cert.pem needs", e);
     }

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal;
 
+import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Checkout;
 import dev.keelson.client.Claim;
 import dev.keelson.client.ClientOptions;
@@ -130,6 +131,11 @@ public final class Client implements Database {
       }
     } catch (UnavailableException | OverloadedException e) {
       LOG.log(Level.DEBUG, "Starting offline, from the cache file", e);
+    } catch (AccessDeniedException e) {
+      if (!session.meetsOnlyStrangers()) {
+        throw e;
+      }
+      LOG.log(Level.WARNING, "Starting offline, from the cache file. " + e.getMessage());
     }
   }
 

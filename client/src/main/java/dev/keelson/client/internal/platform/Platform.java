@@ -73,6 +73,11 @@ public interface Platform {
      * @param denied whether the cause lies in credentials or settings, so that waiting cannot help
      */
     void onClosed(String reason, boolean denied);
+
+    /** The link has ended because another program answers there, or another cluster's node. */
+    default void onStranger(String reason) {
+      onClosed(reason, true);
+    }
   }
 
   /** Wakes one thread, once. */

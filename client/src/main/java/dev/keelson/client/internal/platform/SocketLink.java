@@ -25,6 +25,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -44,10 +45,23 @@ final class SocketLink implements Platform.Link {
   /** How long one of a host's IP addresses may take while there are others to try. */
   private static final int CONNECT_MILLIS = 500;
 
+  /** The TLS alerts about credentials or settings. Others tell of damage, or a node in trouble. */
+  private static final Pattern REFUSING_ALERT =
+      Pattern.compile(
+          "Received fatal alert: (\\w*certificate|unknown_ca|access_denied|handshake_failure"
+              + "|protocol_version|insufficient_security)");
+
   /** The connection is not allowed, and trying again will not change that. */
   static final class Denied extends IOException {
     Denied(String message) {
       super(message);
+    }
+  }
+
+  /** What answers has not shown itself to be a node of the client's cluster. */
+  private static final class Stranger extends IOException {
+    Stranger(Exception cause) {
+      super(cause.getMessage(), cause);
     }
   }
 
@@ -136,9 +150,7 @@ final class SocketLink implements Platform.Link {
     // An interrupt would close the socket under everyone else. A virtual thread that met a full
     // socket would give up its carrier, and nobody could write until it had another.
     Thread caller = Thread.currentThread();
-    if (encoded.size() > CHUNK_BYTES
-        || caller.isInterrupted()
-        || caller.isVirtual()) {
+    if (encoded.size() > CHUNK_BYTES || caller.isInterrupted() || caller.isVirtual()) {
       writers.execute(this::write);
     } else {
       write();
@@ -191,7 +203,12 @@ final class SocketLink implements Platform.Link {
     } catch (IOException | RuntimeException | Error e) {
       close();
       String reason = e instanceof EOFException ? "it closed the connection" : e.getMessage();
-      listener.onClosed(reason == null ? e.toString() : reason, isDenial(e));
+      reason = reason == null ? e.toString() : reason;
+      if (e instanceof Stranger) {
+        listener.onStranger(reason);
+      } else {
+        listener.onClosed(reason, isDenial(e));
+      }
     }
   }
 
@@ -221,9 +238,14 @@ final class SocketLink implements Platform.Link {
     if (security == null) {
       return socket;
     }
-    Socket secure = security.secure(socket);
-    listener.onProgress();
-    return secure;
+    try {
+      Socket secure = security.secure(socket);
+      listener.onProgress();
+      return secure;
+    } catch (SSLException e) {
+      // In TLS 1.3 a node judges the client's certificate only after this.
+      throw isDenial(e) ? new Stranger(e) : e;
+    }
   }
 
   private void greet(OutputStream stream, DataInputStream in) throws IOException {
@@ -245,7 +267,7 @@ final class SocketLink implements Platform.Link {
     try {
       Wire.checkPreamble(preamble);
     } catch (MalformedException e) {
-      throw new Denied(String.valueOf(e.getMessage()));
+      throw security == null ? new Stranger(e) : new Denied(String.valueOf(e.getMessage()));
     }
   }
 
@@ -307,13 +329,13 @@ final class SocketLink implements Platform.Link {
   }
 
   /** Tells a rejected certificate from a node that died during the handshake. */
-  private static boolean isDenial(Throwable failure) {
+  static boolean isDenial(Throwable failure) {
     String message = String.valueOf(failure.getMessage());
     return failure instanceof Denied
         || failure instanceof SSLPeerUnverifiedException
         || (failure instanceof SSLException
             && (failure.getCause() instanceof CertificateException
-                || message.contains("Received fatal alert")
+                || REFUSING_ALERT.matcher(message).find()
                 || message.contains("plaintext connection")
                 || message.contains("Unsupported or unrecognized SSL message")));
   }

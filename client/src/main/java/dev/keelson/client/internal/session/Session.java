@@ -121,6 +121,9 @@ public final class Session {
   private String trouble = "no node has answered yet";
   private @Nullable String denial;
 
+  /** The addresses at which a stranger answered last, since the last session. */
+  private final Set<String> strangers = new HashSet<>();
+
   public Session(Platform platform, ClientOptions options, Cache cache) {
     this.platform = platform;
     this.hello = new Hello.Client(options.name());
@@ -250,6 +253,13 @@ public final class Session {
   public boolean isOpen() {
     Connection current = connection;
     return current != null && current.open;
+  }
+
+  /** Whether no address leads to a node of the client's cluster, as on somebody else's network. */
+  public boolean meetsOnlyStrangers() {
+    try (var held = lock()) {
+      return strangers.containsAll(gateways.all());
+    }
   }
 
   /** In plain words, why a call may have gone unanswered. */
@@ -394,6 +404,8 @@ public final class Session {
     /** Whether the client is about to move. New calls then wait for the next session. */
     boolean leaving;
 
+    boolean stranger;
+
     Connection(String address) {
       this.address = address;
       this.link = platform.connect(address, hello, this);
@@ -437,6 +449,19 @@ public final class Session {
           () -> {
             if (connection == this) {
               drop(this, reason, denied);
+            }
+          });
+    }
+
+    /** A client that has known its database waits for it, unless no address can lead there. */
+    @Override
+    public void onStranger(String reason) {
+      runInOrder(
+          () -> {
+            if (connection == this) {
+              stranger = true;
+              strangers.add(address);
+              drop(this, reason, cache.identity() == 0 || meetsOnlyStrangers());
             }
           });
     }
@@ -611,6 +636,7 @@ public final class Session {
     cache.advance(changes);
     from.open = true;
     denial = null;
+    strangers.clear();
     movedAtNanos = platform.nanoTime();
     counters.onSession();
     LOG.log(Level.DEBUG, "{0} has a session with {1}", hello.name(), from.address);
@@ -635,6 +661,9 @@ public final class Session {
     trouble = gone.address + ": " + reason;
     LOG.log(Level.DEBUG, "{0} leaves {1}", hello.name(), trouble);
     denial = denied ? trouble : denial;
+    if (!gone.stranger) {
+      strangers.remove(gone.address);
+    }
     if (gone.open) {
       cache.onGap();
     } else {

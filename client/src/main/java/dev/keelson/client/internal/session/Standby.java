@@ -113,6 +113,13 @@ final class Standby implements Platform.Listener {
     }
   }
 
+  @Override
+  public void onStranger(String reason) {
+    if (noteUnlessAdopted(() -> closed = true) instanceof Platform.Listener listener) {
+      listener.onStranger(reason);
+    }
+  }
+
   private void onAnswered() {
     silentTicks = 0;
     if (motive == Motive.SILENCE) {
