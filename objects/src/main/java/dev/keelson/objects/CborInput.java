@@ -35,6 +35,8 @@ class CborInput {
   /** The position of the next item. */
   int at;
 
+  boolean hasSkippedEmptyNumber;
+
   /** How many more elements the bytes can hold. It bounds what false counts can allocate. */
   private int room;
 
@@ -249,6 +251,7 @@ class CborInput {
           if (first >= Cbor.SIMPLE && first != Cbor.DOUBLE && !Cbor.isConstant(first)) {
             throw new Irregular();
           }
+          hasSkippedEmptyNumber |= first == Cbor.UNDEFINED;
           argument();
         }
       }

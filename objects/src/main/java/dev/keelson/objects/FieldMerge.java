@@ -39,7 +39,7 @@ final class FieldMerge {
   }
 
   private byte @Nullable [] merge() {
-    if (!stored.take(record.documentHead()) || !stored.is(Cbor.MAP)) {
+    if (!record.takeDocumentHead(stored) || !stored.is(Cbor.MAP)) {
       return null;
     }
     int count = stored.length();
@@ -143,7 +143,7 @@ final class FieldMerge {
         copy(field, out);
       }
     }
-    return out.toArray();
+    return Document.stamp(out.toArray());
   }
 
   private void copy(RecordField field, CborOutput out) {

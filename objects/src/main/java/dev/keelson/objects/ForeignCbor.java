@@ -48,7 +48,8 @@ final class ForeignCbor {
     try (CBORParser in = CBOR.createParser(bytes)) {
       next(in);
       next(in);
-      if (in.getIntValue() != Document.FORMAT_VERSION) {
+      int version = in.getIntValue();
+      if (version < Document.FIRST_VERSION || version > Document.EMPTY_NUMBERS_VERSION) {
         throw new WrongTypeException(
             "it is in format version " + in.getText() + ", which needs a newer Keelson library");
       }
@@ -138,7 +139,7 @@ final class ForeignCbor {
       case VALUE_STRING -> TextNode.valueOf(in.getText());
       case VALUE_EMBEDDED_OBJECT -> BinaryNode.valueOf(in.getBinaryValue());
       case VALUE_TRUE, VALUE_FALSE -> BooleanNode.valueOf(token == JsonToken.VALUE_TRUE);
-      case VALUE_NULL -> NullNode.getInstance();
+      case VALUE_NULL -> in.isUndefined() ? EmptyNumber.NODE : NullNode.getInstance();
       default -> throw new JsonParseException(in, "unexpected " + token);
     };
   }

@@ -158,7 +158,7 @@ final class ObjectCodec<T> implements Decoder<T> {
   }
 
   private Object readObject(Decoding in) {
-    if (!in.take(Document.START)) {
+    if (!Document.takeStart(in)) {
       throw new CborInput.Irregular();
     }
     RecordBinding record = family().readName(in);
@@ -208,7 +208,8 @@ final class ObjectCodec<T> implements Decoder<T> {
 
   private Written writeChecked(RecordBinding record, Object value) {
     Encoding out = write(record, value, ORIGINS);
-    Written written = new Written(record, value, out.toPortableArray(record.name()), out);
+    Written written =
+        new Written(record, value, Document.stamp(out.toPortableArray(record.name())), out);
     if (out.size() > usualBytes || out.size() < usualBytes / 2) {
       usualBytes = out.size();
     }
@@ -278,7 +279,7 @@ final class ObjectCodec<T> implements Decoder<T> {
   private static boolean isExact(RecordBinding record, byte[] stored) {
     Decoding in = new Decoding(stored, 0, false);
     try {
-      return in.take(record.documentHead()) && record.skipIfExact(in);
+      return record.takeDocumentHead(in) && record.skipIfExact(in);
     } catch (WrongTypeException | CborInput.Irregular | DeepStack.Needed e) {
       return false;
     }

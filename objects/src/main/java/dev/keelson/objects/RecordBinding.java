@@ -27,6 +27,8 @@ final class RecordBinding implements Binding {
   /** What comes before the fields when the record is an object of its own. */
   private final Literal documentHead;
 
+  private final Literal storedName;
+
   /** The entry that names the record among others of a sealed interface. */
   private final Literal typeEntry;
 
@@ -42,6 +44,7 @@ final class RecordBinding implements Binding {
     access = new RecordAccess(type, fields);
     isRemembered = Origins.isRemembered(type);
     documentHead = Document.head(name);
+    storedName = Literal.of(name);
     typeEntry = Literal.of(SealedBinding.TYPE_FIELD, name);
     stored = new StoredFields(this);
   }
@@ -114,6 +117,11 @@ final class RecordBinding implements Binding {
 
   Literal documentHead() {
     return documentHead;
+  }
+
+  /** Steps to the fields of an object, if it is of this type. */
+  boolean takeDocumentHead(CborInput in) {
+    return Document.takeStart(in) && in.take(storedName);
   }
 
   boolean hasKey() {

@@ -170,8 +170,18 @@ class ObjectCodecTest {
   @Test
   void aNewerFormatIsRefused() {
     byte[] bytes = encode(new Bend(1));
-    bytes[4] = 2;
-    assertThatThrownBy(() -> decode(Bend.class, bytes)).hasMessageContaining("format version 2");
+    bytes[4] = 3;
+    assertThatThrownBy(() -> decode(Bend.class, bytes)).hasMessageContaining("format version 3");
+  }
+
+  @Test
+  void onlyAnEmptyNumberNeedsTheSecondFormat() {
+    record Gauge(Integer mm) {}
+    byte[] empty = encode(new Gauge(null));
+    assertThat(HexFormat.of().formatHex(empty)).startsWith("d94b4583" + "02").endsWith("f7");
+    assertThat(decode(Gauge.class, empty)).isEqualTo(new Gauge(null));
+    assertThat(Document.decode(empty).encode()).isEqualTo(empty);
+    assertThat(HexFormat.of().formatHex(encode(new Gauge(0xF7)))).startsWith("d94b4583" + "01");
   }
 
   @Test

@@ -4,7 +4,7 @@ import dev.keelson.objects.Document;
 
 /** One line of a file. Objects are named by ids that mean something only within that file. */
 sealed interface Line {
-  int FORMAT_VERSION = 1;
+  int FORMAT_VERSION = 2;
 
   /** A line nests as its document does, and a reference adds a level. */
   int MAX_DEPTH = Document.MAX_DEPTH + 1;

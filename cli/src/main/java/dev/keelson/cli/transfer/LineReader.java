@@ -166,9 +166,10 @@ final class LineReader implements Closeable {
       return new Line.Root(text(line, "root"), id(line.path("id")));
     }
     if (has(line, "keelson") || has(line, "keelson", "snapshot")) {
-      if (line.path("keelson").longValue() != Line.FORMAT_VERSION) {
+      long version = line.path("keelson").longValue();
+      if (version < 1 || version > Line.FORMAT_VERSION) {
         throw error(
-            "the file is in format version %s, and this program reads version %d"
+            "the file is in format version %s, and this program reads versions 1 to %d"
                 .formatted(line.path("keelson"), Line.FORMAT_VERSION));
       }
       return new Line.Header(line.has("snapshot"));
@@ -287,6 +288,9 @@ final class LineReader implements Closeable {
     if (object.size() == 1 && marker.equals("$bytes")) {
       return BinaryNode.valueOf(base64(object, marker));
     }
+    if (object.size() == 1 && marker.equals("$empty") && object.path(marker).booleanValue()) {
+      return Document.emptyNumber();
+    }
     if (object.size() == 1 && marker.equals("$double")) {
       String name = text(object, marker);
       if (!Set.of("NaN", "Infinity", "-Infinity").contains(name)) {
@@ -295,7 +299,7 @@ final class LineReader implements Closeable {
       return DoubleNode.valueOf(Double.parseDouble(name));
     }
     throw error(
-        ("the key \"%1$.80s\" is reserved: $ref, $bytes and $double stand alone in an object."
+        ("the key \"%1$.80s\" is reserved: $ref, $bytes, $double and $empty stand alone in an object."
                 + " For a field of that name write \"$%1$.80s\"")
             .formatted(marker));
   }

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
 import com.fasterxml.jackson.core.util.Separators;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.keelson.client.LimitExceededException;
@@ -165,7 +166,13 @@ public final class LineWriter implements Closeable {
       }
       case STRING -> out.writeString(node.textValue());
       case BOOLEAN -> out.writeBoolean(node.booleanValue());
-      case NULL, MISSING -> out.writeNull();
+      case NULL, MISSING -> {
+        if (Document.isEmptyNumber(node)) {
+          special("$empty", BooleanNode.TRUE);
+        } else {
+          out.writeNull();
+        }
+      }
     }
   }
 

@@ -17,6 +17,8 @@ import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.Ref;
 import dev.keelson.objects.Root;
+import dev.keelson.objects.StoredAs;
+import dev.keelson.objects.WrongTypeException;
 import dev.keelson.protocol.Ids;
 import dev.keelson.testkit.TestDatabase;
 import java.io.ByteArrayInputStream;
@@ -30,6 +32,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -152,6 +155,25 @@ class TransferTest {
     }
   }
 
+  @Test
+  void anEmptyNumberIsStillNotZeroAfterARoundTrip() throws IOException {
+    record Gauge(String name, Optional<Integer> mm) {}
+    @StoredAs("Gauge")
+    record OldGauge(String name, int mm) {}
+    var root = Root.of("gauge", Gauge.class);
+    db.write(tx -> tx.setRoot(root, tx.create(new Gauge("g", Optional.empty()))));
+
+    try (var other = TestDatabase.start()) {
+      Keelson copy = Keelson.of(other.connect());
+      load(copy, export(db, SILENT).getBytes(UTF_8), SILENT);
+      try (var view = copy.snapshot()) {
+        assertThat(view.get(view.root(root)).mm()).isEmpty();
+        assertThatThrownBy(() -> view.get(view.root(root).as(OldGauge.class)))
+            .isInstanceOf(WrongTypeException.class);
+      }
+    }
+  }
+
   private static Odd odd(ObjectTransaction tx) {
     Index<String, Link> links = tx.createIndex(String.class, Link.class);
     links.putAll(
@@ -232,7 +254,7 @@ class TransferTest {
     cases.put("{\"id\":1,\"type\":\"T\",\"value\":{},\"extra\":1}", "expected the keys");
     cases.put("{\"id\":1.5,\"bytes\":\"\"}", "an id must be");
     cases.put("{\"id\":1,\"bytes\":\"*\"}", "\"bytes\" is not Base64");
-    cases.put("{\"keelson\":2}", "the file is in format version 2");
+    cases.put("{\"keelson\":3}", "the file is in format version 3");
     cases.put(typed.formatted("{\"a\":1,\"a\":2}"), "invalid JSON: Duplicate field 'a'");
     cases.put(typed.formatted("{\"a\":{\"$rfe\":1}}"), "the key \"$rfe\" is reserved");
     cases.put(typed.formatted("{\"a\":\"\\ud800\"}"), "");
