@@ -20,6 +20,7 @@
     <module>rigs/records</module>
     <module>rigs/torture</module>
     <module>rigs/simulation</module>
+    <module>rigs/known-bugs</module>
   </modules>
 
   <properties>

@@ -1,0 +1,85 @@
+package dev.keelson.bugs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Each of the README's known issues links to a program in {@code cases}, which asserts the right
+ * behaviour of real processes. Every one is expected to fail. Once it passes, this test fails until
+ * the issue is taken out of the README.
+ */
+class KnownBugsTest {
+  private static final Path CHECKOUT = Path.of("../..").toAbsolutePath().normalize();
+  private static final Path CASES = Path.of("src/test/java/dev/keelson/bugs/cases");
+
+  static List<String> listed() throws IOException {
+    return Pattern.compile("bugs/cases/(\\w+)\\.java")
+        .matcher(Files.readString(CHECKOUT.resolve("README.md")))
+        .results()
+        .map(link -> link.group(1))
+        .distinct()
+        .toList();
+  }
+
+  @Test
+  void theReadmeListsEveryCase() throws IOException {
+    try (Stream<Path> files = Files.list(CASES)) {
+      assertThat(files.map(file -> file.getFileName().toString().replace(".java", "")))
+          .containsExactlyInAnyOrderElementsOf(listed());
+    }
+  }
+
+  @ParameterizedTest(name = "{0} is expected to fail")
+  @MethodSource("listed")
+  void failsAsExpected(String name, @TempDir Path folder) throws Exception {
+    install(folder);
+    Path output = folder.resolve("output");
+    Process process =
+        Rig.java(folder, "-Xmx768m", "dev.keelson.bugs.cases." + name)
+            .redirectErrorStream(true)
+            .redirectOutput(output.toFile())
+            .start();
+    boolean hasEnded = process.waitFor(8, TimeUnit.MINUTES);
+    process.descendants().forEach(ProcessHandle::destroyForcibly);
+    process.destroyForcibly().waitFor();
+    Cluster.killAllIn(folder);
+
+    String said = Files.readString(output);
+    System.out.println(said);
+    assertThat(hasEnded).as(said).isTrue();
+    assertThat(process.exitValue()).as(said).isIn(Rig.WRONG, Rig.RIGHT_BY_LUCK);
+  }
+
+  /** Lays the launcher and its jars out as the archive does. */
+  private static void install(Path folder) throws IOException {
+    Files.copy(
+        CHECKOUT.resolve("keelson"), folder.resolve("keelson"), StandardCopyOption.COPY_ATTRIBUTES);
+    Path lib = Files.createDirectory(folder.resolve("lib"));
+    for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
+      if (entry.endsWith(".jar")) {
+        Files.createSymbolicLink(lib.resolve(Path.of(entry).getFileName()), Path.of(entry));
+      }
+    }
+    for (String name : List.of("jvm.options", "node.options")) {
+      try (InputStream options = Rig.class.getResourceAsStream("/dev/keelson/cli/" + name)) {
+        Files.copy(options, lib.resolve(name));
+      }
+    }
+    Rig.hosts(folder, "client");
+    Rig.hosts(folder, "nodes");
+  }
+}
