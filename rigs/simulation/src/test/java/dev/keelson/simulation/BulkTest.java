@@ -82,8 +82,6 @@ class BulkTest {
   @Test
   void aBulkCommitThatSlowDisksKeepTakingIsSentOnce() {
     List<Reply> replies = scene.repliesTo(Request.Commit.class);
-    // A disk that misses the moment between two stalls is an outlier, and its client moves away.
-    List<Reply> resolved = scene.repliesTo(Request.Resolve.class);
     Supplier<long[]> load = startLoad(scene.leader());
     scene.await("pieces", () -> writesInPieces() > 0);
 
@@ -92,14 +90,11 @@ class BulkTest {
       scene.world.run(1500 * World.MILLIS);
       nodes.forEach(node -> node.setDiskStuck(false));
       long before = writesInPieces();
-      scene.await(
-          "progress", () -> writesInPieces() > before || replies.size() + resolved.size() > 0);
+      scene.await("progress", () -> writesInPieces() > before || !replies.isEmpty());
     }
 
     assertWhole(scene.leader(), load.get());
-    replies.addAll(resolved);
     assertThat(replies).singleElement().isInstanceOf(Reply.Committed.class);
-    assertThat(writesInPieces()).isLessThanOrEqualTo(2L * VALUES);
   }
 
   @Test

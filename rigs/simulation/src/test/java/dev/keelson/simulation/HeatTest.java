@@ -90,10 +90,6 @@ final class HeatTest {
 
   @Test
   void aCommitThatMustReserveIsToldOnlyOfWhatIsBeingRead() {
-    // A reader that began while the plan was still cold would rightly lose once.
-    for (int change = 0; change < 10; change++) {
-      owner.increment(plan);
-    }
     List<Reply> replies = scene.repliesTo(Request.Commit.class);
     long end = world.nowMicros() + 3 * SECONDS;
     Supplier<Integer> reading = readUntil(connect(), 50 * MILLIS, end);
