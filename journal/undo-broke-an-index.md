@@ -9,6 +9,9 @@ K39. Found by an independent model tester. It stored a damaged index, in plain u
 **Fix.** If a node was written since, the undo goes back through those commits. It passes over each that was undone, and is refused if another wrote a branch, as every split and join does.
 `IndexNodes` tells nodes by their first bytes, so the byte layer and `keelson undo` are covered, and so are indexes that are stored already.
 
+**What the first fix missed.** An undo wrote nothing to a leaf whose bytes stayed, though it changed the leaf's range. A second tester undid such an undo over a colleague's key, which was then not found,
+and saw commits refused that were undone newest first. An undo now writes that leaf. One that 0.3.0 made did not, so undoing an undo also checks the nodes of the commit that it undid.
+
 **Not taken.** Comparing versions of all objects would refuse an undo after a value was set back by hand. Looking each key up needs the index's root, which a node does not name.
 
 **Test.** `IndexUndoTest`.

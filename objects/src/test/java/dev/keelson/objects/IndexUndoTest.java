@@ -6,13 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.testkit.TestDatabase;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An index of two leaves, from whose second the highest key has been removed by mistake. */
 class IndexUndoTest {
@@ -61,6 +65,79 @@ class IndexUndoTest {
     db.write(tx -> index.remove(tx, 70));
     db.history().undo(mistake);
     assertThat(keys()).isSorted().endsWith(HIGHEST);
+  }
+
+  @Test
+  void batchesAreUndoneNewestFirstThoughASplitKeptALeafsBytes() {
+    index = db.update(tx -> tx.createIndex(Integer.class, Part.class));
+    List.of(add(1, 40), add(41, 80), add(81, 120)).reversed().forEach(db.history()::undo);
+    assertThat(keys()).isEmpty();
+  }
+
+  @Test
+  void aSplitIsNotRedoneOverAKeyThatWasAddedSince() {
+    index = db.update(tx -> tx.createIndex(Integer.class, Part.class));
+    add(1, 40);
+    add(41, 80);
+    long undone = db.history().undo(add(81, 120));
+    add(100, 100);
+    assertThatThrownBy(() -> db.history().undo(undone)).isInstanceOf(UndoRefusedException.class);
+  }
+
+  @Test
+  void norIsItIfAnEarlierReleaseUndidItWithoutWritingThatLeaf() {
+    index = db.update(tx -> tx.createIndex(Integer.class, Part.class));
+    add(1, 40);
+    add(41, 80);
+    long split = add(81, 120);
+    var changes = db.raw().history().changes(split);
+    long undone =
+        db.raw()
+            .write(
+                tx -> {
+                  tx.setMessage("Undo commit " + split);
+                  for (var change : changes) {
+                    if (change.before() == null) {
+                      tx.delete(change.id());
+                    } else if (!Arrays.equals(change.before(), change.after())) {
+                      tx.put(change.id(), change.before());
+                    }
+                  }
+                });
+    add(100, 100);
+    assertThatThrownBy(() -> db.history().undo(undone)).isInstanceOf(UndoRefusedException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void whateverIsUndoneEveryKeyIsInOrderAndFound(long seed) {
+    Random random = new Random(seed);
+    List<Long> commits = new ArrayList<>();
+    for (int step = 0; step < 250; step++) {
+      int first = 8 * random.nextInt(30);
+      int last = first + (random.nextBoolean() ? 0 : 8 * random.nextInt(1, 7) - 1);
+      try {
+        commits.add(
+            switch (commits.isEmpty() ? 0 : random.nextInt(5)) {
+              case 0 -> add(first, last);
+              case 1 -> remove(first, last);
+              default ->
+                  db.history().undo(commits.reversed().get(random.nextInt(4) % commits.size()));
+            });
+      } catch (UndoRefusedException refused) {
+        continue;
+      }
+      commits.remove(Long.valueOf(0));
+      List<Integer> keys = keys();
+      assertThat(keys).isSorted().doesNotHaveDuplicates();
+      boolean areFound =
+          db.read(view -> keys.stream().allMatch(key -> index.get(view, key).isPresent()));
+      assertThat(areFound).as("step %d", step).isTrue();
+    }
+  }
+
+  private long remove(int first, int last) {
+    return db.write(tx -> IntStream.rangeClosed(first, last).forEach(k -> index.remove(tx, k)));
   }
 
   private long add(int first, int last) {

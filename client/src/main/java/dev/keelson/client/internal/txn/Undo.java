@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.txn;
 
 import dev.keelson.client.History.Change;
+import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.view.BaseView;
@@ -19,6 +20,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +64,7 @@ public final class Undo {
         undo.revertRoots(rootsIn(change.before()), rootsIn(change.after()));
       }
     }
+    undo.unwrittenNodes().forEach(undo::revertObject);
     if (!undo.changedObjects.isEmpty() || !undo.changedRoots.isEmpty()) {
       throw new UndoRefusedException(commit, undo.changedObjects, undo.changedRoots);
     }
@@ -72,17 +76,51 @@ public final class Undo {
     if (!Arrays.equals(tx.get(change.id()), change.after())
         || (IndexNodes.isNode(change.after()) && mayHaveAnotherRange(change.id()))) {
       changedObjects.add(change.id());
+    } else if (change.before() instanceof byte[] node
+        && IndexNodes.isNode(node)
+        && Arrays.equals(node, change.after())) {
+      tx.put(change.id(), node); // Its range changes, which a later undo must see.
     } else {
       tx.restore(change.id(), change.before());
     }
+  }
+
+  /** The nodes whose range alone the commit changed, if it is an undo that release 0.3.0 made. */
+  private List<Change> unwrittenNodes() {
+    CommitLog log = new CommitLog(past);
+    CommitRecord record = log.record(commit);
+    Set<Long> written = LongStream.of(record.written()).boxed().collect(Collectors.toSet());
+    List<Change> nodes = new ArrayList<>();
+    for (long later = commit, undone; (undone = undoneBy(record)) > 0 && undone < later; ) {
+      try {
+        record = log.record(undone);
+      } catch (SnapshotTooOldException gone) {
+        break;
+      }
+      later = undone;
+      long[] others = LongStream.of(record.written()).filter(written::add).toArray();
+      past.objects(commit, others)
+          .forEach(
+              (id, copy) -> {
+                if (IndexNodes.isNode(copy.value())) {
+                  nodes.add(new Change(id, copy.value(), copy.value()));
+                }
+              });
+    }
+    return nodes;
+  }
+
+  /** The commit that this one says it undid, or 0. */
+  private static long undoneBy(CommitRecord record) {
+    Matcher undoing = UNDOING.matcher(record.message());
+    return undoing.matches() ? Long.parseLong(undoing.group(1)) : 0;
   }
 
   /** Goes back through a node's later versions, and passes over each commit that was undone. */
   private boolean mayHaveAnotherRange(long node) {
     for (long version = tx.version(node); version > commit; ) {
       CommitRecord later = new CommitLog(past).record(version);
-      Matcher undoing = UNDOING.matcher(later.message());
-      long undone = undoing.matches() ? Long.parseLong(undoing.group(1)) : 0;
+      long undone = undoneBy(later);
       long from = undone > commit && undone < version ? undone : version;
       if (from == version && reshapes(version, later)) {
         return true;
