@@ -1,13 +1,13 @@
-# A commit's changes left out the kinds that read as a fallback
+# A commit's changes leave out the kinds that read as a fallback
 
-**Found by** an independent model tester.
+**Found by** an independent model tester. It is still open.
 
-**How it showed.** `changes(n, Equipment.class)` lacked a valve that `get` read as the `@Fallback`.
+**How it shows.** `changes(n, Equipment.class)` lacks a valve that `get` reads as the `@Fallback`.
 
-**Cause.** `ObjectCodec.isTypeOf` knew only the declared names.
+**Cause.** `ObjectCodec.isTypeOf` knows only the declared names, and an object does not name its sealed interface.
 
-**Fix.** An object of an unknown kind is listed if it reads as the fallback and has one of its fields, or the fallback has none. Index nodes never are.
+**A fix that was undone.** It listed each object of an unknown kind that had one of the fallback's fields, or any object if the fallback had none.
+A second tester then got invoices listed as equipment, with one version of one program. That is a wrong answer in plainer use than the first.
+Any rule by fields has it, since an invoice and a valve may both have a tag. Only storing each object's interfaces would tell them apart, and not for what is stored already.
 
-**Test.** `FallbackTest.aCommitsChangesIncludeTheKindsThatReadAsTheFallback`.
-
-**Cost.** An object does not name its sealed interface, so an unrelated record with such a field is listed too, as `get` would read it.
+**Tests.** `FallbackTest.aCommitsChangesLeaveOutAStrangerThatWouldReadAsTheFallback`. `ChangesOmitNewKinds` in `rigs/known-bugs` shows the bug.

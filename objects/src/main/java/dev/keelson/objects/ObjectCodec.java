@@ -85,27 +85,9 @@ final class ObjectCodec<T> implements Decoder<T> {
     return type;
   }
 
-  /**
-   * Whether a stored object is of this type, whatever its fields. An object does not name its
-   * sealed interface, so one of an unknown kind counts if it has a field of the {@link Fallback},
-   * or that has none.
-   */
+  /** Whether a stored object is of this type, whatever its fields. */
   boolean isTypeOf(byte[] bytes) {
-    if (!Document.isDocument(bytes)) {
-      return false;
-    }
-    Document object = Document.decode(bytes);
-    if (family().has(object.type())) {
-      return true;
-    }
-    return !object.type().startsWith("Index<")
-        && family().members().stream()
-            .filter(RecordBinding::isFallback)
-            .filter(
-                r ->
-                    r.fields().isEmpty()
-                        || r.fields().stream().anyMatch(f -> object.fields().has(f.name())))
-            .anyMatch(r -> !DeepStack.call(() -> r.view(r.fieldsOf(object))).isMissingNode());
+    return Document.isDocument(bytes) && family().has(Document.decode(bytes).type());
   }
 
   /** An object's value, or null if it does not exist. */

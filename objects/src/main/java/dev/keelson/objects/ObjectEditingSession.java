@@ -21,12 +21,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ObjectEditingSession {
   /** It equals another with the same body, by which the session knows a repeated save. */
-  private record Body(UnsavedCuts cuts, Consumer<ObjectTransaction> body)
+  private record Body(UnsavedCuts cuts, long place, Consumer<ObjectTransaction> body)
       implements Consumer<Transaction> {
     @Override
     public void accept(Transaction raw) {
       cuts.apply(
           raw,
+          place,
           tx -> {
             body.accept(tx);
             return tx;
@@ -44,13 +45,14 @@ public final class ObjectEditingSession {
   /** Makes an edit. The body runs once, on the present database with the earlier edits. */
   public <T extends @Nullable Object> T update(String label, Function<ObjectTransaction, T> body) {
     cuts.keepThoseOf(session);
-    return session.<T>update(label, raw -> cuts.<T>apply(raw, body));
+    long place = cuts.nextPlace();
+    return session.<T>update(label, raw -> cuts.<T>apply(raw, place, body));
   }
 
   /** Like {@link #update} for a body without a result. */
   public Edit write(String label, Consumer<ObjectTransaction> body) {
     cuts.keepThoseOf(session);
-    return session.write(label, new Body(cuts, body));
+    return session.write(label, new Body(cuts, cuts.nextPlace(), body));
   }
 
   /** Like {@link Keelson#read}, with the edits laid over the present database. */
@@ -102,7 +104,7 @@ public final class ObjectEditingSession {
   /** Like {@link #save()}, and runs a body after the edits, as {@link Keelson#write} does. */
   public long save(Consumer<ObjectTransaction> last) {
     cuts.keepThoseOf(session);
-    return session.save(new Body(cuts, last));
+    return session.save(new Body(cuts, Long.MAX_VALUE, last));
   }
 
   /** The same session, as ids and bytes. */

@@ -9,13 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Carries what a {@link MoveGuard} knows from one edit of a session to the later ones. */
 final class UnsavedCuts {
   /** It counts while an unsaved edit leaves the object with bytes of this hash. */
-  private record Cut(MoveGuard.Removal removal, int leftHash) {
+  private record Cut(MoveGuard.Removal removal, int leftHash, long place) {
     boolean isIn(Edit edit) {
       long id = removal.from().id();
       return Arrays.binarySearch(edit.written(), id) >= 0
@@ -24,6 +25,13 @@ final class UnsavedCuts {
   }
 
   private final Queue<Cut> cuts = new ConcurrentLinkedQueue<>();
+
+  private final AtomicLong places = new AtomicLong();
+
+  /** A new edit's place among the others, which it keeps when it is redone. */
+  long nextPlace() {
+    return places.incrementAndGet();
+  }
 
   /** Forgets the cuts of edits that were saved, taken back, or never made. */
   void keepThoseOf(EditingSession session) {
@@ -39,13 +47,15 @@ final class UnsavedCuts {
   }
 
   /** Runs an edit's body on the typed form of its transaction, and checks that it may be kept. */
-  <T extends @Nullable Object> T apply(Transaction raw, Function<ObjectTransaction, T> body) {
+  <T extends @Nullable Object> T apply(
+      Transaction raw, long place, Function<ObjectTransaction, T> body) {
     var tx = new ObjectTransaction(raw);
     T result = body.apply(tx);
     Map<Long, Integer> left = new HashMap<>();
-    for (var removal : tx.checkWholeAfter(cuts.stream().map(Cut::removal).toList())) {
+    var earlier = cuts.stream().filter(cut -> cut.place < place).map(Cut::removal).toList();
+    for (var removal : tx.checkWholeAfter(earlier)) {
       int hash = left.computeIfAbsent(removal.from().id(), id -> Arrays.hashCode(raw.get(id)));
-      cuts.add(new Cut(removal, hash));
+      cuts.add(new Cut(removal, hash, place));
     }
     return result;
   }

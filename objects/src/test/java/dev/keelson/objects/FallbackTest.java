@@ -134,16 +134,14 @@ class FallbackTest {
   }
 
   @Test
-  void aCommitsChangesIncludeTheKindsThatReadAsTheFallback() {
+  void aCommitsChangesLeaveOutAStrangerThatWouldReadAsTheFallback() {
+    record Invoice(String tag) {}
     long commit =
         db.write(
             tx -> {
-              tx.create(new New.Pump("p", 40));
-              tx.create(new New.Room("R", null, null, Set.of(), List.of()));
+              tx.create(new Invoice("i"));
               tx.createIndex(String.class, New.Part.class);
             });
-    assertThat(db.history().changes(commit, Old.Part.class))
-        .map(change -> change.after().orElseThrow())
-        .containsExactly(new Old.Other("p"));
+    assertThat(db.history().changes(commit, Old.Part.class)).isEmpty();
   }
 }

@@ -484,6 +484,21 @@ class OlderToolTest {
   }
 
   @Test
+  void anEditThatIsRedoneIsNotRefusedForWhatALaterOneCuts() {
+    Ref<Old.Route> from = store(route(0, 0, 10)).as(Old.Route.class);
+    Ref<Old.Route> to = store(new Old.Route("S", List.of()));
+    var points = List.of(new Old.Point(0, 0));
+    ObjectEditingSession session = db.edit();
+    session.write("draw", tx -> tx.modify(to, route -> new Old.Route(route.name(), points)));
+    session.write("cut", tx -> tx.put(from, new Old.Route("R", List.of())));
+    db.write(tx -> tx.put(to, new Old.Route("T", List.of())));
+
+    session.redo();
+    session.save();
+    assertThat(read(to)).isEqualTo(new Old.Route("T", points));
+  }
+
+  @Test
   void aKeyTellsAMovedRecordFromANewOne() {
     record Mat(@Key String kind, String grade) {}
     record Pipe(String name, Optional<Mat> mat) {}
