@@ -10,6 +10,11 @@
   <artifactId>keelson-known-bugs</artifactId>
   <description>A test for each open bug, which is expected to fail</description>
 
+  <properties>
+    <!-- Cases declare the same records twice, as an older and a newer tool do. -->
+    <errorprone.options>-Xep:ArrayRecordComponent:OFF -Xep:SameNameButDifferent:OFF</errorprone.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.keelson</groupId>
