@@ -34,6 +34,8 @@ They take commits until the first later node calls. Changes from before the upgr
 The first version of the last rule asked for old voters that count. If one of two restarted just then, it could never be admitted, and commits stopped for good. The simulation found that.
 Holding the entry is enough. The table is from before that change, and the test's smaller searches cover it.
 
+An independent model tester then found that `vouch` lowered the note to the checkpoint's count, and not the log's. Just after growing to three, a leader that was vouched for waited for an absent old voter for good.
+
 **Tests.** `OldVotersTest`, and `RejoiningTest` for the model.
 
 **Cost.** A restart of all nodes takes up to a second longer. When most disks are lost the survivor waits for `vouch`, where it used to go on in silence. A new kind of log entry, a field in the ledger's image, and a byte in four messages.

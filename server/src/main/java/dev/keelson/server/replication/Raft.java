@@ -263,8 +263,8 @@ public final class Raft {
    * disk still does not count.
    */
   public boolean vouch() {
-    if (known.changes() > machine.voterChanges()) {
-      keep(new VoterNote(machine.identity(), machine.voterChanges()));
+    if (known.changes() > log.voterChanges()) {
+      keep(new VoterNote(machine.identity(), log.voterChanges()));
     }
     vouched = machine.identity() != 0;
     rejoining &= !vouched;

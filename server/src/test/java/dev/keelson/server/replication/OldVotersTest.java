@@ -134,6 +134,20 @@ class OldVotersTest {
     group.runUntil(() -> group.text(1).equals("a") && !group.raft(2).isRejoining());
   }
 
+  @Test
+  void twoOfThreeGoOnWhenVouchedForJustAfterTheThirdBecameAVoter() {
+    group = RaftGroup.of(2, 1);
+    group.raft(1).changeVoters(List.of(1, 2, 3));
+    group.propose(1, "a");
+    group.run(100);
+    group.nodes().forEach(ScriptedNode::crash);
+    start(2, 3);
+    IntStream.of(2, 3).forEach(node -> group.raft(node).vouch());
+
+    group.elect(2);
+    group.runUntil(() -> group.text(2).equals("a"));
+  }
+
   private void grow() {
     group.propose(1, "a");
     oldDisks = group.nodes().stream().map(node -> List.copyOf(node.log())).toList();
