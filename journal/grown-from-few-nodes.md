@@ -10,6 +10,8 @@ It also drops one when such a cluster is drained back, or `replace-node` would h
 
 Earlier releases did not record whether the operator had asked for one or two copies, so all their clusters rise to three. The other guess would lose data.
 
+The fix at first founded three replicas where `--replication 1` or `2` had been given, because the shards were laid out before the number was fixed. An independent model tester found that, and `GenesisTest` shows it.
+
 **Test.** `GrowthTest`, and `HealthTest.severalNodesWithOneCopyOfAShardAreNeverHealthy`.
 
 **Cost.** Disk for the new copies. The founding ticket has format 3, and reads 1 and 2. The log has a new command, `FixCopies`. The topology's layout

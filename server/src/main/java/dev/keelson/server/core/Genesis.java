@@ -40,6 +40,9 @@ public final class Genesis {
               .formatted(Ids.MAX_SHARDS));
     }
     Topology topology = new Topology(List.copyOf(nodes), List.of(), replication);
+    if (Arrays.stream(opening).anyMatch(Command.FixCopies.class::isInstance)) {
+      topology = topology.withFixedCopies();
+    }
     List<Integer> voters =
         Objects.requireNonNull(new Layout(topology, _ -> true).choose(Layout.votersFor(topology)));
     for (int shard = 0; shard < shards; shard++) {
