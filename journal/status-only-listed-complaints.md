@@ -10,6 +10,8 @@ second (`RollCall`). A write that waits for room shows as `disk_writes_refused`,
 
 A cluster of one node is still called healthy, since it promises nothing about a loss. A disk's refusal is noticed at the node's next write, which on an idle node is its next checkpoint.
 
+An independent model tester then split five nodes three to two, and `status` still said that everything was served. A replica now counts only if it and the leader hear each other.
+
 **Test.** `HealthTest`, `StandingTest` and `FullDiskTest.aWriteIsRepeatedUntilThereIsRoom`.
 
 **Cost.** One small message a second for each pair of nodes, each way. `NodeStatus` has one more field, and the protocol one more message.

@@ -87,8 +87,18 @@ final class Majorities {
     return 2
             * group.stream()
                 .filter(id -> up.get(id) instanceof Up node && counts.test(node))
+.filter(this::isInTouchWithLeader)
                 .count()
         > group.size();
+  }
+
+  /** Without a leader every node passes, since that is complained of by itself. */
+  private boolean isInTouchWithLeader(int node) {
+    return view.leader() != view.node() || (hears(node, view.node()) && hears(view.node(), node));
+  }
+
+  private boolean hears(int listener, int speaker) {
+    return !(up.get(listener) instanceof Up node && node.standing.unheard().contains(speaker));
   }
 
   private List<Integer> shards(Predicate<NodeStatus.Shard> which) {

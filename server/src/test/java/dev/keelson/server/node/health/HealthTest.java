@@ -153,6 +153,16 @@ class HealthTest {
   }
 
   @Test
+  void replicasThatAreCutOffFromTheLeaderMakeNoMajority() {
+    var cutOff = new NodeStatus.Standing(false, List.of(), List.of(1));
+    assertThat(Health.of(List.of(up(1), up(2), up(3), standing(4, cutOff))).state())
+        .isEqualTo(Health.State.DEGRADED);
+    Health health = Health.of(List.of(up(1), up(2), standing(3, cutOff), standing(4, cutOff)));
+    assertThat(health.state()).isEqualTo(Health.State.UNAVAILABLE);
+    assertThat(health.problems()).anyMatch(problem -> problem.contains("shard 1"));
+  }
+
+  @Test
   void aDiskThatRefusesWritesWithBytesToSpareCountsAsFull() {
     var refused = List.of(new NodeStatus.Measure("disk_writes_refused", 1));
     Answer three = given(3, DATABASE, refused, List.of(), List.of());
