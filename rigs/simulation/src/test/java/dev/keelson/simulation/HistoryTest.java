@@ -563,6 +563,19 @@ class HistoryTest {
     assertThat(user.<Long>call(db -> db.history().commitAt(idle))).isEqualTo(states.size() - 1);
   }
 
+  @Test
+  void theNewestCommitsTimeIsNotTooOldWhileTheOldestPartIsDropped() {
+    scene.cluster.limitHistory(Long.MAX_VALUE, 200_000);
+    for (int i = 0; i < 40; i++) {
+      long commit = user.call(db -> db.write(tx -> tx.overwrite(counters[0], new byte[20_000])));
+      Instant time = user.call(db -> db.history().commit(commit).time());
+      for (long end = scene.world.nowMicros() + SECONDS / 2; scene.world.nowMicros() < end; ) {
+        assertThat(user.<Long>call(db -> db.history().commitAt(time))).isEqualTo(commit);
+      }
+    }
+    assertThat(user.<Long>call(db -> db.history().oldest())).isPositive();
+  }
+
   /** Loses each request for versions for its first two seconds, so that moves are the quicker. */
   private void slowDownFetching() {
     Map<Long, Long> firstAsked = new HashMap<>();

@@ -17,7 +17,9 @@ class GenesisTest {
   @ValueSource(ints = {1, 2, 3, 5})
   void shardsBeginWithTheCopiesThatWereAskedFor(int copies) {
     List<Topology.Node> nodes =
-        IntStream.rangeClosed(1, 5).mapToObj(n -> new Topology.Node(n, "n" + n, "", false)).toList();
+        IntStream.rangeClosed(1, 5)
+            .mapToObj(n -> new Topology.Node(n, "n" + n, "", false))
+            .toList();
     var first = (WalRecord.Snapshot) Genesis.create(1, nodes, 4, copies, new Command.FixCopies());
 
     Ledger ledger = new Ledger(Feed.CODEC.decode(first.snapshot().state()).ledger());

@@ -38,6 +38,21 @@ public record Timeline(PastReads reads) {
   public long commitAt(Instant asked) {
     Instant time = asked.truncatedTo(ChronoUnit.MILLIS);
     Reply.Earliest earliest = new CommitLog(reads).earliest(reads.newest());
+    while (true) {
+      try {
+        return commitAt(time, earliest);
+      } catch (SnapshotTooOldException e) {
+        // What the search began with may have been dropped under it.
+        long before = earliest.number();
+        earliest = new CommitLog(reads).earliest(reads.newest());
+        if (earliest.number() <= before) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private long commitAt(Instant time, Reply.Earliest earliest) {
     Reply.Now now = awaitEndOf(time, earliest.number());
     List<Run> runs = now.number() < earliest.number() ? List.of() : runs(earliest, now);
     // Clocks that were behind leave a gap which may hold the times of commits that were dropped.
@@ -70,7 +85,7 @@ public record Timeline(PastReads reads) {
       return found.first();
     } else if (!isKept && found.isEmpty()) {
       if (new CommitLog(reads).oldest() < earliest.number()) {
-        return commitAt(asked); // A node that has more has only now answered.
+        return commitAt(time); // A node that has more has only now answered.
       }
       throw new SnapshotTooOldException(
           "The history does not reach back to %s. It begins after commit %d."

@@ -87,7 +87,7 @@ final class Majorities {
     return 2
             * group.stream()
                 .filter(id -> up.get(id) instanceof Up node && counts.test(node))
-.filter(this::isInTouchWithLeader)
+                .filter(this::isInTouchWithLeader)
                 .count()
         > group.size();
   }
