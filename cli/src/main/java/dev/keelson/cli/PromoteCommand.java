@@ -30,7 +30,7 @@ final class PromoteCommand extends Subcommand {
 
   /** Returns what to tell the operator. It may be repeated. */
   static String promote(ClientOptions cluster, boolean keepChanges) {
-    try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind()) {
+    try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind().inOneDatabase()) {
       Reply.Described target = admin.describe();
       if (!target.rehearsal() && target.source().isEmpty()) {
         throw new CommandException(

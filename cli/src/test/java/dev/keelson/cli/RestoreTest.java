@@ -23,6 +23,16 @@ import dev.keelson.server.host.Tuning;
 import dev.keelson.server.node.Node;
 import dev.keelson.server.node.NodeConfig;
 import dev.keelson.server.node.net.LoopbackPorts;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.fail;
+import dev.keelson.cli.transfer.Importer;
+import dev.keelson.cli.transfer.Reporter;
+import dev.keelson.client.Snapshot;
+import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Write;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import java.io.ByteArrayInputStream;
+import java.io.UncheckedIOException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -183,6 +193,52 @@ class RestoreTest {
       assertThatThrownBy(tx::commit).isInstanceOf(DatabaseReplacedException.class);
     }
     assertThat(db.<Pipe>read(view -> view.get(pipe)).name()).isEqualTo("backed up");
+  }
+
+  @Test
+  void anImportDoesNotGoOnInARestoreThatLacksSomeOfIt() throws Exception {
+    Cluster old = cluster(1);
+    Database db = connect(old.options());
+    StringBuilder lines = new StringBuilder("{\"root\":\"first\",\"id\":0}\n");
+    for (int id = 0; id < 20_000; id++) {
+      lines.append("{\"id\":").append(id).append(",\"bytes\":\"AQ==\"}\n");
+    }
+    List<Path> files = new ArrayList<>();
+    Reporter restoring =
+        status -> {
+          if (status.get().startsWith("Stored 8,192")) {
+            files.add(backup(old));
+          } else if (status.get().startsWith("Stored 16,384")) {
+            replace(old, files.getFirst());
+            db.read(View::commitNumber);
+          }
+        };
+    var input = new ByteArrayInputStream(lines.toString().getBytes(UTF_8));
+    assertThatThrownBy(() -> new Importer(db, false, restoring).run(input, scratch))
+        .hasMessageContainingAll("restored", "Nothing was imported");
+    try (Snapshot left = db.snapshot()) {
+      assertThat(left.roots()).isEmpty();
+      left.scan((id, _) -> fail("Object %d is left", id));
+    }
+  }
+
+  @Test
+  void aToolsConnectionDoesNotFollowARestore() throws Exception {
+    Cluster old = cluster(1);
+    long id = connect(old.options()).update(tx -> tx.createApart(VALUE));
+    try (AdminClient tool = AdminClient.connect(old.options()).inOneDatabase()) {
+      tool.describe();
+      replace(old, backup(old));
+      long now = connect(old.options()).read(View::commitNumber);
+      List<ThrowingCallable> calls =
+          List.of(
+              tool::describe,
+              () -> tool.scan(now, id, -1, _ -> {}),
+              () -> tool.load(List.of(new Write(id, Write.Kind.BLIND, VALUE)), _ -> {}),
+              () -> tool.database().snapshot(),
+              () -> tool.database().read(View::roots));
+      calls.forEach(call -> assertThatThrownBy(call).isInstanceOf(DatabaseReplacedException.class));
+    }
   }
 
   @Test
@@ -442,6 +498,16 @@ class RestoreTest {
     Cluster target = successor(earlier, addresses(1));
     keelson("restore", "--promote", file, target.at()).succeeds();
     return target;
+  }
+
+  /** Stops a cluster, and restores a backup at its addresses. */
+  private void replace(Cluster old, Path file) {
+    old.stop();
+    try {
+      keelson("restore", "--promote", file, successor(old, old.addresses).at()).succeeds();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private Cluster successor(Cluster earlier, List<String> addresses) throws IOException {

@@ -43,7 +43,7 @@ public final class Backup {
   public static Contents take(
       ClientOptions cluster, Path file, @Nullable Path base, Meter meter, Consumer<String> notes)
       throws IOException {
-    try (AdminClient admin = AdminClient.connect(cluster)) {
+    try (AdminClient admin = AdminClient.connect(cluster).inOneDatabase()) {
       long since = base == null ? Request.Scan.LIVE_OBJECTS : commitOf(base, admin.describe());
       try (BackupWriter writer = BackupWriter.resumable(file, meter)) {
         Backup backup = new Backup(cluster, admin, writer, since);
@@ -103,6 +103,8 @@ public final class Backup {
         IntStream.range(0, shards).boxed().toList(),
         (worker, shard) ->
             worker.scan(header.commitNumber(), writer.nextId(shard), since, writer::add));
+    // A worker may have connected after the database went back in time, which keeps its identity.
+    var _ = admin.describe();
     return writer.finish(roots);
   }
 }

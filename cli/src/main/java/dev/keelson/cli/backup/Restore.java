@@ -76,7 +76,7 @@ public final class Restore {
    * @return whether the database is a rehearsal, as it is unless it was promoted after such a run
    */
   public boolean into(ClientOptions cluster, Meter meter) throws IOException {
-    try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind()) {
+    try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind().inOneDatabase()) {
       Database database = admin.database();
       Reply.Described target = admin.describe();
       if (!database.read(view -> isLoaded(view, target))) {

@@ -46,7 +46,8 @@ final class Workers {
       try {
         for (int i = 0; i < count; i++) {
           if (i < connections) {
-            admins.add(AdminClient.connect(cluster).startingAt(nodes.get(i % nodes.size())));
+            String node = nodes.get(i % nodes.size());
+            admins.add(AdminClient.connect(cluster).inOneDatabase().startingAt(node));
           }
           AdminClient admin = admins.get(i % connections);
           var _ = done.submit(() -> serve(admin, database.identity(), waiting, work), true);

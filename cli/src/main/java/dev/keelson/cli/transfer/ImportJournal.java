@@ -15,6 +15,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Lists in the database what an import has created, so that any process can delete it again.
  *
  * <p>A root names the head, which leads a chain of lists, one for each batch. Every transaction of
- * the import reads the head, so removing the journal also stops an import that is still running.
+ * the import writes the head, and requires that it is as the last one left it. So a removal stops an
+ * import that is still running, and so does a restore, which may lack any of the earlier batches.
  * The lists hold references and not numbers, so they stay true through an export and an import.
  */
 public final class ImportJournal {
@@ -50,7 +54,11 @@ public final class ImportJournal {
   private final Database database;
   private final String root;
 
-  private ImportJournal(Database database, String root) {
+  /** The number of the import's last commit, which is the version of the head. */
+  private long lastCommit;
+
+  private ImportJournal(Database database, String root, long lastCommit) {
+    this.lastCommit = lastCommit;
     this.database = database;
     this.root = root;
   }
@@ -59,15 +67,17 @@ public final class ImportJournal {
   static ImportJournal fresh(Database database) {
     Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     int unique = ThreadLocalRandom.current().nextInt();
-    return new ImportJournal(database, ROOT_PREFIX + "%s.%08x".formatted(now, unique));
+    return new ImportJournal(database, ROOT_PREFIX + "%s.%08x".formatted(now, unique), 0);
   }
 
   /** Those of the imports that are running, or that ended without cleaning up. */
   public static List<ImportJournal> all(Database database) {
-    return database.read(View::roots).keySet().stream()
-        .filter(name -> name.startsWith(ROOT_PREFIX))
-        .map(name -> new ImportJournal(database, name))
-        .toList();
+    return database.read(
+        view ->
+            view.roots().entrySet().stream()
+                .filter(root -> root.getKey().startsWith(ROOT_PREFIX))
+                .map(root -> new ImportJournal(database, root.getKey(), view.version(root.getValue())))
+                .toList());
   }
 
   public String root() {
@@ -80,29 +90,48 @@ public final class ImportJournal {
   }
 
   void begin() {
-    database.write(
-        tx -> tx.setRoot(root, tx.createApart(encodeHead(State.LOADING, NullNode.getInstance()))));
+    byte[] head = encodeHead(State.LOADING, NullNode.getInstance());
+    lastCommit = database.write(tx -> tx.setRoot(root, tx.createApart(head)));
   }
 
-  /** Lists the objects that this transaction has created. */
-  void add(Transaction tx, LongStream ids) {
-    Head head = loadingHead(tx);
-    ObjectNode batch = JsonNodeFactory.instance.objectNode().set("earlier", head.latest);
-    ArrayNode objects = batch.putArray("objects");
-    ids.forEach(id -> objects.add(Document.reference(id)));
-    long latest = tx.create(new Document(BATCH_TYPE, batch).encode(), head.id);
-    tx.put(head.id, encodeHead(State.LOADING, Document.reference(latest)));
+  /** Runs a transaction that creates objects, and lists the ids that it returns. */
+  void create(Function<Transaction, LongStream> body) {
+    step(
+        (tx, head) -> {
+          ObjectNode batch = JsonNodeFactory.instance.objectNode().set("earlier", head.latest);
+          ArrayNode objects = batch.putArray("objects");
+          body.apply(tx).forEach(id -> objects.add(Document.reference(id)));
+          long latest = tx.create(new Document(BATCH_TYPE, batch).encode(), head.id);
+          return encodeHead(State.LOADING, Document.reference(latest));
+        });
   }
 
-  /** Throws if the import has been discarded. */
-  void checkLoading(Transaction tx) {
-    loadingHead(tx);
+  /** Runs a transaction that changes objects which are listed already. */
+  void change(Consumer<Transaction> body) {
+    step(State.LOADING, body);
   }
 
-  /** Once this transaction commits, no removal deletes the import's objects. */
-  void markComplete(Transaction tx) {
-    Head head = loadingHead(tx);
-    tx.put(head.id, encodeHead(State.COMPLETE, head.latest));
+  /** Runs the last transaction. Once it commits, no removal deletes the import's objects. */
+  void complete(Consumer<Transaction> body) {
+    step(State.COMPLETE, body);
+  }
+
+  private void step(State next, Consumer<Transaction> body) {
+    step(
+        (tx, head) -> {
+          body.accept(tx);
+          return encodeHead(next, head.latest);
+        });
+  }
+
+  /** The body returns the next head. */
+  private void step(BiFunction<Transaction, Head, byte[]> body) {
+    lastCommit =
+        database.write(
+            tx -> {
+              Head head = loadingHead(tx);
+              tx.put(head.id, body.apply(tx, head));
+            });
   }
 
   /**
@@ -148,8 +177,9 @@ public final class ImportJournal {
 
   private Head loadingHead(View view) {
     Head head = head(view);
-    if (head == null || head.state != State.LOADING) {
-      throw new CommandException("Someone has discarded this import.");
+    if (head == null || view.version(head.id) != lastCommit) {
+      throw new CommandException(
+          "Someone has discarded this import, or restored the database from a backup.");
     }
     return head;
   }

@@ -38,7 +38,7 @@ public final class Importer {
       Graph graph = Graph.read(input, scratch, reporter);
       database.write(tx -> checkRootsAreFree(tx, graph));
       ImportJournal journal = ImportJournal.fresh(database);
-      store(graph, new Loader(database, graph, journal, scratch, reporter), journal);
+      store(graph, new Loader(graph, journal, scratch, reporter), journal);
       removeAfterSuccess(journal);
       return new Result(graph.size() - graph.deletedCount(), graph.roots().size());
     }
@@ -50,9 +50,8 @@ public final class Importer {
       journal.begin();
       loader.storeObjects();
       complete = true;
-      database.write(
+      journal.complete(
           tx -> {
-            journal.markComplete(tx);
             checkRootsAreFree(tx, graph);
             graph.roots().forEach((name, object) -> tx.setRoot(name, loader.idOf(object)));
           });
@@ -84,7 +83,11 @@ public final class Importer {
 
   private static void removeAfterSuccess(ImportJournal journal) {
     try {
-      journal.remove(Reporter.SILENT);
+      if (journal.remove(Reporter.SILENT).deletedObjects() > 0) {
+        throw new CommandException(
+            "The database was restored from a backup just as the import ended."
+                + " Nothing was imported.");
+      }
     } catch (KeelsonException e) {
       LOG.warn(
           "The import is complete, but its journal stays ({}). {}",

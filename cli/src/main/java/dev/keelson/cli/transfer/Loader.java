@@ -1,6 +1,5 @@
 package dev.keelson.cli.transfer;
 
-import dev.keelson.client.Database;
 import dev.keelson.client.Transaction;
 import dev.keelson.objects.Document;
 import dev.keelson.protocol.Limits;
@@ -20,7 +19,6 @@ final class Loader {
   private static final int BATCH_OBJECTS = 8192;
   private static final int BATCH_BYTES = 4 << 20;
 
-  private final Database database;
   private final Graph graph;
   private final ImportJournal journal;
   private final Layout layout;
@@ -32,9 +30,8 @@ final class Loader {
   /** The positions that the second pass must fill in or delete. */
   private final DiskLongs unfinished;
 
-  Loader(Database database, Graph graph, ImportJournal journal, Scratch scratch, Reporter reporter)
+  Loader(Graph graph, ImportJournal journal, Scratch scratch, Reporter reporter)
       throws IOException {
-    this.database = database;
     this.graph = graph;
     this.journal = journal;
     this.reporter = reporter;
@@ -82,7 +79,14 @@ final class Loader {
     while (ids.size() < to) {
       ids.add(0);
     }
-    database.update(tx -> create(tx, from, to)).forEach(unfinished::add);
+    List<Long> later = new ArrayList<>();
+    journal.create(
+        tx -> {
+          later.clear();
+          later.addAll(create(tx, from, to));
+          return LongStream.range(from, to).map(ids::get);
+        });
+    later.forEach(unfinished::add);
   }
 
   /** Creates the objects at these positions, and returns the positions left unfinished. */
@@ -105,15 +109,13 @@ final class Loader {
       }
     }
     fillNow.forEach(position -> tx.put(ids.get(position), linked(layout.objectAt(position))));
-    journal.add(tx, LongStream.range(from, to).map(ids::get));
     return later;
   }
 
   private void finish(long from, long to) {
     long[] positions = LongStream.range(from, to).map(unfinished::get).toArray();
-    database.write(
+    journal.change(
         tx -> {
-          journal.checkLoading(tx);
           tx.prefetch(LongStream.of(positions).map(ids::get).toArray());
           for (long position : positions) {
             long object = layout.objectAt(position);

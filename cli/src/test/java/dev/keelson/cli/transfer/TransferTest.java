@@ -345,14 +345,14 @@ class TransferTest {
           }
         };
     assertThatThrownBy(() -> load(db, ring(20_000).getBytes(UTF_8), operator))
-        .hasMessage("Someone has discarded this import. Nothing was imported.");
+        .hasMessage("Someone has discarded this import, or restored the database from a backup." + " Nothing was imported.");
     assertThat(export(db, SILENT)).hasLineCount(2);
   }
 
   @Test
   void anImportThatWasKilledAfterItSetItsRootsKeepsItsObjects() throws IOException {
     loadAndDieHalfWay();
-    db.raw().write(journalIn(db)::markComplete);
+    journalIn(db).complete(_ -> {});
     assertThat(journalIn(db).remove(SILENT)).isEqualTo(new ImportJournal.Removal(true, 0));
     assertThat(export(db, SILENT)).hasLineCount(2 + 16_384);
   }

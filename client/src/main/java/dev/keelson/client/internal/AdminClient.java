@@ -4,6 +4,9 @@ import dev.keelson.client.Admin;
 import dev.keelson.client.Claim;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
+import dev.keelson.client.DatabaseReplacedException;
+import dev.keelson.client.internal.cache.Cache;
+import org.jspecify.annotations.Nullable;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.platform.Platform;
@@ -66,6 +69,15 @@ public final class AdminClient implements Admin {
     return this;
   }
 
+  /**
+   * For work in several steps. Once the database that it first reaches has been restored or
+   * replaced, its calls throw {@link DatabaseReplacedException}.
+   */
+  public AdminClient inOneDatabase() {
+    client.only = client.session.cache();
+    return this;
+  }
+
   @Override
   public NodeStatus status(String address) {
     return Caller.expect(ask(address, new Request.Admin.Status()), Reply.Status.class).status();
@@ -113,6 +125,7 @@ public final class AdminClient implements Admin {
 
   @Override
   public long restore(Iterator<Entry> objects) {
+    Cache history = client.cache();
     long count = 0;
     long previous = 0;
     List<Entry> batch = new ArrayList<>();
@@ -126,13 +139,13 @@ public final class AdminClient implements Admin {
       batch.add(entry);
       bytes += entry.value().length;
       if (batch.size() == BATCH_OBJECTS || bytes >= BATCH_BYTES) {
-        restoreBatch(batch);
+        restoreBatch(history, batch);
         batch.clear();
         bytes = 0;
       }
     }
     if (!batch.isEmpty()) {
-      restoreBatch(batch);
+      restoreBatch(history, batch);
     }
     return count;
   }
@@ -153,7 +166,7 @@ public final class AdminClient implements Admin {
    * @param since as in {@link Request.Scan}
    */
   public void scan(long snapshot, long fromId, long since, Consumer<List<Version>> visitor) {
-    new Scan(client.session, client.fetcher, client.session.cache(), snapshot)
+    new Scan(client.session, client.fetcher, client.cache(), snapshot)
         .visit(fromId, Ids.firstOf(Ids.shard(fromId) + 1), since, visitor);
   }
 
@@ -167,7 +180,7 @@ public final class AdminClient implements Admin {
     for (int from = 0; from < writes.size(); from += BATCH_OBJECTS) {
       List<Write> batch = writes.subList(from, Math.min(writes.size(), from + BATCH_OBJECTS));
       client.runner.update(
-          client.session.cache(),
+          client.cache(),
           tx -> {
             guard.accept(tx);
             tx.load(batch);
@@ -200,15 +213,16 @@ public final class AdminClient implements Admin {
     client.close();
   }
 
-  private void restoreBatch(List<Entry> batch) {
+  private void restoreBatch(Cache history, List<Entry> batch) {
     Map<Integer, Long> nextPages = new TreeMap<>();
     for (Entry entry : batch) {
       nextPages.put(Ids.shard(entry.id()), Ids.pageNumber(Ids.page(entry.id())) + 1);
     }
-    nextPages.forEach(this::provision);
+    nextPages.forEach(
+        (shard, page) -> call(history, new Request.Admin.Provision(shard, page), Reply.Done.class));
     long[] ids = batch.stream().mapToLong(Entry::id).toArray();
     client.runner.update(
-        client.session.cache(),
+        history,
         tx -> {
           tx.prefetch(ids);
           batch.forEach(entry -> tx.createAt(entry.id(), entry.value()));
@@ -217,7 +231,11 @@ public final class AdminClient implements Admin {
   }
 
   private <R extends Reply> R call(Request request, Class<R> expected) {
-    return new Caller(client.session, client.timeoutNanos).call(null, request, expected);
+    return call(client.only, request, expected);
+  }
+
+  private <R extends Reply> R call(@Nullable Cache history, Request request, Class<R> expected) {
+    return new Caller(client.session, client.timeoutNanos).call(history, request, expected);
   }
 
   /** Makes one call on a connection of its own, with no session. */

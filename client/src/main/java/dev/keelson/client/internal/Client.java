@@ -75,6 +75,9 @@ public final class Client implements Database {
   private final Refiller refiller;
   private final @Nullable CacheFile cacheFile;
 
+  /** If set, all work is in this cache's history, and fails once that has been replaced. */
+  volatile @Nullable Cache only;
+
   /** Makes no connection until the first call. */
   Client(ClientOptions options, Platform platform) {
     Duration timeout = options.timeout();
@@ -288,15 +291,20 @@ public final class Client implements Database {
   <T extends @Nullable Object> T inOneHistory(Function<Cache, T> work) {
     Headroom.checkForCall();
     while (true) {
-      Cache cache = session.cache();
+      Cache cache = cache();
       try {
         return work.apply(cache);
       } catch (DatabaseReplacedException e) {
-        if (!cache.isVoid()) {
-          throw e; // It concerns some older view that the body used.
+        if (!cache.isVoid() || only != null) {
+          throw e; // It concerns some older view that the body used, or earlier work.
         }
       }
     }
+  }
+
+  /** The cache of the history in which work starts. */
+  Cache cache() {
+    return only instanceof Cache kept ? kept : session.cache();
   }
 
   private static ObjectSet objects(long[] ids, int limit, String verb) {
