@@ -13,6 +13,12 @@ import dev.keelson.client.Database;
 import dev.keelson.client.History;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.cli.backup.BackupReader;
+import dev.keelson.cli.backup.BackupWriter;
+import dev.keelson.client.View;
+import dev.keelson.protocol.Limits;
+import java.util.HashMap;
+import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -120,6 +126,38 @@ class RestoreResumingTest {
         assertThatThrownBy(() -> admin.skipTo(1L << 35)).hasMessageContaining("Only a restore");
       }
     }
+  }
+
+  @Test
+  void moreRootsThanOneTransactionHoldsAreRestored() throws IOException {
+    Map<String, Long> roots = new HashMap<>();
+    String prefix = "船".repeat(240);
+    while (roots.size() <= Limits.TRANSACTION_BYTES / 720) {
+      roots.put(prefix + roots.size(), ids[0]);
+    }
+    Path file = withRoots(roots);
+    try (LocalCluster fresh = Clusters.started(scratch.resolve("fresh"), small(1))) {
+      keelson("restore", "--promote", file, at(fresh)).succeeds();
+      try (Database db = Database.connect(fresh.clientOptions())) {
+        assertThat(db.read(View::roots).equals(roots)).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void whatAnEarlierReleaseSalvagedOfAnUnfinishedRestoreIsRefused() throws IOException {
+    Path file = withRoots(Map.of(Restore.UNFINISHED, ids[0]));
+    assertThatThrownBy(() -> Restore.of(List.of(file), SILENT))
+        .hasMessageContaining("unfinished restore");
+  }
+
+  private Path withRoots(Map<String, Long> roots) throws IOException {
+    Path file = scratch.resolve("roots");
+    var header = BackupReader.verify(full, SILENT).header();
+    try (BackupWriter writer = new BackupWriter(file, header, List.of(), SILENT)) {
+      writer.finish(roots);
+    }
+    return file;
   }
 
   private static byte[] valueOf(Database db, long id) {

@@ -93,8 +93,9 @@ public final class BackupWriter implements AutoCloseable {
   void begin(Preamble first) throws IOException {
     preamble = first;
     tally = new Tally();
-    channel.truncate(0).position(0);
+    channel.truncate(MAGIC.length).position(0);
     write(ByteBuffer.wrap(MAGIC));
+    channel.force(true); // So a longer file is known for a backup after any power cut.
     write(ByteBuffer.allocate(Integer.BYTES).putInt(Section.FORMAT).flip());
     write(Frame.encode(first.header()));
     write(Frame.encode(new Section.Revocations(first.revoked())));
@@ -184,11 +185,9 @@ public final class BackupWriter implements AutoCloseable {
         FileChannel.open(
             partial, StandardOpenOption.READ, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS);
     try {
-      ByteBuffer start = ByteBuffer.allocate(MAGIC.length);
       if (channel.tryLock() == null) {
         throw new OverlappingFileLockException();
-      } else if (channel.read(start) > 0
-          && !start.flip().equals(ByteBuffer.wrap(MAGIC, 0, start.limit()))) {
+      } else if (!beginsABackup(channel)) {
         throw inTheWay(partial);
       }
       return channel;
@@ -199,6 +198,14 @@ public final class BackupWriter implements AutoCloseable {
       channel.close();
       throw new IOException("Another backup is writing " + partial, e);
     }
+  }
+
+  /** A power cut may have left zeros in place of the first write. */
+  private static boolean beginsABackup(FileChannel channel) throws IOException {
+    ByteBuffer start = ByteBuffer.allocate(MAGIC.length);
+    int length = Math.max(0, channel.read(start));
+    return start.flip().equals(ByteBuffer.wrap(MAGIC, 0, length))
+        || (channel.size() == length && start.equals(ByteBuffer.allocate(length)));
   }
 
   private static IOException inTheWay(Path partial) {

@@ -7,12 +7,20 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import dev.keelson.protocol.Ids;
+import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** The bytes of one {@link Section} in a file. Reading is apart from decoding, which costs more. */
 record Frame(Path file, long offset, int checksum, byte[] body) {
   private static final int HEAD_BYTES = 2 * Integer.BYTES;
+
+  /** The last section has all the roots, of which each slot of their page holds an object's worth. */
+  private static final int MAX_END_BYTES = Ids.SLOTS * Limits.OBJECT_BYTES + Limits.FRAME_BYTES;
+
+  private static final byte END_TAG = Section.CODEC.encode(new Section.End(0, 0, List.of()))[0];
 
   static ByteBuffer encode(Section section) {
     Output out = new Output();
@@ -33,12 +41,18 @@ record Frame(Path file, long offset, int checksum, byte[] body) {
       throw endsEarly(file, offset);
     }
     int length = head.getInt();
-    if (length < 0 || length > Limits.FRAME_BYTES) {
+    int tag = in.read();
+    if (length < 1 || length > (tag == END_TAG ? MAX_END_BYTES : Limits.FRAME_BYTES)) {
       throw damaged(file, offset, "a section has an impossible length");
     }
-    byte[] body = new byte[length];
-    if (in.readNBytes(body, 0, length) < length) {
-      throw endsEarly(file, offset);
+    // Past a message's size it grows with what the file has, since the length may be damaged.
+    byte[] body = {(byte) tag};
+    while (body.length < length) {
+      int from = body.length;
+      body = Arrays.copyOf(body, (int) Math.min(length, Math.max(2L * from, Limits.FRAME_BYTES)));
+      if (in.readNBytes(body, from, body.length - from) < body.length - from) {
+        throw endsEarly(file, offset);
+      }
     }
     return new Frame(file, offset, head.getInt(), body);
   }
@@ -53,7 +67,7 @@ record Frame(Path file, long offset, int checksum, byte[] body) {
       throw damaged(file, offset, "a checksum does not match");
     }
     try {
-      Section section = Section.CODEC.decode(body);
+      Section section = Section.CODEC.decodeOwn(body, 0, body.length);
       return section instanceof Section.Batch batch
           ? new Section.Changes(batch.items(), new long[0])
           : section;

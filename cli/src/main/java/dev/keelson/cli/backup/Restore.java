@@ -7,6 +7,9 @@ import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
+import dev.keelson.client.Transaction;
+import dev.keelson.client.internal.view.Roots;
+import java.util.TreeMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -25,10 +28,10 @@ import java.util.stream.Collectors;
  *
  * <p>The cluster serves only operators from the restore's first step to its last. The first commit
  * sets the root {@link #UNFINISHED} to a {@link RestoreMark}, from which a second run goes on. The
- * last commit swaps it for the real roots. The database is then a rehearsal until it is promoted.
+ * last commit removes it, and sets the last of the real roots. The database is then a rehearsal until it is promoted.
  */
 public final class Restore {
-  /** The only root while a restore is under way, or after it was interrupted. */
+  /** A root while a restore is under way, or after it was interrupted. */
   public static final String UNFINISHED = "keelson.unfinished-restore";
 
   /** Enough to spread the load evenly over the nodes. More would make their stores merge. */
@@ -39,6 +42,9 @@ public final class Restore {
 
   /** A restore's random leap is at most this fraction of the numbers that are left to skip. */
   private static final int LEAP_DIVISOR = 16;
+
+  /** With the longest names these take under 16 MiB, and so does the bucket that comes on top. */
+  private static final int BATCH_ROOTS = 16_384;
 
   private final List<Contents> chain = new ArrayList<>();
   private final List<BackupIndex> indexes = new ArrayList<>();
@@ -57,6 +63,11 @@ public final class Restore {
         restore.chain.add(reader.verify());
         restore.indexes.add(reader.index());
       }
+    }
+    if (restore.contents().end().roots().stream().anyMatch(root -> root.name().equals(UNFINISHED))) {
+      throw new IOException(
+          files.getLast()
+              + " was salvaged from an unfinished restore, and lacks objects. Use that restore's backup.");
     }
     return restore;
   }
@@ -200,18 +211,40 @@ public final class Restore {
     return new Loading(indexes, taken.id, taken.mark, meter);
   }
 
+  /**
+   * Sets the roots by whole buckets, as many at a time as surely fit one transaction. The mark's
+   * bucket goes last, since it may have no room for the mark beside the backup's roots.
+   */
   private void finish(Database database, Loading loading) {
+    Map<Long, List<Section.Root>> buckets =
+        new TreeMap<>(
+            contents().end().roots().stream()
+                .collect(Collectors.groupingBy(root -> Roots.bucketOf(root.name()))));
+    List<Section.Root> last =
+        Objects.requireNonNullElse(buckets.remove(Roots.bucketOf(UNFINISHED)), List.of());
+    List<Section.Root> batch = new ArrayList<>();
+    for (List<Section.Root> bucket : buckets.values()) {
+      batch.addAll(bucket);
+      if (batch.size() >= BATCH_ROOTS) {
+        database.write(
+            transaction -> {
+              loading.checkOwnership(transaction);
+              set(transaction, batch);
+            });
+        batch.clear();
+      }
+    }
+    batch.addAll(last);
     database.write(
         transaction -> {
           loading.checkOwnership(transaction);
           transaction.root(UNFINISHED).ifPresent(transaction::delete);
           transaction.removeRoot(UNFINISHED);
-          roots().forEach(transaction::setRoot);
+          set(transaction, batch);
         });
   }
 
-  private Map<String, Long> roots() {
-    return contents().end().roots().stream()
-        .collect(Collectors.toMap(Section.Root::name, Section.Root::id));
+  private static void set(Transaction transaction, List<Section.Root> roots) {
+    roots.forEach(root -> transaction.setRoot(root.name(), root.id()));
   }
 }

@@ -62,10 +62,10 @@ final class Workers {
       } catch (InterruptedException e) {
         throw new InterruptedIOException("Interrupted");
       } finally {
-        threads.shutdownNow();
+        // That ends their calls. An interrupt would also close a file that they are using.
+        waiting.clear();
+        admins.forEach(AdminClient::close);
       }
-    } finally {
-      admins.forEach(AdminClient::close);
     }
   }
 
@@ -74,7 +74,7 @@ final class Workers {
     if (admin.describe().identity() != database) {
       throw new KeelsonException("The addresses given lead to more than one database");
     }
-    for (T job; !Thread.currentThread().isInterrupted() && (job = jobs.poll()) != null; ) {
+    for (T job; (job = jobs.poll()) != null; ) {
       work.accept(admin, job);
     }
   }

@@ -3,6 +3,7 @@ package dev.keelson.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.cli.deploy.PrivateFiles;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import java.io.IOException;
@@ -65,6 +66,26 @@ class BackupFileTest {
       }
     }
     assertRefused(Arrays.copyOf(whole, whole.length + 1));
+  }
+
+  @Test
+  void holdsMoreRootsThanAMessageCould() throws IOException {
+    Map<String, Long> roots = new TreeMap<>();
+    while (roots.size() <= Limits.FRAME_BYTES >> 20) {
+      roots.put(roots.size() + "r".repeat(1 << 20), id(0, 0));
+    }
+    assertThat(BackupReader.verify(write(Map.of(), roots), SILENT).end().roots().size())
+        .isEqualTo(roots.size());
+  }
+
+  @Test
+  void takesOverAPartialFileWhoseFirstWriteAPowerCutLost() throws IOException {
+    Path partial = folder.resolve("backup.partial");
+    PrivateFiles.newFile(partial).close();
+    Files.write(partial, new byte[Section.MAGIC.length() + 1]);
+    assertThatThrownBy(() -> write(Map.of(), Map.of())).hasMessageContaining("in the way");
+    Files.write(partial, new byte[Section.MAGIC.length()]);
+    BackupReader.verify(write(Map.of(), Map.of()), SILENT);
   }
 
   @Test
