@@ -2,28 +2,32 @@ package dev.keelson.cli;
 
 import dev.keelson.cli.backup.BackupWriter;
 import dev.keelson.cli.backup.Contents;
+import dev.keelson.cli.backup.Restore;
 import dev.keelson.cli.backup.Section;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.core.Salvage;
-import dev.keelson.server.node.disk.Disk;
+import dev.keelson.server.node.disk.StoppedDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "salvage",
-    description = "Make a backup from stopped nodes' data folders, when a majority is lost.")
+    description = "Make a backup from stopped nodes' data folders, when a majority is lost.",
+    footer = "%nIt exits with 3 if the backup lacks objects that are damaged on every disk.")
 final class SalvageCommand extends Subcommand {
-  private static final Logger LOG = LoggerFactory.getLogger(SalvageCommand.class);
+  private static final int OBJECTS_LOST = 3;
+
+  private static final String PARTLY_RESTORED =
+      "These folders hold only part of a backup that was being restored."
+          + " Restore that backup again, into a new cluster.";
 
   @Parameters(arity = "1..*", paramLabel = "DATA", description = "Every data folder that survives.")
   List<Path> folders;
@@ -37,49 +41,104 @@ final class SalvageCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    List<Disk> disks = new ArrayList<>();
+    List<StoppedDisk> disks = new ArrayList<>();
     try {
       for (Path folder : folders) {
-        // Only a disk's background work fails this way. A read that fails throws.
-        disks.add(
-            Disk.openStopped(folder, failure -> LOG.warn("{}: {}", folder, failure.toString())));
+        StoppedDisk disk = StoppedDisk.open(folder, out()::println);
+        if (disk != null) {
+          disks.add(disk);
+        }
       }
-      Salvage salvage = new Salvage(disks.stream().map(Disk::recovered).toList());
-      report(salvage, write(salvage));
-      return 0;
+      if (disks.isEmpty()) {
+        throw new CommandException("None of these folders can be read. Keep them all the same.");
+      }
+      Salvage salvage =
+          new Salvage(
+              disks.stream()
+                  .map(disk -> new Salvage.Remains(disk.recovered(), disk.history()))
+                  .toList());
+      Finds finds = new Finds();
+      report(salvage, write(salvage, finds), finds);
+      return finds.lostIds == 0 ? 0 : OBJECTS_LOST;
     } catch (Salvage.Impossible e) {
       throw new CommandException(String.valueOf(e.getMessage()));
     } finally {
-      for (Disk disk : disks) {
+      for (StoppedDisk disk : disks) {
         disk.close();
       }
     }
   }
 
-  private Contents write(Salvage salvage) throws IOException {
+  /** The roots, and what is lost. Ranges that touch are printed as one. */
+  private final class Finds {
+    final Map<String, Long> roots = new TreeMap<>();
+    long lostIds;
+    private long firstLost;
+    private long lastLost = -1;
+
+    void onLost(long firstId, long lastId) {
+      if (firstId != lastLost + 1) {
+        flush();
+        firstLost = firstId;
+      }
+      lastLost = lastId;
+      lostIds += lastId - firstId + 1;
+    }
+
+    void flush() {
+      if (lastLost >= firstLost) {
+        boolean hasRoots =
+            Ids.page(firstLost) <= Ids.ROOT_PAGE && Ids.page(lastLost) >= Ids.ROOT_PAGE;
+        out()
+            .printf(
+                "Any objects with ids %d to %d are LOST%s: they are damaged on every disk.%n",
+                firstLost, lastLost, hasRoots ? ", and so are some or all roots" : "");
+      }
+      lastLost = -1;
+    }
+  }
+
+  private Contents write(Salvage salvage, Finds finds) throws IOException {
+    if (salvage.isRestoring()) {
+      throw new CommandException(PARTLY_RESTORED);
+    }
     Section.Header header =
         new Section.Header(
             salvage.identity(),
             salvage.commitNumber(),
             System.currentTimeMillis(),
             salvage.nextPages());
-    Map<String, Long> roots = new TreeMap<>();
     try (BackupWriter writer =
         new BackupWriter(file, header, salvage.revoked(), progress().meter("Salvaged"))) {
       salvage.forEach(
-          (id, value) -> {
-            if (Ids.page(id) == Ids.ROOT_PAGE) {
-              roots.putAll(Roots.DECODER.decode(value));
-            } else {
-              writer.add(id, value);
+          new Salvage.Visitor() {
+            @Override
+            public void visit(long id, byte[] value) {
+              if (Ids.page(id) != Ids.ROOT_PAGE) {
+                writer.add(id, value);
+                return;
+              }
+              finds.roots.putAll(Roots.DECODER.decode(value));
+              if (finds.roots.containsKey(Restore.UNFINISHED)) {
+                throw new CommandException(PARTLY_RESTORED);
+              }
+            }
+
+            @Override
+            public void onLost(long firstId, long lastId) {
+              finds.onLost(firstId, lastId);
             }
           });
-      return writer.finish(roots);
+      finds.flush();
+      return writer.finish(finds.roots);
     }
   }
 
-  private void report(Salvage salvage, Contents contents) {
+  private void report(Salvage salvage, Contents contents, Finds finds) {
     out().println("Wrote " + file + ": " + BackupCommand.describe(contents));
+    if (finds.lostIds > 0) {
+      out().println("It lacks the damaged objects named above. References to them lead nowhere.");
+    }
     if (salvage.commitNumber() < salvage.newestLogged()) {
       out()
           .printf(
@@ -87,6 +146,9 @@ final class SalvageCommand extends Subcommand {
               salvage.commitNumber() + 1, salvage.newestLogged(), salvage.shortfall());
     }
     out().println("Nodes that are missing here may have acknowledged later commits.");
-    out().println("Restore it into a new cluster, and never start the old nodes again.");
+    out()
+        .println(
+            "Restore it into a new cluster, and never start the old nodes again."
+                + " Keep their folders until you have checked the restore.");
   }
 }

@@ -90,7 +90,7 @@ class ArchitectureTest {
   void otherModulesUseOnlyTheNodesEntryPoints() {
     String entryPoints =
         "node.(Node|NodeConfig|StartupException|health.*|net.(Addresses|LoopbackPorts))"
-            + "|node.disk.(Disk|DurableFiles|HistoryLimits)"
+            + "|node.disk.(Disk|StoppedDisk|DurableFiles|HistoryLimits)"
             + "|core.(Genesis|Salvage)|host.(Tuning|DamagedBlockException)|wire.(Command|Topology)";
     noClasses()
         .that()

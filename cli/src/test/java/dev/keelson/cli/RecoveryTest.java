@@ -4,18 +4,26 @@ import static dev.keelson.cli.Clusters.at;
 import static dev.keelson.cli.Clusters.small;
 import static dev.keelson.cli.Impatience.assertThrownWithin;
 import static dev.keelson.cli.Run.keelson;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.cli.backup.Meter;
 import dev.keelson.cli.backup.Restore;
+import dev.keelson.client.Admin;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.NodeStatus.Measure;
+import java.io.File;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -146,6 +154,98 @@ class RecoveryTest {
         assertThat(database.read(Bank::audit)).isGreaterThanOrEqualTo(transfers);
       }
     }
+  }
+
+  @Test
+  void aDamagedLastCopyGivesAllThatIsSoundAndStaysAsItIs() throws Exception {
+    Path data;
+    byte[] doomed = "an object in the store".getBytes(ISO_8859_1);
+    byte[] unlogged = "a commit in the log".getBytes(ISO_8859_1);
+    long lost;
+    Map<Long, ByteBuffer> sound;
+    try (LocalCluster old = Clusters.started(scratch.resolve("old"), small(1));
+        Database database = Database.connect(old.clientOptions())) {
+      data = old.dataFolder(1);
+      lost = database.update(tx -> tx.createApart(doomed));
+      for (long before = checkpoints(old); checkpoints(old) < before + 2; ) {
+        database.write(tx -> tx.createApart(new byte[1 << 20]));
+      }
+      sound = everything(database);
+      database.write(tx -> tx.createApart(unlogged));
+      old.kill(1);
+    }
+    assertThat(flip(data.resolve("store"), doomed)).isPositive();
+    assertThat(flip(data.resolve("log"), unlogged)).isPositive();
+    Map<Path, Integer> before = hashes(data);
+
+    Path file = scratch.resolve("salvaged");
+    assertThat(keelson("salvage", "--out", file, data).exitsWith(3))
+        .contains("The log is read up to there", "ids %1$d to %1$d are LOST".formatted(lost))
+        .doesNotContain("wipe", "Move");
+    assertThat(hashes(data)).isEqualTo(before);
+    sound.remove(lost);
+    try (LocalCluster fresh = Clusters.started(scratch.resolve("fresh"), small(1))) {
+      keelson("restore", "--promote", file, at(fresh)).succeeds();
+      try (Database database = Database.connect(fresh.clientOptions())) {
+        assertThat(everything(database)).isEqualTo(sound);
+      }
+    }
+  }
+
+  @Test
+  void anUnfinishedRestoreIsNotSalvaged() throws Exception {
+    Path file = scratch.resolve("backup");
+    try (LocalCluster old = Clusters.started(scratch.resolve("old"), small(1));
+        Database database = Database.connect(old.clientOptions())) {
+      database.write(tx -> tx.createApart(new byte[1]));
+      keelson("backup", file, at(old)).succeeds();
+    }
+    try (LocalCluster fresh = Clusters.started(scratch.resolve("fresh"), small(1))) {
+      Meter interrupting =
+          (_, _) -> {
+            throw new CommandException("interrupted");
+          };
+      Restore restore = Restore.of(List.of(file), (_, _) -> {});
+      assertThatThrownBy(() -> restore.into(fresh.clientOptions(), interrupting))
+          .hasMessage("interrupted");
+      fresh.kill(1);
+      keelson("salvage", "--out", scratch.resolve("salvaged"), fresh.dataFolder(1))
+          .failsWith("Restore that backup again");
+    }
+  }
+
+  private static long checkpoints(LocalCluster cluster) {
+    try (Admin admin = Admin.connect(cluster.clientOptions())) {
+      return admin.status(cluster.addresses().getFirst()).counters().stream()
+          .filter(counter -> counter.name().equals("store_checkpoints"))
+          .mapToLong(Measure::value)
+          .sum();
+    }
+  }
+
+  /** Flips a bit in each of a folder's files that holds a value, and tells how many do. */
+  private static int flip(Path folder, byte[] value) throws IOException {
+    int found = 0;
+    for (File file : folder.toFile().listFiles()) {
+      byte[] bytes = Files.readAllBytes(file.toPath());
+      int at = new String(bytes, ISO_8859_1).indexOf(new String(value, ISO_8859_1));
+      if (at >= 0) {
+        bytes[at] ^= 1;
+        Files.write(file.toPath(), bytes);
+        found++;
+      }
+    }
+    return found;
+  }
+
+  private static Map<Path, Integer> hashes(Path folder) throws IOException {
+    Map<Path, Integer> hashes = new TreeMap<>();
+    try (var files = Files.walk(folder)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        hashes.put(file, Arrays.hashCode(Files.readAllBytes(file)));
+      }
+    }
+    return hashes;
   }
 
   private static Map<Long, ByteBuffer> everything(Database database) {

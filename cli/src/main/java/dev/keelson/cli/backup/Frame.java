@@ -1,5 +1,6 @@
 package dev.keelson.cli.backup;
 
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Output;
@@ -7,7 +8,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import dev.keelson.protocol.Ids;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 record Frame(Path file, long offset, int checksum, byte[] body) {
   private static final int HEAD_BYTES = 2 * Integer.BYTES;
 
-  /** The last section has all the roots, of which each slot of their page holds an object's worth. */
+  /**
+   * The last section has all the roots, of which each slot of their page holds an object's worth.
+   */
   private static final int MAX_END_BYTES = Ids.SLOTS * Limits.OBJECT_BYTES + Limits.FRAME_BYTES;
 
   private static final byte END_TAG = Section.CODEC.encode(new Section.End(0, 0, List.of()))[0];

@@ -3,13 +3,12 @@ package dev.keelson.cli.backup;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
+import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
-import dev.keelson.client.Transaction;
-import dev.keelson.client.internal.view.Roots;
-import java.util.TreeMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -21,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -28,7 +28,8 @@ import java.util.stream.Collectors;
  *
  * <p>The cluster serves only operators from the restore's first step to its last. The first commit
  * sets the root {@link #UNFINISHED} to a {@link RestoreMark}, from which a second run goes on. The
- * last commit removes it, and sets the last of the real roots. The database is then a rehearsal until it is promoted.
+ * last commit removes it, and sets the last of the real roots. The database is then a rehearsal
+ * until it is promoted.
  */
 public final class Restore {
   /** A root while a restore is under way, or after it was interrupted. */
@@ -64,7 +65,8 @@ public final class Restore {
         restore.indexes.add(reader.index());
       }
     }
-    if (restore.contents().end().roots().stream().anyMatch(root -> root.name().equals(UNFINISHED))) {
+    if (restore.contents().end().roots().stream()
+        .anyMatch(root -> root.name().equals(UNFINISHED))) {
       throw new IOException(
           files.getLast()
               + " was salvaged from an unfinished restore, and lacks objects. Use that restore's backup.");

@@ -25,9 +25,10 @@ import org.jspecify.annotations.Nullable;
  * Lists in the database what an import has created, so that any process can delete it again.
  *
  * <p>A root names the head, which leads a chain of lists, one for each batch. Every transaction of
- * the import writes the head, and requires that it is as the last one left it. So a removal stops an
- * import that is still running, and so does a restore, which may lack any of the earlier batches.
- * The lists hold references and not numbers, so they stay true through an export and an import.
+ * the import writes the head, and requires that it is as the last one left it. So a removal stops
+ * an import that is still running, and so does a restore, which may lack any of the earlier
+ * batches. The lists hold references and not numbers, so they stay true through an export and an
+ * import.
  */
 public final class ImportJournal {
   private static final String ROOT_PREFIX = "keelson.unfinished-import.";
@@ -76,7 +77,9 @@ public final class ImportJournal {
         view ->
             view.roots().entrySet().stream()
                 .filter(root -> root.getKey().startsWith(ROOT_PREFIX))
-                .map(root -> new ImportJournal(database, root.getKey(), view.version(root.getValue())))
+                .map(
+                    root ->
+                        new ImportJournal(database, root.getKey(), view.version(root.getValue())))
                 .toList());
   }
 

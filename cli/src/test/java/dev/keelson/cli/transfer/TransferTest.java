@@ -345,7 +345,9 @@ class TransferTest {
           }
         };
     assertThatThrownBy(() -> load(db, ring(20_000).getBytes(UTF_8), operator))
-        .hasMessage("Someone has discarded this import, or restored the database from a backup." + " Nothing was imported.");
+        .hasMessage(
+            "Someone has discarded this import, or restored the database from a backup."
+                + " Nothing was imported.");
     assertThat(export(db, SILENT)).hasLineCount(2);
   }
 

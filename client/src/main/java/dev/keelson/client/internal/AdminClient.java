@@ -5,10 +5,9 @@ import dev.keelson.client.Claim;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.DatabaseReplacedException;
-import dev.keelson.client.internal.cache.Cache;
-import org.jspecify.annotations.Nullable;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.Transaction;
+import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.client.internal.session.Caller;
@@ -31,6 +30,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** {@link Admin} on top of an ordinary client, which connects when it is first needed. */
 public final class AdminClient implements Admin {

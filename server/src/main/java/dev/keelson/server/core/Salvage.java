@@ -1,17 +1,14 @@
 package dev.keelson.server.core;
 
-import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Write;
-import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Recovered;
-import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Ledger;
-import dev.keelson.server.shard.ShardsImage;
-import dev.keelson.server.support.CoreContext;
+import dev.keelson.server.shard.StoppedShards;
+import dev.keelson.server.shard.past.Ranges;
 import dev.keelson.server.wire.Staged;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -28,10 +25,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Rebuilds one consistent snapshot of a database from the disks of any of its nodes, however few.
  *
- * <p>The most advanced log is taken as the history. Each checkpoint of a shard is then rolled
- * forward through that history's decisions, with the staged writes of all the disks, until one is
- * missing. That gives each shard some spans of commit numbers at which it can be rebuilt, and the
- * snapshot is at the newest number that lies in a span of every shard.
+ * <p>The most advanced log is taken as the history. Whatever a disk's store or past shows of a
+ * shard is then rolled forward through that history's decisions, with the staged writes of all the
+ * disks, until one is missing. That gives each shard some spans of commit numbers at which it can
+ * be rebuilt, and the snapshot is at the newest number that lies in a span of every shard.
  */
 public final class Salvage {
   /** The disks hold no consistent snapshot. The message says exactly why. */
@@ -46,14 +43,20 @@ public final class Salvage {
   /** Receives the snapshot's objects. */
   public interface Visitor {
     void visit(long id, byte[] value);
+
+    /** Any objects from one id through another are damaged on every disk. */
+    void onLost(long firstId, long lastId);
   }
+
+  /** What one node left. */
+  public record Remains(Recovered disk, HistoryStore history) {}
 
   /**
    * The numbers at which a shard can be rebuilt from one starting point.
    *
-   * @param objects the shard as of {@code applied}, or null for the empty shard at 0
+   * @param part null for the empty shard at 0
    */
-  private record Span(@Nullable StoredObjects objects, long applied, long from, long through) {
+  private record Span(StoppedShards.@Nullable Part part, long from, long through) {
     boolean covers(long number) {
       return from <= number && number <= through;
     }
@@ -75,10 +78,10 @@ public final class Salvage {
   private final long commitNumber;
 
   /** Reads the disks, which must stay open while this is used. */
-  public Salvage(List<Recovered> disks) throws Impossible {
+  public Salvage(List<Remains> disks) throws Impossible {
     survivors = new ArrayList<>();
-    for (Recovered disk : disks) {
-      Optional.ofNullable(Survivor.read(disk)).ifPresent(survivors::add);
+    for (Remains one : disks) {
+      Optional.ofNullable(Survivor.read(one.disk, one.history)).ifPresent(survivors::add);
     }
     history = chooseHistory(survivors);
     history.topology().shards().forEach(_ -> stageKeys.add(new TreeMap<>()));
@@ -108,6 +111,11 @@ public final class Salvage {
     return history.nextPages();
   }
 
+  /** Whether a backup was being loaded, so that the objects are only some of it. */
+  public boolean isRestoring() {
+    return history.isRestoring();
+  }
+
   public List<String> revoked() {
     return List.copyOf(history.revoked());
   }
@@ -115,38 +123,20 @@ public final class Salvage {
   /** Visits every live object in order of id, those of the root page included. */
   public void forEach(Visitor visitor) {
     for (int shard = 0; shard < spans.size(); shard++) {
-      Span span =
-          spans.get(shard).stream()
-              .filter(one -> one.covers(commitNumber))
-              .findFirst()
-              .orElseThrow();
-      NavigableMap<Long, Write> later = writesAfter(shard, span.applied);
-      if (span.objects != null) {
-        span.objects.scan(
-            Ids.firstOf(shard),
-            Ids.firstOf(shard + 1),
-            (id, number, bytes, offset, length) -> {
-              CoreContext.check(
-                  number <= commitNumber, "a checkpoint holds nothing newer than it says");
-              boolean replaced = later.containsKey(id);
-              drain(later.headMap(id, true), visitor);
-              if (!replaced && length != ObjectVisitor.DELETED) {
-                visitor.visit(id, Arrays.copyOfRange(bytes, offset, offset + length));
-              }
-              return true;
-            });
+      List<ShardRebuild.Copy> copies = new ArrayList<>();
+      for (Span span : spans.get(shard)) {
+        if (span.covers(commitNumber)) {
+          copies.add(copyOf(shard, span.part));
+        }
       }
-      drain(later, visitor);
+      new ShardRebuild(copies, commitNumber, visitor).run(shard);
     }
   }
 
-  private static void drain(NavigableMap<Long, Write> writes, Visitor visitor) {
-    for (Write write : writes.values()) {
-      if (write.kind() != Write.Kind.DELETE) {
-        visitor.visit(write.id(), write.value());
-      }
-    }
-    writes.clear();
+  private ShardRebuild.Copy copyOf(int shard, StoppedShards.@Nullable Part part) {
+    long stored = part == null ? 0 : Math.min(part.through(), commitNumber);
+    return new ShardRebuild.Copy(
+        part == null ? null : part.objects().apply(stored), () -> writesAfter(shard, stored));
   }
 
   private NavigableMap<Long, Write> writesAfter(int shard, long applied) {
@@ -194,19 +184,11 @@ public final class Salvage {
   private List<Span> spansOf(int shard) {
     List<Span> found = new ArrayList<>();
     for (Survivor survivor : survivors) {
-      for (ShardsImage.ReplicaImage replica : survivor.replicas) {
-        if (replica.shard() == shard && replica.wholeThrough() == replica.applied()) {
-          long applied = replica.applied();
-          found.add(
-              new Span(
-                  survivor.objects,
-                  applied,
-                  Math.max(applied, replica.readableFrom()),
-                  reach(shard, applied)));
-        }
+      for (StoppedShards.Part part : survivor.shards.partsOf(shard)) {
+        found.add(new Span(part, part.from(), reach(shard, part.through())));
       }
     }
-    found.add(new Span(null, 0, 0, reach(shard, 0)));
+    found.add(new Span(null, 0, reach(shard, 0)));
     // The empty database at number 0 is always consistent, and of no use to anyone.
     found.removeIf(span -> span.through < Math.max(span.from, Math.min(1, newestLogged())));
     return found;
@@ -241,14 +223,30 @@ public final class Salvage {
         .orElseThrow(
             () ->
                 new Impossible(
-                    "There is no commit at which these folders hold every shard. " + shortfall()));
+                    "There is no commit at which these folders hold every shard. "
+                        + describe(shardsInTheWay())));
   }
 
   /** In plain words, what is missing for a snapshot at {@link #newestLogged}. */
   public String shortfall() {
-    return shardsLacking(newestLogged()).stream()
-        .map(this::describe)
-        .collect(Collectors.joining(" "));
+    return describe(shardsLacking(newestLogged()));
+  }
+
+  /** Those that have no copy at all or, if each has one, those that lack another's last number. */
+  private List<Integer> shardsInTheWay() {
+    List<Integer> gone = shardsLacking(newestLogged());
+    return gone.stream().anyMatch(shard -> spans.get(shard).isEmpty())
+        ? gone
+        : spans.stream()
+            .flatMap(List::stream)
+            .flatMap(span -> shardsLacking(span.through).stream())
+            .distinct()
+            .sorted()
+            .toList();
+  }
+
+  private String describe(List<Integer> shards) {
+    return shards.stream().map(this::describe).collect(Collectors.joining(" "));
   }
 
   private List<Integer> shardsLacking(long number) {
@@ -259,11 +257,15 @@ public final class Salvage {
   }
 
   private String describe(int shard) {
-    String extent =
-        spans.get(shard).stream()
-            .map(span -> span.from + " to " + span.through)
-            .distinct()
-            .collect(Collectors.joining(" and "));
+    Ranges ranges = new Ranges();
+    spans.get(shard).forEach(span -> ranges.add(span.from, span.through));
+    List<String> parts = new ArrayList<>();
+    for (long below = Long.MAX_VALUE;
+        ranges.atOrBelow(below) instanceof Ranges.Range range;
+        below = range.from() - 1) {
+      parts.addFirst(range.from() + " to " + range.through());
+    }
+    String extent = String.join(" and ", parts);
     return "Shard %d was on nodes %s, and %s."
         .formatted(
             shard,

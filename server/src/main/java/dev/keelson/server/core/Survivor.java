@@ -1,11 +1,13 @@
 package dev.keelson.server.core;
 
+import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Recovered;
-import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.shard.HistoryImage;
 import dev.keelson.server.shard.ShardsImage;
+import dev.keelson.server.shard.StoppedShards;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.LogEntry;
@@ -26,8 +28,7 @@ final class Survivor {
   /** A decision, with the epoch in which it was made. */
   record Logged(long epoch, Decision decision) {}
 
-  final StoredObjects objects;
-  final List<ShardsImage.ReplicaImage> replicas;
+  final StoppedShards shards;
   final List<Staged> staged = new ArrayList<>();
 
   /** The ledger as of the log's last snapshot, all of which was committed. */
@@ -43,9 +44,9 @@ final class Survivor {
   final long lastIndex;
 
   /** Returns null for a node that never received the database. */
-  static @Nullable Survivor read(Recovered disk) {
-    NodeImage image = disk.state() == null ? null : NodeImage.decode(disk.state()).node();
-    LogSnapshot base = image == null ? null : image.log();
+  static @Nullable Survivor read(Recovered disk, HistoryStore files) {
+    NodeImage.WithHistory image = disk.state() == null ? null : NodeImage.decode(disk.state());
+    LogSnapshot base = image == null ? null : image.node().log();
     List<LogEntry> tail = new ArrayList<>();
     List<Staged> staged = new ArrayList<>();
     SnapshotAssembler pieces = new SnapshotAssembler();
@@ -79,17 +80,17 @@ final class Survivor {
     if (base == null) {
       return null;
     }
-    Survivor survivor =
-        new Survivor(
-            disk.objects(), image == null ? ShardsImage.EMPTY : image.shards(), base, tail);
+    StoppedShards shards =
+        image == null
+            ? new StoppedShards(disk.objects(), ShardsImage.EMPTY, files, HistoryImage.EMPTY)
+            : new StoppedShards(disk.objects(), image.node().shards(), files, image.history());
+    Survivor survivor = new Survivor(shards, base, tail);
     survivor.staged.addAll(staged);
     return survivor;
   }
 
-  private Survivor(
-      StoredObjects objects, ShardsImage shards, LogSnapshot base, List<LogEntry> tail) {
-    this.objects = objects;
-    replicas = shards.replicas();
+  private Survivor(StoppedShards shards, LogSnapshot base, List<LogEntry> tail) {
+    this.shards = shards;
     lastTerm = tail.isEmpty() ? base.term() : tail.getLast().term();
     lastIndex = base.index() + tail.size();
     Feed.Image image = Feed.CODEC.decode(base.state());

@@ -4,6 +4,9 @@ package dev.keelson.server.host;
 public final class DamagedBlockException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
+  /** For the page, if a stopped node's store has lost an index or a file, and so many pages. */
+  public static final long MANY_PAGES = -1;
+
   private final long page;
 
   public DamagedBlockException(long page, Exception cause) {

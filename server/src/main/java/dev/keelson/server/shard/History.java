@@ -171,7 +171,7 @@ final class History {
     chunks = new ChunkSupply(context.host());
     long startMillis = image.cutMillis() == 0 ? context.host().wallMillis() : image.cutMillis();
     originMillis = startMillis - context.clock.steadyMillis();
-    recover(image);
+    recover(image, store, spans, shards);
     generation = new Generation(0, chunks);
     current = begin(image.generation(), startMillis, generation);
     setStoreSnapshot(stored);
@@ -390,6 +390,10 @@ final class History {
   }
 
   List<HistoryFile> open(List<HistoryFile.Image> files) {
+    return open(store, files);
+  }
+
+  private static List<HistoryFile> open(HistoryStore store, List<HistoryFile.Image> files) {
     return files.stream().map(file -> new HistoryFile(store, file)).toList();
   }
 
@@ -430,13 +434,14 @@ final class History {
   }
 
   /** What was dropped or absorbed after the checkpoint is listed in it, and is no longer there. */
-  private void recover(HistoryImage image) {
+  static void recover(
+      HistoryImage image, HistoryStore store, List<Span> spans, Map<Integer, ShardHistory> shards) {
     HistoryStore.Found found = store.recover();
     Set<Long> files = new TreeSet<>(found.files());
     Map<Long, StoredObjects> storeSnapshots = new TreeMap<>(found.storeSnapshots());
     for (SpanImage listed : image.spans()) {
       if (take(listed.files(), files)) {
-        Span span = Span.of(listed, open(listed.files()));
+        Span span = Span.of(listed, open(store, listed.files()));
         if (storeSnapshots.remove(span.first) instanceof StoredObjects storeSnapshot) {
           span.setStoreSnapshot(storeSnapshot);
           spans.add(span);
@@ -456,7 +461,7 @@ final class History {
       long lostCopy = Long.MAX_VALUE;
       for (PatchImage patch : listed.patches()) {
         if (take(patch.files(), files)) {
-          shard.add(new Patch(patch.stretch(), open(patch.files())));
+          shard.add(new Patch(patch.stretch(), open(store, patch.files())));
         } else if (patch.stretch().from() == patch.stretch().through()) {
           lostCopy = Math.min(lostCopy, patch.stretch().from());
         }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Write;
+import dev.keelson.server.host.DamagedBlockException;
+import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
@@ -20,10 +22,14 @@ import dev.keelson.server.wire.LogSnapshot;
 import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.WalRecord;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +37,7 @@ import org.junit.jupiter.api.Test;
 class SalvageTest {
   private static final long IDENTITY = 77;
   private static final long EPOCH = 5;
+  private static final int LOST = -1;
   private static final List<Integer> VOTERS = List.of(1, 2, 3);
   private static final Topology TOPOLOGY =
       new Topology(
@@ -87,13 +94,54 @@ class SalvageTest {
         .hasMessageContaining("Shard 1 was on nodes [3, 4, 5], and no whole copy of it is here");
   }
 
+  @Test
+  void aShardThatNobodyWroteIsTheSameAtEarlierCommits() throws Exception {
+    Disk idle = new Disk(1, 8);
+    idle.version = 1;
+    assertThat(contents(salvage(new Disk(0, 2).logs(3), idle)))
+        .isEqualTo(Map.of(id(0), 3, id(1), 1));
+  }
+
+  @Test
+  void eachDiskSuppliesWhatIsDamagedOnAnother() throws Exception {
+    Salvage salvage =
+        salvage(
+            new Disk(0, 2).holds(5, 6, 7).damaged(5, 7).logs(3),
+            new Disk(0, 2).holds(5, 6, 7).damaged(0, 6),
+            new Disk(1, 2).logs(3));
+    assertThat(contents(salvage))
+        .isEqualTo(Map.of(id(0), 3, id(0) + 5, 2, id(0) + 6, 2, id(0) + 7, 2, id(1), 3));
+  }
+
+  @Test
+  void whatIsDamagedEverywhereIsNamedUnlessTheLogHasIt() throws Exception {
+    Salvage salvage =
+        salvage(new Disk(0, 2).holds(5, 6, 7).damaged(0, 6).logs(3), new Disk(1, 2).logs(3));
+    assertThat(contents(salvage))
+        .isEqualTo(Map.of(id(0), 3, id(0) + 5, 2, id(0) + 6, LOST, id(0) + 7, 2, id(1), 3));
+  }
+
   private static Salvage salvage(Disk... disks) throws Salvage.Impossible {
-    return new Salvage(Stream.of(disks).map(Disk::recovered).toList());
+    return new Salvage(
+        Stream.of(disks)
+            .map(disk -> new Salvage.Remains(disk.recovered(), HistoryStore.NONE))
+            .toList());
   }
 
   private static Map<Long, Integer> contents(Salvage salvage) {
     Map<Long, Integer> contents = new HashMap<>();
-    salvage.forEach((id, value) -> assertThat(contents.put(id, (int) value[0])).isNull());
+    salvage.forEach(
+        new Salvage.Visitor() {
+          @Override
+          public void visit(long id, byte[] value) {
+            assertThat(contents.put(id, (int) value[0])).isNull();
+          }
+
+          @Override
+          public void onLost(long firstId, long lastId) {
+            LongStream.rangeClosed(firstId, lastId).forEach(id -> contents.put(id, LOST));
+          }
+        });
     return contents;
   }
 
@@ -106,12 +154,27 @@ class SalvageTest {
     private final int shard;
     private final int checkpoint;
     private final List<WalRecord> log = new ArrayList<>();
+    private final Set<Integer> slots = new TreeSet<>(List.of(0, 1));
+    private final Set<Integer> damaged = new TreeSet<>();
+    private int version;
     private long index = 10;
     private long term = 2;
 
     Disk(int shard, int checkpoint) {
       this.shard = shard;
       this.checkpoint = checkpoint;
+      version = checkpoint;
+    }
+
+    /** Has further objects in these slots. */
+    Disk holds(Integer... more) {
+      slots.addAll(List.of(more));
+      return this;
+    }
+
+    Disk damaged(Integer... some) {
+      damaged.addAll(List.of(some));
+      return this;
     }
 
     Disk logs(int... values) {
@@ -162,9 +225,15 @@ class SalvageTest {
 
     @Override
     public void scan(long fromId, long toId, ObjectVisitor visitor) {
-      if (fromId <= id(shard) && id(shard) < toId) {
-        visitor.visit(id(shard), checkpoint, new byte[] {(byte) checkpoint}, 0, 1);
-        visitor.visit(id(shard) + 1, checkpoint, new byte[0], 0, ObjectVisitor.DELETED);
+      for (int slot : slots) {
+        long id = id(shard) + slot;
+        if (id < fromId || id >= toId) {
+          continue;
+        } else if (damaged.contains(slot)) {
+          throw new DamagedBlockException(Ids.page(id), new IOException());
+        }
+        int length = slot == 1 ? ObjectVisitor.DELETED : 1;
+        visitor.visit(id, version, new byte[] {(byte) version}, 0, length);
       }
     }
 

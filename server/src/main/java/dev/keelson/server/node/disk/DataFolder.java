@@ -79,16 +79,23 @@ final class DataFolder implements Closeable {
     return Files.exists(markerIn(path));
   }
 
-  /** The node whose marker is in the folder. */
-  static int ownerOf(Path path) throws IOException {
+  /** Locks a used folder, whichever node's it is, and leaves it as it is. */
+  static DataFolder openStopped(Path path) throws IOException {
     if (!isUsed(path)) {
       throw new UnusableFolderException(path + " is not a Keelson data folder");
     }
-    Matcher owner = OWNER.matcher(Files.readString(markerIn(path), StandardCharsets.ISO_8859_1));
-    if (!owner.find()) {
-      throw UnusableFolderException.damaged(markerIn(path), "it does not name its node");
+    DataFolder folder = new DataFolder(path.toRealPath(), 0, 0);
+    if (!OPEN_HERE.add(folder.path)) {
+      throw folder.inUse();
     }
-    return (int) Long.parseLong(owner.group(1));
+    try {
+      folder.takeLock();
+      folder.formatIn(Files.readString(markerIn(path), StandardCharsets.ISO_8859_1));
+      return folder;
+    } catch (IOException | RuntimeException e) {
+      folder.close();
+      throw e;
+    }
   }
 
   Path path() {
@@ -147,10 +154,7 @@ final class DataFolder implements Closeable {
             .warn("Cannot make {} private to this user: {}", path, e.getReason());
       }
     }
-    lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
-    if (lock.tryLock() == null) {
-      throw inUse();
-    }
+    takeLock();
     if (isUsed(path)) {
       DurableFiles.sync(path); // The marker's name, if only the process crashed.
       checkMarker();
@@ -166,6 +170,13 @@ final class DataFolder implements Closeable {
     DurableFiles.syncFolderOf(path);
   }
 
+  private void takeLock() throws IOException {
+    lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
+    if (lock.tryLock() == null) {
+      throw inUse();
+    }
+  }
+
   private void checkEmpty() throws IOException {
     for (Path entry : DurableFiles.list(path)) {
       if (!entry.endsWith("lock") && !entry.endsWith("lost+found")) {
@@ -176,17 +187,23 @@ final class DataFolder implements Closeable {
     }
   }
 
-  private void checkMarker() throws IOException {
-    String text = Files.readString(markerIn(path), StandardCharsets.ISO_8859_1);
-    Matcher version = VERSION.matcher(text);
-    boolean hasVersion = version.lookingAt();
-    int format = hasVersion ? Integer.parseInt(version.group(1)) : FORMAT;
+  /** The format that a marker names, which must be one that this version reads. */
+  private int formatIn(String marker) throws IOException {
+    Matcher version = VERSION.matcher(marker);
+    int format = version.lookingAt() ? Integer.parseInt(version.group(1)) : FORMAT;
     if (format < OLDEST_FORMAT || format > FORMAT) {
       throw new UnusableFolderException(
           "%s has format %s, and this version of Keelson reads only formats %d to %d"
               .formatted(path, format, OLDEST_FORMAT, FORMAT));
     }
-    Matcher owner = OWNER.matcher(hasVersion ? text.substring(version.end()) : "");
+    return format;
+  }
+
+  private void checkMarker() throws IOException {
+    String text = Files.readString(markerIn(path), StandardCharsets.ISO_8859_1);
+    int format = formatIn(text);
+    Matcher version = VERSION.matcher(text);
+    Matcher owner = OWNER.matcher(version.lookingAt() ? text.substring(version.end()) : "");
     if (!owner.matches()) {
       throw UnusableFolderException.damaged(markerIn(path), "it does not name its node");
     } else if (Long.parseLong(owner.group(1)) != node) {

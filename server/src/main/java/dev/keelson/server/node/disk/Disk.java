@@ -148,14 +148,6 @@ public final class Disk implements Closeable {
     return DataFolder.isUsed(folder);
   }
 
-  /** Opens a stopped node's folder, whichever node that is, to read what it holds. */
-  public static Disk openStopped(Path folder, Consumer<Throwable> halt) throws IOException {
-    return open(
-        new Settings(folder, DataFolder.ownerOf(folder), 0, Long.MAX_VALUE, HistoryLimits.DEFAULT),
-        _ -> {},
-        halt);
-  }
-
   /** What the folder held when it was opened. Valid until the first checkpoint. */
   public Recovered recovered() {
     return new Recovered(store.last().state(), store.snapshot(), recoveredLog);

@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -53,12 +54,14 @@ final class HistoryFolder implements HistoryStore, Closeable {
 
   HistoryFolder(Path folder, ObjectStore store, HistoryLimits limits, int mostOpen)
       throws IOException {
-    this.folder = Files.createDirectories(folder);
+    this.folder = folder;
     this.store = store;
     this.limits = limits;
     handles = new ClockCache(mostOpen);
-    DurableFiles.syncFolderOf(folder);
-    for (Path file : DurableFiles.list(folder)) {
+    if (!store.isStopped()) {
+      DurableFiles.syncFolderOf(Files.createDirectories(folder));
+    }
+    for (Path file : Files.exists(folder) ? DurableFiles.list(folder) : List.<Path>of()) {
       String name = String.valueOf(file.getFileName());
       if (name.matches("[0-9a-f]{16}")) {
         open(HexFormat.fromHexDigitsToLong(name));
@@ -125,7 +128,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
       Objects.requireNonNull(files.get(file)).read(offset, into, into.length);
       return true;
     } catch (IOException e) {
-      if (!Thread.currentThread().isInterrupted()) {
+      if (!Thread.currentThread().isInterrupted() && !store.isStopped()) {
         LOG.warn("Part of the history cannot be read, and is fetched again: {}", e.getMessage());
       }
       return false;

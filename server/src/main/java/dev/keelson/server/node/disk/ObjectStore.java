@@ -64,6 +64,10 @@ final class ObjectStore implements Closeable {
 
   private final Path folder;
   private final Tables tables;
+
+  /** Whether it is open only to be read, with no node that could repair it. */
+  private final boolean stopped;
+
   private final StoreLimits limits;
   private final ClockCache indexes;
   private final Set<StoreSnapshot> snapshots = ConcurrentHashMap.newKeySet();
@@ -113,7 +117,8 @@ final class ObjectStore implements Closeable {
   /** Whether the disk has been full, and there may still be waste to clear. */
   private boolean reclaiming;
 
-  private ObjectStore(Path folder, StoreLimits limits) {
+  private ObjectStore(Path folder, StoreLimits limits, boolean stopped) {
+    this.stopped = stopped;
     this.folder = folder;
     this.limits = limits;
     indexes = new ClockCache(limits.indexBytes());
@@ -128,7 +133,15 @@ final class ObjectStore implements Closeable {
   }
 
   static ObjectStore open(Path folder, StoreLimits limits) throws IOException {
-    ObjectStore store = new ObjectStore(folder, limits);
+    return recover(new ObjectStore(folder, limits, false));
+  }
+
+  /** Changes nothing, and leaves it to reads to find that a table is damaged or missing. */
+  static ObjectStore openStopped(Path folder, StoreLimits limits) throws IOException {
+    return recover(new ObjectStore(folder, limits, true));
+  }
+
+  private static ObjectStore recover(ObjectStore store) throws IOException {
     try {
       store.recover();
       return store;
@@ -136,6 +149,10 @@ final class ObjectStore implements Closeable {
       store.close();
       throw e;
     }
+  }
+
+  boolean isStopped() {
+    return stopped;
   }
 
   CheckpointRecord last() {
@@ -263,7 +280,7 @@ final class ObjectStore implements Closeable {
   }
 
   void onDamaged(DamagedBlockException damage) {
-    if (damage.getCause() instanceof ClosedChannelException) {
+    if (stopped || damage.getCause() instanceof ClosedChannelException) {
       return; // The node is stopping.
     }
     damagedPages.add(damage.page());
@@ -349,8 +366,10 @@ final class ObjectStore implements Closeable {
       snapshots.add(snapshot);
       recovered.put(kept.name(), snapshot);
     }
-    warm(manifest.runs().toList());
-    tables.deleteUnknown();
+    if (!stopped) {
+      warm(manifest.runs().toList());
+      tables.deleteUnknown();
+    }
   }
 
   /** Snapshots share their runs, which is how a merge knows what it must not cross. */
@@ -359,7 +378,7 @@ final class ObjectStore implements Closeable {
     List<Run> runs = new ArrayList<>();
     for (Place place : places) {
       if (place.kind() == Kind.ARCHIVE) {
-        archives.add(new DeletionArchive(tables.get(place.table()), place, indexes));
+        archives.add(new DeletionArchive(tableOf(place), place, indexes));
       } else {
         if (!loaded.containsKey(place)) {
           loaded.put(place, load(List.of(place)).getFirst());
@@ -476,11 +495,17 @@ final class ObjectStore implements Closeable {
   private List<Run> load(List<Place> places) throws IOException {
     List<Run> runs = new ArrayList<>();
     for (Place place : places) {
-      Table table = tables.get(place.table());
-      table.verifyLength(place.end());
-      runs.add(new Run(table, place, indexes));
+      runs.add(new Run(tableOf(place), place, indexes));
     }
     return runs;
+  }
+
+  private Table tableOf(Place place) throws IOException {
+    Table table = tables.get(place.table());
+    if (!stopped) {
+      table.verifyLength(place.end());
+    }
+    return table;
   }
 
   /** Reads the indexes that reads are likely to need, as far as the cache has room to spare. */

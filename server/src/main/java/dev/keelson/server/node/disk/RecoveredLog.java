@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.function.Consumer;
 
 /**
  * The log as a starting node finds it, from a checkpoint's cut to its last whole batch.
@@ -27,8 +28,29 @@ final class RecoveredLog implements Iterable<WalRecord> {
 
   /** Checks all of the log, and makes it durable in case only the process had crashed. */
   RecoveredLog(Path folder, LogPosition cut) throws IOException {
+    this(cut);
+    checkAll(folder);
+    DurableFiles.sync(unfilled().getFirst().file());
+    DurableFiles.sync(folder);
+  }
+
+  private RecoveredLog(LogPosition cut) {
     this.cut = cut;
     this.end = cut;
+  }
+
+  /** The batches before the first damage, only for reading. */
+  static RecoveredLog upToDamage(Path folder, LogPosition cut, Consumer<IOException> onDamage) {
+    RecoveredLog log = new RecoveredLog(cut);
+    try {
+      log.checkAll(folder);
+    } catch (IOException e) {
+      onDamage.accept(e);
+    }
+    return log;
+  }
+
+  private void checkAll(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       throw UnusableFolderException.damaged(folder, "it is missing");
     }
@@ -42,8 +64,6 @@ final class RecoveredLog implements Iterable<WalRecord> {
           Segment.fileOf(folder, mark.segment()),
           "the log was durable up to its byte " + mark.offset() + ", and now ends before that");
     }
-    DurableFiles.sync(unfilled().getFirst().file());
-    DurableFiles.sync(folder);
   }
 
   LogPosition cut() {

@@ -77,6 +77,8 @@ final class StoreSnapshot implements StoredObjects {
         if (!(e.getCause() instanceof ClosedChannelException) || tried.equals(manifest)) {
           if (e instanceof DamagedBlockException damage) {
             store.onDamaged(damage);
+          } else if (store.isStopped()) {
+            throw new DamagedBlockException(DamagedBlockException.MANY_PAGES, e);
           }
           throw e;
         }

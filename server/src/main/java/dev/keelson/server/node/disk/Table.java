@@ -37,8 +37,7 @@ final class Table implements Closeable {
   Table(Path path, long number, ClockCache openTables) throws IOException {
     this.number = number;
     this.path = path;
-    checkExists();
-    bytes = Files.size(path);
+    bytes = Files.exists(path) ? Files.size(path) : 0;
     handle = openTables.slot(this, OpenTable::release);
   }
 
@@ -77,6 +76,7 @@ final class Table implements Closeable {
 
   /** Checks that the file reaches this far. */
   void verifyLength(long least) throws IOException {
+    checkExists();
     if (bytes < least) {
       throw UnusableFolderException.damaged(path, "it is cut short");
     }

@@ -314,7 +314,7 @@ class WriteAheadLogTest {
   private void assertRefused(String problem) {
     assertThatThrownBy(() -> new RecoveredLog(folder, LogPosition.START))
         .isInstanceOf(UnusableFolderException.class)
-        .hasMessageContainingAll(problem, "wipe it");
+        .hasMessageContainingAll(problem, "keep it");
   }
 
   private void overwrite(long segment, int offset, byte[] bytes) throws IOException {

@@ -1,0 +1,134 @@
+package dev.keelson.simulation;
+
+import static dev.keelson.simulation.world.World.MILLIS;
+import static dev.keelson.simulation.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import dev.keelson.server.core.Salvage;
+import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Wreck;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What is salvaged from the disks of real nodes is the database as it was at one commit. */
+class SalvageTest {
+  private static final int VALUE_BYTES = 2000;
+
+  private final Map<Long, Map<Long, ByteBuffer>> byCommit = new HashMap<>();
+  private final List<User> users = new ArrayList<>();
+  private Map<Long, ByteBuffer> objects = Map.of();
+  private long newest;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void disksThatStoppedAtDifferentTimesMeetInTheHistory(int seed) throws Exception {
+    Random random = new Random(seed);
+    Scene scene = new Scene(cluster -> cluster.found(5, 5, 3));
+    List<Machine> machines = scene.cluster.machines();
+    Machine early = machines.get(2);
+    Machine late = machines.get(4);
+    work(scene, machines.getFirst(), random, 20);
+    late.crash(); // It fetches this part of the history later.
+    work(scene, machines.getFirst(), random, 10 * seed);
+    scene.world.run(2 * SECONDS);
+    early.crash();
+    long shared = newest;
+    late.start();
+    scene.world.run(10 * SECONDS);
+    work(scene, machines.getFirst(), random, 40);
+    scene.world.run(10 * SECONDS);
+    scene.cluster.running().forEach(Machine::crash);
+
+    assertThat(salvage(scene, early, late)).isGreaterThanOrEqualTo(shared);
+    assertThat(salvage(scene, machines.toArray(Machine[]::new))).isEqualTo(newest);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aDiskThatFilledUpGivesACommitFromWhenItWasWhole(int seed) throws Exception {
+    Random random = new Random(seed);
+    Scene scene = new Scene(cluster -> cluster.found(3, 4, 3));
+    Machine small = scene.followers().getFirst();
+    work(scene, scene.leader(), random, 30);
+    scene.world.run(3 * SECONDS);
+    long whole = newest;
+    if (seed > 3) {
+      small.setSpareForHistory(-1 << 30); // As a real disk has before it is full.
+      scene.world.run(10 * SECONDS);
+    }
+    small.setCapacity(small.disk().liveBytes() + (seed % 3) * 5L * VALUE_BYTES);
+    work(scene, scene.leader(), random, 150);
+    scene.world.run(30 * SECONDS);
+    assertThat(small.status().waiting()).anyMatch(line -> line.contains("waits for disk space"));
+    small.crash();
+
+    assertThat(salvage(scene, small)).isGreaterThanOrEqualTo(whole);
+  }
+
+  /** Commits that create, replace and delete objects on several shards. */
+  private void work(Scene scene, Machine gateway, Random random, int commits) {
+    while (users.size() < 5) {
+      users.add(scene.connect(gateway));
+    }
+    for (int i = 0; i < commits; i++) {
+      List<Long> ids = objects.keySet().stream().sorted().toList();
+      Map<Long, ByteBuffer> next = new HashMap<>();
+      newest =
+          users
+              .get(random.nextInt(users.size()))
+              .call(
+                  db ->
+                      db.write(
+                          tx -> {
+                            next.clear();
+                            next.putAll(objects);
+                            byte[] value = new byte[random.nextInt(VALUE_BYTES)];
+                            random.nextBytes(value);
+                            if (random.nextInt(3) > 0 || ids.size() < 2) {
+                              next.put(tx.createApart(value), ByteBuffer.wrap(value));
+                            } else {
+                              tx.delete(ids.getFirst());
+                              next.remove(ids.getFirst());
+                            }
+                            if (ids.size() > 1 && random.nextBoolean()) {
+                              long id = ids.get(random.nextInt(1, ids.size()));
+                              tx.put(id, value);
+                              next.put(id, ByteBuffer.wrap(value));
+                            }
+                          }));
+      objects = next;
+      byCommit.put(newest, next);
+      scene.world.run(100 * MILLIS);
+    }
+  }
+
+  /** Checks what is salvaged, and returns its commit number. */
+  private long salvage(Scene scene, Machine... survivors) throws Salvage.Impossible {
+    Salvage salvage =
+        new Salvage(Stream.of(survivors).map(one -> Wreck.of(scene.cluster, one)).toList());
+    Map<Long, ByteBuffer> found = new HashMap<>();
+    salvage.forEach(
+        new Salvage.Visitor() {
+          @Override
+          public void visit(long id, byte[] value) {
+            assertThat(found.put(id, ByteBuffer.wrap(value))).isNull();
+          }
+
+          @Override
+          public void onLost(long firstId, long lastId) {
+            fail("Nothing is damaged");
+          }
+        });
+    assertThat(found).isEqualTo(byCommit.get(salvage.commitNumber()));
+    return salvage.commitNumber();
+  }
+}

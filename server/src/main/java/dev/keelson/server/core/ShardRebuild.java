@@ -1,0 +1,164 @@
+package dev.keelson.server.core;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Write;
+import dev.keelson.server.host.DamagedBlockException;
+import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.shard.past.DamagedHistoryException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a shard at one commit from several copies, each of which may be damaged anywhere. A range
+ * that no copy can read to its end is halved, until what is left is the damage that they all share.
+ */
+final class ShardRebuild {
+  /** One copy of the shard: what a disk holds, and the writes that came after that. */
+  static final class Copy {
+    private final @Nullable StoredObjects objects;
+    private final Supplier<NavigableMap<Long, Write>> finder;
+    private @Nullable NavigableMap<Long, Write> later;
+
+    /** Null objects are the empty shard. The writes are asked for only if the copy is used. */
+    Copy(@Nullable StoredObjects objects, Supplier<NavigableMap<Long, Write>> later) {
+      this.objects = objects;
+      this.finder = later;
+    }
+
+    private NavigableMap<Long, Write> later() {
+      later = later == null ? finder.get() : later;
+      return later;
+    }
+  }
+
+  /** Carries the visitor's failure through a scan, which might take it for damage. */
+  private static final class VisitorFailed extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final RuntimeException failure;
+
+    VisitorFailed(RuntimeException failure) {
+      this.failure = failure;
+    }
+  }
+
+  private final List<Copy> copies;
+  private final long commitNumber;
+  private final Salvage.Visitor visitor;
+
+  /** Everything below it has been visited. */
+  private long nextId;
+
+  /** Whether a copy has failed in a block, whose neighbours in its page may be sound. */
+  private boolean failedInBlock;
+
+  ShardRebuild(List<Copy> copies, long commitNumber, Salvage.Visitor visitor) {
+    this.copies = copies;
+    this.commitNumber = commitNumber;
+    this.visitor = visitor;
+  }
+
+  void run(int shard) {
+    nextId = Ids.firstOf(shard);
+    try {
+      readUpTo(Ids.firstOf(shard + 1));
+    } catch (VisitorFailed e) {
+      throw e.failure;
+    }
+  }
+
+  private void readUpTo(long toId) {
+    while (nextId < toId) {
+      long fromId = nextId;
+      failedInBlock = false;
+      if (copies.stream().anyMatch(copy -> read(copy, toId)) || nextId > fromId) {
+        continue;
+      }
+      long pages = Ids.page(toId - 1) - Ids.page(fromId) + 1;
+      if (pages > 1) {
+        readUpTo(Ids.of(Ids.page(fromId) + pages / 2, 0));
+      } else if (toId - fromId > 1 && failedInBlock) {
+        readUpTo((fromId + toId) >>> 1);
+      } else {
+        giveUpTo(toId);
+      }
+    }
+  }
+
+  /** Only what was written after a copy was stored can still be known. */
+  private void giveUpTo(long toId) {
+    while (nextId < toId) {
+      Write first = null;
+      for (Copy copy : copies) {
+        for (Write write :
+            copy.later().subMap(nextId, first == null ? toId : first.id()).values()) {
+          first = write;
+          break;
+        }
+      }
+      long end = first == null ? toId : first.id();
+      if (end > nextId) {
+        visitor.onLost(nextId, end - 1);
+      }
+      nextId = end;
+      if (first != null) {
+        visit(first);
+      }
+    }
+  }
+
+  /** Returns whether it got to the end. */
+  private boolean read(Copy copy, long toId) {
+    try {
+      if (copy.objects != null) {
+        copy.objects.scanLive(
+            nextId,
+            toId,
+            (id, number, bytes, offset, length) -> {
+              if (number <= commitNumber) {
+                visitLater(copy, id + 1);
+                if (id >= nextId && length != ObjectVisitor.DELETED) {
+                  visit(id, Arrays.copyOfRange(bytes, offset, offset + length));
+                }
+                nextId = Math.max(nextId, id + 1);
+              }
+              return true;
+            });
+      }
+    } catch (DamagedBlockException e) {
+      failedInBlock |= e.page() != DamagedBlockException.MANY_PAGES;
+      return false;
+    } catch (DamagedHistoryException e) {
+      failedInBlock = true;
+      return false;
+    }
+    visitLater(copy, toId);
+    nextId = toId;
+    return true;
+  }
+
+  private void visitLater(Copy copy, long toId) {
+    if (nextId < toId && !copy.later().isEmpty()) {
+      copy.later().subMap(nextId, toId).values().forEach(this::visit);
+    }
+  }
+
+  private void visit(Write write) {
+    if (write.kind() != Write.Kind.DELETE) {
+      visit(write.id(), write.value());
+    }
+    nextId = write.id() + 1;
+  }
+
+  private void visit(long id, byte[] value) {
+    try {
+      visitor.visit(id, value);
+    } catch (RuntimeException e) {
+      throw new VisitorFailed(e);
+    }
+  }
+}
