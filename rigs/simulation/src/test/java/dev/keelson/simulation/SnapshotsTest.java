@@ -147,6 +147,23 @@ class SnapshotsTest {
   }
 
   @Test
+  void aSnapshotThatNoCheckpointKnowsOutlastsAStartOnNearlyFullDisks() {
+    scene.cluster.limitHistory(Long.MAX_VALUE, 1 << 24);
+    long number = writer.increment(x);
+    age(8);
+    Snapshot snapshot = reader.call(db -> db.history().asOf(number));
+    for (Machine machine : scene.cluster.machines()) {
+      machine.crash();
+      machine.setSpareForHistory(-(1 << 20));
+    }
+    scene.cluster.machines().forEach(Machine::start);
+    awaitReadiness();
+    age(20);
+    assertThat(writer.<Long>call(db -> db.history().oldest())).isGreaterThan(number);
+    assertThat(reader.<Byte>call(_ -> snapshot.get(x)[0])).isOne();
+  }
+
+  @Test
   void aSleepersSnapshotOutlastsRestartsNewDisksAndTheSilenceOfADeadNode() {
     scene.cluster.keepSilentPinsFor(Long.MAX_VALUE);
     Snapshot snapshot = reader.call(Database::snapshot);

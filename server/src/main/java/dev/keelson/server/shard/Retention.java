@@ -78,14 +78,16 @@ final class Retention {
     unpinIfNeeded(context.host().diskSpace().state());
     HistoryStore.Budget budget = context.host().history().budget();
     boolean knowsPins = context.now() - startedMicros > STARTING_MICROS;
-    if (knowsPins || mustMakeRoom()) {
+    // The last checkpoint may lack a pin. Only writes that wait for room are more pressing.
+    boolean makesRoom = mustMakeRoom() && (knowsPins || context.host().diskSpace().overdrawn());
+    if (knowsPins || makesRoom) {
       dropUnpinnedCopies();
     }
     if (knowsPins) {
       forgetClosedBy(history.nowMillis() - budget.keepMillis());
       keepWithinShare(budget);
     }
-    if (mustMakeRoom() && context.now() >= nextDropMicros) {
+    if (makesRoom && context.now() >= nextDropMicros) {
       makeRoom(-budget.spareBytes());
     }
     join(budget);
