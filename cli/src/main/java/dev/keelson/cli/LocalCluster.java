@@ -1,6 +1,7 @@
 package dev.keelson.cli;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.keelson.server.node.disk.HistoryLimits;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.FoundingTicket;
 import dev.keelson.cli.deploy.PrivateFiles;
@@ -285,7 +286,11 @@ public final class LocalCluster implements AutoCloseable {
     List<NodeConfig> configs = folder.nodes().stream().map(folder::config).toList();
     try {
       int node = folder.highestNode() + 1;
-      folder.addNode(newConfig(spec, node, configs).withDatabase(configs.getFirst().database()));
+      folder.addNode(
+          newConfig(spec, node, configs)
+              .withDatabase(configs.getFirst().database())
+              .withHistory(
+                  configs.stream().map(NodeConfig::history).reduce(HistoryLimits::max).orElseThrow()));
       processes.put(node, new NodeProcess(folder.nodeFolder(node)));
       return node;
     } catch (IOException e) {

@@ -1,5 +1,7 @@
 package dev.keelson.cli;
 
+import java.util.stream.Stream;
+import dev.keelson.server.node.disk.HistoryLimits;
 import dev.keelson.cli.deploy.CertificateAuthority;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.client.Admin;
@@ -88,8 +90,23 @@ final class Membership {
                 .map(Health.Member::node)
                 .reduce(folder.highestNode(), Math::max);
     folder.addNode(
-        site.config(node, folder.dataSetting(), HexFormat.fromHexDigitsToLong(health.database())));
+        site.config(node, folder.dataSetting(), HexFormat.fromHexDigitsToLong(health.database()))
+            .withHistory(historyOf(health)));
     return node;
+  }
+
+  /** What the nodes run with. Their settings may have been edited since they left the folder. */
+  private static HistoryLimits historyOf(Health health) {
+    return health.nodes().stream()
+        .map(Health.Member::measures)
+        .filter(measures -> measures.containsKey("history_days"))
+        .map(
+            measures ->
+                new HistoryLimits(
+                    measures.getOrDefault("history_days", 0L).intValue(),
+                    measures.getOrDefault("history_disk_percent", 1L).intValue()))
+        .reduce(HistoryLimits::max)
+        .orElse(HistoryLimits.DEFAULT);
   }
 
   void sayHowToStart(int node) {

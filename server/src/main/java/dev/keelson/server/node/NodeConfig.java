@@ -99,6 +99,11 @@ public record NodeConfig(
         node, listen, advertise, data, credentials, diskLimitBytes, database, history);
   }
 
+  public NodeConfig withHistory(HistoryLimits history) {
+    return new NodeConfig(
+        node, listen, advertise, data, credentials, diskLimitBytes, database, history);
+  }
+
   /**
    * Reads a TOML file. Relative paths start from the file's folder.
    *

@@ -215,6 +215,8 @@ public final class Disk implements Closeable {
 
   public List<Measure> gauges() {
     List<Measure> gauges = new ArrayList<>(storeGauges);
+    gauges.add(new Measure("history_days", settings.history().days()));
+    gauges.add(new Measure("history_disk_percent", settings.history().diskPercent()));
     gauges.add(new Measure("wal_backlog_bytes", log.backlogBytes()));
     gauges.add(new Measure("disk_used_bytes", space.usedBytes()));
     gauges.add(new Measure("disk_free_bytes", space.freeBytes()));

@@ -11,6 +11,11 @@ public record HistoryLimits(int days, int diskPercent) {
   /** Transactions read old versions too, so even 0 days is this long. */
   private static final long LEAST_MILLIS = 300_000;
 
+  /** Limits that keep all that either of the two keeps. */
+  public HistoryLimits max(HistoryLimits other) {
+    return new HistoryLimits(Math.max(days, other.days), Math.max(diskPercent, other.diskPercent));
+  }
+
   long keepMillis() {
     return Math.max(LEAST_MILLIS, days * 86_400_000L);
   }
