@@ -1,7 +1,6 @@
 package dev.keelson.cli;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.keelson.server.node.disk.HistoryLimits;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.FoundingTicket;
 import dev.keelson.cli.deploy.PrivateFiles;
@@ -9,6 +8,7 @@ import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.server.core.Genesis;
 import dev.keelson.server.node.NodeConfig;
+import dev.keelson.server.node.disk.HistoryLimits;
 import dev.keelson.server.node.health.Health;
 import dev.keelson.server.node.net.LoopbackPorts;
 import dev.keelson.server.wire.Topology;
@@ -290,7 +290,10 @@ public final class LocalCluster implements AutoCloseable {
           newConfig(spec, node, configs)
               .withDatabase(configs.getFirst().database())
               .withHistory(
-                  configs.stream().map(NodeConfig::history).reduce(HistoryLimits::max).orElseThrow()));
+                  configs.stream()
+                      .map(NodeConfig::history)
+                      .reduce(HistoryLimits::max)
+                      .orElseThrow()));
       processes.put(node, new NodeProcess(folder.nodeFolder(node)));
       return node;
     } catch (IOException e) {

@@ -1,11 +1,10 @@
 package dev.keelson.cli;
 
-import java.util.stream.Stream;
-import dev.keelson.server.node.disk.HistoryLimits;
 import dev.keelson.cli.deploy.CertificateAuthority;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
+import dev.keelson.server.node.disk.HistoryLimits;
 import dev.keelson.server.node.health.Health;
 import java.io.IOException;
 import java.io.PrintWriter;

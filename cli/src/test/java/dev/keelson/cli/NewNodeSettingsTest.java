@@ -4,9 +4,9 @@ import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cli.deploy.ClusterFolder;
-import dev.keelson.server.node.net.LoopbackPorts;
 import dev.keelson.server.node.NodeConfig;
 import dev.keelson.server.node.disk.HistoryLimits;
+import dev.keelson.server.node.net.LoopbackPorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

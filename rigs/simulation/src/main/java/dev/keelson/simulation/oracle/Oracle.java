@@ -261,6 +261,10 @@ public final class Oracle implements Tap {
     return number == 0 ? 0 : commits.get((int) number - 1).sentAt;
   }
 
+  boolean isIndexNode(long id) {
+    return indexNodes.contains(id);
+  }
+
   /**
    * Whether this is a node of an index that was written, after one commit and up to another,
    * together with a second node. A split or a join is, and may leave its bytes as they were.

@@ -206,7 +206,9 @@ public final class Run {
     undone.writes.forEach(
         (id, after) -> {
           byte[] before = history.at(id, undoes - 1).value();
-          if (!Arrays.equals(before, after)) {
+          // A node of an index is written even so, since its range may change.
+          if (!Arrays.equals(before, after)
+              || (after != null && operation.oracle.isIndexNode(id))) {
             read(id, after);
             writes.put(id, before);
           }
