@@ -191,11 +191,12 @@ class BulkTest {
     }
     assertThat(scene.leader().measure("versions_applied")).isLessThan(applied + count);
     // Memory now comes slowly too, so that a checkpoint falls due before the rest is applied.
-    scene.leader().setDiskSlowness(100);
+    Machine slowed = scene.leader();
+    slowed.setDiskSlowness(100);
     for (int millis = 0; millis < 5000; millis += 10) {
       scene.world.run(10 * World.MILLIS);
       assertThat(
-              scene.leader().disk().objects(Ids.shard(ids[0])).stream()
+              slowed.disk().objects(Ids.shard(ids[0])).stream()
                   .filter(version -> version.number() > number)
                   .count())
           .isIn(0L, (long) count);

@@ -58,6 +58,7 @@ public final class NodeCore implements NodeLogic {
   private final Checkpointer checkpointer;
   private final Outliers outliers;
   private final RollCall rollCall;
+  private final Soundings soundings;
   private final Readmission readmission;
   private final Period reporting = new Period(REPORT_MICROS);
   private final Period offering = new Period(PeerMessage.LoadReport.PERIOD_MICROS);
@@ -155,6 +156,7 @@ public final class NodeCore implements NodeLogic {
     // An election may need a node that only the log's unapplied end has the address of.
     raft.unapplied().flatMap(Feed::topologiesIn).forEach(this::locate);
     rollCall = new RollCall(context, feed);
+    soundings = new Soundings(context, gateways::publish);
     readmission = new Readmission(context, raft, feed, shards::onPresent);
   }
 
@@ -170,6 +172,7 @@ public final class NodeCore implements NodeLogic {
       case PeerMessage.ToOutliers toOutliers -> outliers.onMessage(from, toOutliers);
       case PeerMessage.ToShards toShards -> shards.onMessage(from, toShards);
       case PeerMessage.Here here -> rollCall.onHere(from, here);
+      case PeerMessage.ToSoundings sounding -> soundings.onMessage(from, sounding);
       case PeerMessage.Shed shed -> gateways.onShed(from, shed);
       case PeerMessage.Result result when AgentContext.callerOf(result) != CORE ->
           gateways.onResult(from, result);
@@ -185,7 +188,13 @@ public final class NodeCore implements NodeLogic {
   }
 
   @Override
+  public void onArriving(int from) {
+    soundings.onArriving(from);
+  }
+
+  @Override
   public void onLinkDown(int node) {
+    soundings.onLinkDown(node);
     raft.onLinkDown(node);
     reader.onLinkDown(node);
     gateways.publish(new ToGateway.LinkDown(node));
@@ -350,6 +359,7 @@ public final class NodeCore implements NodeLogic {
     raft.tick();
     readmission.tick();
     rollCall.tick();
+    soundings.tick();
     outliers.tick();
     reader.tick();
     shards.tick();

@@ -8,20 +8,22 @@ import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.StagePiece;
-import dev.keelson.server.wire.Staged;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /**
  * Stages bulk commits. Each first gets credit from its replicas' nodes, in the order of their
- * numbers so that no two commits wait for each other. It is then sent in pieces, at the pace of the
- * slowest replica that is answering. A node that is silent is left out, and repairs itself later.
+ * numbers so that no two commits wait for each other. Each node is then sent pieces at its own
+ * pace, and the commit goes on once a majority has them. A node that is far behind by then is left
+ * out, and repairs itself later.
  */
 final class BulkStager {
   /** The pieces that one commit may have on their way to one node's disk. */
@@ -30,16 +32,21 @@ final class BulkStager {
   private static final long RENEW_MICROS = 200_000;
   private static final long SILENT_MICROS = 1_000_000;
 
-  private record Unsent(Part part, StagePiece piece, long weight) {}
+  /** A node that keeps up may lack this much by chance when a majority has it all. */
+  private static final long NEARLY_DONE_BYTES = 8 << 20;
+
+  private record Unsent(PeerMessage.Piece message, long weight) {}
 
   /** The state of one commit's upload to one node. */
   private static final class Target {
     final int node;
+    final ArrayDeque<Unsent> unsent = new ArrayDeque<>();
     long creditBytes;
     long unansweredBytes;
-    long progressMicros;
+    long progressMicros = Long.MIN_VALUE;
     boolean asked;
     boolean granted;
+    boolean saysBackedUp;
     boolean leftOut;
 
     Target(int node) {
@@ -79,8 +86,9 @@ final class BulkStager {
     private final long call = context.openCall(this::onResult);
     private final Runnable onCredit;
     private final Map<Integer, Target> targets = new TreeMap<>();
-    private final ArrayDeque<Unsent> unsent = new ArrayDeque<>();
+    private List<Part> parts;
     private boolean sending;
+    private long expiryMillis = StagePiece.UNSEALED;
     private long renewMicros = context.now() + RENEW_MICROS;
 
     /** Starts to wait for credit. {@code onCredit} runs later, and should call {@link #send}. */
@@ -88,6 +96,7 @@ final class BulkStager {
       this.id = id;
       this.key = key;
       this.onCredit = onCredit;
+      this.parts = parts;
       for (Part part : parts) {
         long weight = part.weight();
         part.nodes()
@@ -99,10 +108,8 @@ final class BulkStager {
 
     /** The parts may have other replicas by now. Those are sent to without waiting. */
     void send(List<Part> parts) {
+      this.parts = parts;
       for (Part part : parts) {
-        for (StagePiece piece : StagePiece.cut(part.staged())) {
-          unsent.add(new Unsent(part, piece, piece.staged().weight()));
-        }
         for (int node : part.nodes()) {
           Target target = targets.computeIfAbsent(node, Target::new);
           if (!target.asked) {
@@ -110,14 +117,36 @@ final class BulkStager {
             ask(target);
           }
         }
+        StagePiece.cut(part.staged()).forEach(piece -> queue(part, piece));
       }
       sendPieces();
     }
 
-    /** Whether some replica has lately made a piece durable. */
+    /** When the staged writes expire. Known before any replica has them whole. */
+    long expiryMillis() {
+      return expiryMillis;
+    }
+
+    /** Whether some replica has lately made a piece durable, or one is on its way there. */
     boolean isMoving() {
-      long since = context.now() - GatewayLimits.STAGING_MICROS;
-      return targets.values().stream().anyMatch(target -> target.progressMicros > since);
+      return (expiryMillis == StagePiece.UNSEALED || feed.ledger().timeMillis() < expiryMillis)
+          && targets.values().stream()
+              .anyMatch(
+                  target -> !target.leftOut && !isIdleFor(target, GatewayLimits.STAGING_MICROS));
+    }
+
+    /** It has committed. Sends the rest to those for which that is cheaper than a repair. */
+    void finish() {
+      for (Target target : targets.values()) {
+        long rest = target.unsent.stream().mapToLong(Unsent::weight).sum();
+        boolean keepsUp = !isSilent(target.node) && !isBackedUp(target);
+        if (target.leftOut
+            || rest > Math.max(target.creditBytes / 2, keepsUp ? NEARLY_DONE_BYTES : 0)) {
+          context.count(Counter.STAGES_PASSED_OVER);
+        } else {
+          sendWithin(target, Long.MAX_VALUE);
+        }
+      }
     }
 
     void close() {
@@ -141,6 +170,7 @@ final class BulkStager {
       if (targets.get(from) instanceof Target target) {
         if (result instanceof PeerMessage.CreditResult credit) {
           target.granted |= credit.granted();
+          target.saysBackedUp = credit.backedUp();
         } else if (result instanceof PeerMessage.PieceResult piece) {
           target.unansweredBytes -= piece.weight();
           target.progressMicros = context.now();
@@ -159,7 +189,7 @@ final class BulkStager {
           ask(target);
         }
         // Once passed, a node is not waited for again, since that would break the order.
-        target.granted |= isSilent(target.node);
+        target.granted |= isSilent(target.node) || isSpared(target);
         if (!target.granted) {
           return;
         }
@@ -179,47 +209,64 @@ final class BulkStager {
     }
 
     private boolean isSilent(int node) {
-      return context.now() > silentAfter.getOrDefault(node, Long.MAX_VALUE);
+      return context.linkNow(node) > silentAfter.getOrDefault(node, Long.MAX_VALUE);
+    }
+
+    private boolean isBackedUp(Target target) {
+      return target.saysBackedUp || context.isBackedUp(target.node);
+    }
+
+    private boolean isIdleFor(Target target, long micros) {
+      return context.linkNow(target.node) > target.progressMicros + micros;
+    }
+
+    /** Whether its link is backed up, and the commit can do without it. */
+    private boolean isSpared(Target target) {
+      return isBackedUp(target)
+          && couldBeDurableOn(
+              other ->
+                  !isBackedUp(other)
+                      && !isSilent(other.node)
+                      && !(other.unansweredBytes > 0 && isIdleFor(other, SILENT_MICROS)));
+    }
+
+    private boolean couldBeDurableOn(Predicate<Target> which) {
+      IntPredicate nodes =
+          node ->
+              targets.get(node) instanceof Target target && !target.leftOut && which.test(target);
+      return parts.stream().allMatch(part -> part.couldBeDurableOn(nodes));
+    }
+
+    private void queue(Part part, StagePiece piece) {
+      Unsent unsent =
+          new Unsent(
+              new PeerMessage.Piece(feed.identity(), call, piece, part.makesRoom()),
+              piece.staged().weight());
+      part.nodes().forEach(node -> Objects.requireNonNull(targets.get(node)).unsent.add(unsent));
     }
 
     private void sendPieces() {
-      while (unsent.peek() instanceof Unsent next) {
-        List<Target> ready = new ArrayList<>();
-        List<Target> stalled = new ArrayList<>();
-        for (int node : next.part.nodes()) {
-          if (targets.get(node) instanceof Target target && !target.leftOut) {
-            if (target.unansweredBytes < WINDOW_BYTES) {
-              ready.add(target);
-            } else if (isStalled(target)) {
-              stalled.add(target);
-            } else {
-              return;
-            }
-          }
+      for (Target target : targets.values()) {
+        if (!target.leftOut && !isSilent(target.node) && !isSpared(target)) {
+          sendWithin(target, WINDOW_BYTES);
         }
-        if (!stalled.isEmpty() && !next.part.isMajority(ready.stream().map(each -> each.node))) {
-          return;
-        }
-        stalled.forEach(target -> target.leftOut = true);
-        context.count(Counter.STAGES_PASSED_OVER, stalled.size());
-        sendPiece(unsent.remove(), ready);
+      }
+      if (expiryMillis == StagePiece.UNSEALED
+          && couldBeDurableOn(
+              each -> each.unsent.isEmpty() && each.unansweredBytes < WINDOW_BYTES)) {
+        expiryMillis = feed.ledger().timeMillis() + GatewayLimits.STAGE_LIFE_MILLIS;
+        parts.forEach(part -> queue(part, StagePiece.seal(part.staged(), expiryMillis)));
+        sendPieces();
       }
     }
 
-    private boolean isStalled(Target target) {
-      long patience = SILENT_MICROS + Staged.transferMicros(target.unansweredBytes);
-      return isSilent(target.node) || context.now() > target.progressMicros + patience;
-    }
-
-    private void sendPiece(Unsent next, List<Target> ready) {
-      PeerMessage message =
-          new PeerMessage.Piece(feed.identity(), call, next.piece, next.part.makesRoom());
-      for (Target target : ready) {
+    private void sendWithin(Target target, long windowBytes) {
+      while (target.unansweredBytes < windowBytes && target.unsent.poll() instanceof Unsent next) {
         if (target.unansweredBytes == 0) {
           target.progressMicros = context.now();
         }
         target.unansweredBytes += next.weight;
-        context.send(target.node, message);
+        context.send(target.node, next.message);
       }
     }
   }

@@ -20,6 +20,7 @@ import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.CommitResult;
 import dev.keelson.server.wire.PeerMessage.StageResult;
+import dev.keelson.server.wire.StagePiece;
 import dev.keelson.server.wire.Staged;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -294,7 +295,9 @@ final class Commits {
     }
 
     private void stageInPieces() {
-      parts = stager.split(key, expiryMillis, request.writes(), request.makesRoom(), feed.ledger());
+      parts =
+          stager.split(
+              key, StagePiece.UNSEALED, request.writes(), request.makesRoom(), feed.ledger());
       if (upload == null) {
         deadlineMicros = arrivedMicros + GatewayLimits.BULK_COMMIT_QUEUE_MICROS;
         upload = bulkStager.new Upload(key, request.id(), parts, this::proceed);
@@ -330,7 +333,9 @@ final class Commits {
 
     void tick(long now) {
       if (phase == Phase.ASKED) {
-        if (now >= deadlineMicros || (core.leader() != 0 && core.term() != askedTerm)) {
+        boolean isBulk = request.reads().pageCount() > PeerMessage.BULK_PAGES;
+        if ((isBulk ? context.linkNow(askedNode) : now) >= deadlineMicros
+            || (core.leader() != 0 && core.term() != askedTerm)) {
           resolve();
         }
       } else if (phase == Phase.QUEUED) {
@@ -353,9 +358,9 @@ final class Commits {
       }
     }
 
-    /** A slow disk is no missing majority, and a refusal would only have the writes sent again. */
+    /** A slow disk or link is no missing majority, and a refusal would only repeat the writes. */
     private boolean isUploading() {
-      return upload != null && upload.isMoving() && feed.ledger().timeMillis() < expiryMillis;
+      return upload != null && phase == Phase.STAGING && upload.isMoving();
     }
 
     void onLinkDown(int node) {
@@ -390,6 +395,10 @@ final class Commits {
       }
       if (durable) {
         phase = Phase.STAGED;
+        if (upload != null) {
+          expiryMillis = upload.expiryMillis();
+          deadlineMicros = Math.max(deadlineMicros, context.now() + GatewayLimits.STAGING_MICROS);
+        }
         // The sequencer then has only the last few commits to check, and sees fewer that lose.
         if (checkAgainstFeed(request, blind) instanceof Reply.Conflict conflict) {
           giveUp(conflict);
@@ -418,6 +427,9 @@ final class Commits {
     }
 
     private void onCommitResult(CommitResult commitResult) {
+      if (upload != null && commitResult.reply() instanceof Reply.Committed) {
+        upload.finish();
+      }
       end();
       context.time(
           queuedAsHot ? Latency.HOT_DECISION : Latency.DECISION, context.now() - askedMicros);

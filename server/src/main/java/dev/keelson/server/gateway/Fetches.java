@@ -16,6 +16,7 @@ import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Status;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -184,6 +185,12 @@ final class Fetches {
     /** The size of the shards' answers that were too large for the credit. */
     private long uncoveredBytes;
 
+    /** By shard, the size of its answer, once it has told. */
+    private final Int2LongOpenHashMap shardBytes = new Int2LongOpenHashMap(0);
+
+    /** How much more of the shards' answers the credit lets it keep. */
+    private long roomBytes;
+
     Fetch(Session session, long call, Request.Fetch request) {
       this.session = session;
       this.credit = credits.new Read(session, call);
@@ -308,7 +315,32 @@ final class Fetches {
       if (awaited == 0) {
         finish();
       } else {
-        byShard.forEach(this::readFromShard);
+        readFromShards(byShard);
+      }
+    }
+
+    /**
+     * The shards share the credit. If that was too little, each now gets what it said it needs,
+     * until the answer is full. The rest withhold their values, which would not be sent anyway.
+     */
+    private void readFromShards(Map<Integer, List<Integer>> byShard) {
+      boolean measured = !shardBytes.isEmpty() && awaited > 1;
+      int pages = byShard.values().stream().mapToInt(List::size).sum();
+      roomBytes = measured ? Long.MAX_VALUE : credit.limitBytes();
+      long plannedBytes = 0;
+      for (Map.Entry<Integer, List<Integer>> entry : byShard.entrySet()) {
+        int shard = entry.getKey();
+        long share =
+            measured
+                ? shardBytes.get(shard)
+                : credit.limitBytes() * entry.getValue().size() / pages;
+        readFromShard(
+            shard,
+            entry.getValue(),
+            measured && plannedBytes >= Limits.FETCH_BYTES
+                ? PeerMessage.Read.NO_VALUES
+                : Math.max(share, Limits.BULK_BYTES));
+        plannedBytes += share;
       }
     }
 
@@ -341,17 +373,21 @@ final class Fetches {
       }
     }
 
-    private void readFromShard(int shard, List<Integer> places) {
+    private void readFromShard(int shard, List<Integer> places, long creditBytes) {
       context.count(Counter.PAGES_FROM_SHARDS, places.size());
       reader.read(
           shard,
           new PeerMessage.PagesAt(snapshot, places.stream().map(queries::get).toList()),
-          credit.limitBytes(),
+          creditBytes,
           result -> {
-            if (result.status() == Status.OK) {
+            boolean came = result.status() == Status.OK;
+            long bytes = came ? ReadResult.valueBytes(result.versions()) : result.nextId();
+            shardBytes.mergeLong(shard, bytes, Math::max);
+            if (came && bytes <= roomBytes) {
+              roomBytes -= bytes;
               shareOut(result.versions(), places);
-            } else if (result.status() == Status.TOO_LARGE) {
-              uncoveredBytes += result.nextId();
+            } else if (came || result.status() == Status.TOO_LARGE) {
+              uncoveredBytes += bytes;
             } else {
               failure = refusal(shard, result);
             }

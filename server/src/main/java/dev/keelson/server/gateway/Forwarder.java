@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 final class Forwarder {
   private static final long RESEND_MICROS = 500_000;
 
-  /** A request of many megabytes takes a while to arrive, and must not queue behind itself. */
+  /** A request of many megabytes takes a while to carry out, and is costly to repeat. */
   private static final long BULK_RESEND_MICROS = 5_000_000;
 
   private static final long SILENT_MICROS = 400_000;
@@ -103,8 +103,9 @@ final class Forwarder {
     }
 
     void sendIfDue() {
+      long now = message.bulk() ? context.linkNow(core.leader()) : context.now();
       if (core.leader() != 0
-          && (core.term() != sentTerm || context.now() >= resendMicros)
+          && (core.term() != sentTerm || now >= resendMicros)
           && !isHeldBack.getAsBoolean()) {
         sentTerm = core.term();
         resendMicros = context.now() + (message.bulk() ? BULK_RESEND_MICROS : RESEND_MICROS);

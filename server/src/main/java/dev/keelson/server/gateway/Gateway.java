@@ -124,6 +124,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
         context.avoid(advice.avoided());
         evacuation.spreadOver(advice.evacuationMicros());
       }
+      case ToGateway.InTransit news -> context.setTransit(news.node(), news.transit());
       case ToGateway.LinkDown(int node) -> {
         reader.onLinkDown(node);
         commits.onLinkDown(node);

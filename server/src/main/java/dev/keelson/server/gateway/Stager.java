@@ -13,8 +13,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,8 +66,14 @@ final class Stager {
       return placement.replicasAnd(placement.joining());
     }
 
-    boolean isMajority(Stream<Integer> nodes) {
-      return nodes.filter(placement.replicas()::contains).count() >= placement.majority();
+    /** Whether these nodes are a majority, without those that have declined. */
+    boolean couldBeDurableOn(IntPredicate nodes) {
+      int count = 0;
+      for (int place = 0; place < replicas.length; place++) {
+        boolean willing = statuses[place] == null || statuses[place] == Status.OK;
+        count += willing && nodes.test(replicas[place]) ? 1 : 0;
+      }
+      return count >= placement.majority();
     }
 
     int placementVersion() {
@@ -128,7 +134,10 @@ final class Stager {
 
     void onResult(int from, Status status) {
       int place = placement.replicas().indexOf(from);
-      if (place >= 0 && statuses[place] != Status.OK) {
+      // The pieces that follow a refused one are not ready, which must not hide the reason.
+      if (place >= 0
+          && statuses[place] != Status.OK
+          && (statuses[place] == null || status != Status.NOT_READY)) {
         statuses[place] = status;
         sent[place] = status == Status.OK;
       }

@@ -3,6 +3,7 @@ package dev.keelson.server.gateway;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.shard.LocalReplicas;
+import dev.keelson.server.support.Transit;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.PeerMessage;
 import java.util.List;
@@ -48,6 +49,9 @@ public sealed interface ToGateway {
    * @param evacuationMicros over how long to send the workstations away, or 0 to keep them
    */
   record Advice(Set<Integer> avoided, long evacuationMicros) implements ToGateway {}
+
+  /** News of the bulk lanes to and from that node. */
+  record InTransit(int node, Transit transit) implements ToGateway {}
 
   /** A link to or from that node broke, so messages may have been lost. */
   record LinkDown(int node) implements ToGateway {}

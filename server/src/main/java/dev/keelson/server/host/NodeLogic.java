@@ -11,6 +11,9 @@ public interface NodeLogic extends Agent {
 
   void onMessage(int from, PeerMessage message);
 
+  /** Part of a bulk message from that node has arrived. Said some times a second meanwhile. */
+  default void onArriving(int from) {}
+
   /** A link to or from that node broke, so messages may have been lost. A hint only. */
   void onLinkDown(int node);
 

@@ -99,13 +99,16 @@ final class SnapshotSender {
   /** Sends the pieces that are due. */
   void flush() {
     if (!transfers.isEmpty()) {
-      transfers.values().removeIf(t -> context.now() > t.progressMicros + GIVE_UP_MICROS);
+      transfers
+          .entrySet()
+          .removeIf(
+              t -> context.linkNow(t.getKey()) > t.getValue().progressMicros + GIVE_UP_MICROS);
       transfers.forEach(this::send);
     }
   }
 
   private void send(int node, Transfer transfer) {
-    if (context.now() >= transfer.resendMicros) {
+    if (context.linkNow(node) >= transfer.resendMicros) {
       transfer.resendMicros = context.now() + RESEND_MICROS;
       transfer.next = transfer.confirmed;
     }

@@ -156,7 +156,8 @@ final class Reads {
   }
 
   private static ReadResult gatherPages(Read read, PagesAt pages, List<PageSource> sources) {
-    PageSource.Budget budget = new PageSource.Budget(Limits.FETCH_BYTES, read::covers);
+    long mostBytes = read.creditBytes() == Read.NO_VALUES ? 0 : Limits.FETCH_BYTES;
+    PageSource.Budget budget = new PageSource.Budget(mostBytes, read::covers);
     List<Version> versions = new ArrayList<>();
     for (int i = 0; i < sources.size(); i++) {
       PageQuery query = pages.queries().get(i);

@@ -3,9 +3,11 @@ package dev.keelson.server.shard;
 import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Pieces;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
+import dev.keelson.server.flow.Credits;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.support.CoreContext;
@@ -103,6 +105,8 @@ final class Replica {
   private final Staging staging;
   private final ShardReader peers;
   private final BooleanSupplier mayFetch;
+  private final StageCredits credits;
+  private final Credits.Account repairRoom;
   private final Shrinkage shrinkage;
   private final ArrayDeque<Pending> queue = new ArrayDeque<>();
   private long queuedIds;
@@ -129,6 +133,10 @@ final class Replica {
 
   private boolean borrowed;
   private boolean repairing;
+
+  /** The memory for the repair of the first decision, while that makes progress. */
+  private Credits.@Nullable Claim room;
+
   private boolean copyingRange;
   private long retryMicros = Long.MIN_VALUE;
 
@@ -142,7 +150,11 @@ final class Replica {
       History history,
       Staging staging,
       ShardReader peers,
-      BooleanSupplier mayFetch) {
+      BooleanSupplier mayFetch,
+      StageCredits credits,
+      Credits.Account repairRoom) {
+    this.credits = credits;
+    this.repairRoom = repairRoom;
     this.shard = image.shard();
     this.context = context;
     this.feed = feed;
@@ -275,6 +287,7 @@ final class Replica {
   void drop() {
     finishDecision();
     history.dropShard(shard);
+    releaseRoom();
     restarts++;
   }
 
@@ -308,6 +321,7 @@ final class Replica {
         repair(next);
         break;
       }
+      releaseRoom();
       queuedIds -= queue.removeFirst().decision.size();
     }
     return bytes;
@@ -347,12 +361,12 @@ final class Replica {
     }
     if (mayFetch.getAsBoolean()) {
       copyingRange = true;
-      ask(new RangeAt(applied(), copyFromId, copySince), this::onRange);
+      ask(new RangeAt(applied(), copyFromId, copySince), 0, this::onRange);
     } else if (context.host().diskIsFull()) {
       starve();
       if (shrinkage.nextRange(applied()) instanceof RangeAt range) {
         copyingRange = true;
-        ask(range, this::onRangeToShrinkBy);
+        ask(range, 0, this::onRangeToShrinkBy);
       }
     }
   }
@@ -410,6 +424,7 @@ final class Replica {
     }
     restarts++;
     repairing = false;
+    releaseRoom();
     copyingRange = false;
     catchUpTo = Long.MAX_VALUE;
     queue.clear();
@@ -487,18 +502,42 @@ final class Replica {
   }
 
   private void repair(Pending first) {
-    long patience =
-        first.isBulk()
-            ? BULK_PATIENCE_MICROS + Staged.transferMicros(first.weight())
-            : PATIENCE_MICROS;
-    if (repairing || context.now() < Math.max(retryMicros, first.arrivedMicros + patience)) {
+    long patience = first.isBulk() ? BULK_PATIENCE_MICROS : PATIENCE_MICROS;
+    if (repairing
+        || context.now() < Math.max(retryMicros, first.arrivedMicros + patience)
+        || credits.isLeased(first.decision.commit().stageKey())) {
       return;
     } else if (!mayRepair(first)) {
       if (!fitsDisk(first)) {
         starve();
       }
+      releaseRoom();
       return;
     }
+    // An answer may also bring later decisions' writes, but not many: it ends after a megabyte.
+    long bytes = 0;
+    Iterator<Pending> later = queue.iterator();
+    for (int looked = 0; later.hasNext() && looked < REPAIR_IDS; looked++) {
+      bytes += later.next().weight();
+    }
+    bytes = Math.min(bytes, Math.max(first.weight(), Limits.OBJECT_BYTES));
+    if (Limits.isBulk(bytes)) {
+      room = room == null ? repairRoom.await(bytes, () -> context.wakeBy(context.now())) : room;
+      if (!room.isHeld()) {
+        return;
+      }
+    }
+    askForRepair(bytes);
+  }
+
+  private void releaseRoom() {
+    if (room != null) {
+      room.release();
+      room = null;
+    }
+  }
+
+  private void askForRepair(long likelyBytes) {
     LongArrayList ids = new LongArrayList();
     LongArrayList numbers = new LongArrayList();
     List<List<Version>> destinations = new ArrayList<>();
@@ -522,8 +561,12 @@ final class Replica {
     repairing = true;
     ask(
         new Exactly(ids.toLongArray(), numbers.toLongArray()),
+        likelyBytes,
         result -> {
           repairing = false;
+          if (result.status() != Status.OK) {
+            releaseRoom(); // A shard that is dead must not hold up the others.
+          }
           for (int i = 0; i < result.versions().size(); i++) {
             Version version = result.versions().get(i);
             check(
@@ -535,11 +578,12 @@ final class Replica {
         });
   }
 
-  private void ask(PeerMessage.Query query, Consumer<ReadResult> then) {
+  private void ask(PeerMessage.Query query, long likelyBytes, Consumer<ReadResult> then) {
     int restartsThen = restarts;
     peers.readFromOthers(
         shard,
         query,
+        likelyBytes,
         result -> {
           if (restarts == restartsThen) {
             retryMicros =

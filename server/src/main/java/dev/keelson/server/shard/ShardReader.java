@@ -61,26 +61,32 @@ public final class ShardReader {
   }
 
   /**
-   * Reads from any replica. The result comes later, and within a few seconds.
+   * Reads from any replica. The result comes later: within a few seconds, unless bytes move.
    *
    * @param creditBytes the most that it may hold in values
    */
   public void read(int shard, Query query, long creditBytes, Consumer<ReadResult> then) {
-    start(shard, query, creditBytes, true, then);
+    start(shard, query, creditBytes, likelyBytes(query, creditBytes), true, then);
   }
 
   /** Reads exact versions, up to the first that is too large to come without credit. */
   public void read(int shard, PeerMessage.Exactly query, Consumer<ReadResult> then) {
-    start(shard, query, UNCREDITED_VALUE_BYTES, true, then);
+    read(shard, query, UNCREDITED_VALUE_BYTES, then);
   }
 
   /** Asks about the history. An answer holds about a megabyte at most. */
   public void read(int shard, PeerMessage.Past query, Consumer<ReadResult> then) {
-    start(shard, query, PeerMessage.Read.ANY_SIZE, true, then);
+    read(shard, query, PeerMessage.Read.ANY_SIZE, then);
   }
 
   void readFromOthers(int shard, Query query, Consumer<ReadResult> then) {
-    start(shard, query, PeerMessage.Read.ANY_SIZE, false, then);
+    readFromOthers(shard, query, 0, then);
+  }
+
+  /** The same for an answer that is known to have about so many bytes at least. */
+  void readFromOthers(int shard, Query query, long bytes, Consumer<ReadResult> then) {
+    long likely = Math.max(likelyBytes(query, 0), Math.min(bytes, UNCREDITED_VALUE_BYTES));
+    start(shard, query, PeerMessage.Read.ANY_SIZE, likely, false, then);
   }
 
   public void onLinkDown(int node) {
@@ -103,12 +109,17 @@ public final class ShardReader {
   }
 
   private void start(
-      int shard, Query query, long creditBytes, boolean includingSelf, Consumer<ReadResult> then) {
+      int shard,
+      Query query,
+      long creditBytes,
+      long likelyBytes,
+      boolean includingSelf,
+      Consumer<ReadResult> then) {
     List<Integer> nodes = holders(shard);
     nodes.removeIf(node -> !includingSelf && node == context.node());
     long now = context.now();
     nodes.sort(Comparator.comparingInt(node -> rank(node, now)));
-    Operation operation = new Operation(shard, query, creditBytes, nodes, then);
+    Operation operation = new Operation(shard, query, creditBytes, likelyBytes, nodes, then);
     operations.add(operation);
     operation.askNext();
   }
@@ -132,6 +143,7 @@ public final class ShardReader {
     return nodes;
   }
 
+  /** Only for how long an answer may take to begin. From then on, its bytes show. */
   private static long likelyBytes(Query query, long creditBytes) {
     if (query instanceof PeerMessage.PagesAt && Limits.isBulk(creditBytes)) {
       return creditBytes;
@@ -158,6 +170,9 @@ public final class ShardReader {
     /** By place in {@code nodes}, when it may be asked again. */
     private final long[] notBefore;
 
+    /** By place, whether it has been asked and has not answered. */
+    private final boolean[] owes;
+
     /** Asking a second replica for a large read too soon would only double the traffic. */
     private final long transferMicros;
 
@@ -167,11 +182,17 @@ public final class ShardReader {
     private long hedgeMicros;
 
     Operation(
-        int shard, Query query, long creditBytes, List<Integer> nodes, Consumer<ReadResult> then) {
+        int shard,
+        Query query,
+        long creditBytes,
+        long likelyBytes,
+        List<Integer> nodes,
+        Consumer<ReadResult> then) {
       this.nodes = nodes;
       this.then = then;
-      this.transferMicros = Staged.transferMicros(likelyBytes(query, creditBytes));
+      this.transferMicros = Staged.transferMicros(likelyBytes);
       this.notBefore = new long[nodes.size()];
+      this.owes = new boolean[nodes.size()];
       Arrays.fill(notBefore, Long.MIN_VALUE);
       this.read =
           new PeerMessage.Read(
@@ -187,7 +208,8 @@ public final class ShardReader {
       awaited = 0;
       for (int tries = 0; tries < nodes.size() && awaited == 0; tries++) {
         int place = next++ % nodes.size();
-        if (now >= notBefore[place]) {
+        if (clockAt(place) >= notBefore[place]) {
+          owes[place] = true;
           notBefore[place] = now + AFTER_SILENCE_MICROS + 2 * transferMicros;
           awaited = nodes.get(place);
           context.send(awaited, read);
@@ -208,10 +230,14 @@ public final class ShardReader {
       long now = context.now();
       if (nodes.isEmpty()) {
         fail(Status.TOO_OLD); // There is no other replica to ask.
-      } else if (tooOld() > nodes.size() / 2 && now > startMicros + AFTER_SILENCE_MICROS) {
+      } else if (tooOld() > nodes.size() / 2
+          && slowestClock() > startMicros + AFTER_SILENCE_MICROS) {
         fail(Status.OUT_OF_REACH);
-      } else if (now > startMicros + ShardLimits.READ_DEADLINE_MICROS + 2 * transferMicros) {
+      } else if (slowestClock()
+          > startMicros + ShardLimits.READ_DEADLINE_MICROS + 2 * transferMicros) {
         fail(tooOld() > 0 ? Status.OUT_OF_REACH : Status.NOT_READY);
+      } else if (now >= hedgeMicros && mayBeArriving()) {
+        suspectedUntil.put(awaited, now + SUSPICION_MICROS); // The next read tries another.
       } else if (now >= hedgeMicros) {
         if (awaited != 0) {
           long waited = now - askedMicros;
@@ -223,6 +249,26 @@ public final class ShardReader {
       } else {
         nextHedgeMicros = Math.min(nextHedgeMicros, hedgeMicros);
       }
+    }
+
+    /** A small answer is cheap to ask for twice, and an outlier is not worth waiting for. */
+    private boolean mayBeArriving() {
+      return awaited != 0
+          && read.covers(UNCREDITED_VALUE_BYTES + 1)
+          && !context.avoids(awaited)
+          && context.linkNow(awaited) < hedgeMicros;
+    }
+
+    private long clockAt(int place) {
+      return owes[place] ? context.linkNow(nodes.get(place)) : context.now();
+    }
+
+    private long slowestClock() {
+      long micros = context.now();
+      for (int place = 0; place < owes.length; place++) {
+        micros = Math.min(micros, clockAt(place));
+      }
+      return micros;
     }
 
     private void onResult(int from, ReadResult result) {
@@ -237,6 +283,7 @@ public final class ShardReader {
         finish(result);
         return;
       }
+      owes[nodes.indexOf(from)] = false;
       notBefore[nodes.indexOf(from)] =
           result.status() == Status.TOO_OLD ? NEVER : context.now() + AFTER_DECLINE_MICROS;
       if (tooOld() == nodes.size()) {

@@ -34,12 +34,14 @@ final class StageCredits {
   private record Undecided(TxId id, long untilMicros) {}
 
   private static final class Lease {
+    final int gateway;
     final Claim claim;
     final long bytes;
     long renewedMicros;
     boolean admitted;
 
-    Lease(Claim claim, long bytes) {
+    Lease(int gateway, Claim claim, long bytes) {
+      this.gateway = gateway;
       this.claim = claim;
       this.bytes = bytes;
     }
@@ -107,16 +109,20 @@ final class StageCredits {
     }
     Lease lease = leases.get(request.key());
     if (lease == null) {
-      Runnable onGranted = () -> context.send(from, new CreditResult(request.call(), true));
+      Runnable onGranted = () -> context.send(from, new CreditResult(request.call(), true, false));
       Credits.Account account = accounts.computeIfAbsent(from, _ -> credits.newAccount());
-      lease = new Lease(account.await(request.bytes(), onGranted), request.bytes());
+      lease = new Lease(from, account.await(request.bytes(), onGranted), request.bytes());
       leases.put(request.key(), lease);
     }
     lease.renewedMicros = context.now();
     long untilMicros = context.now() + GatewayLimits.STAGE_LIFE_MILLIS * 1000;
     undecided.put(request.key(), new Undecided(request.id(), untilMicros));
     boolean stuck = context.now() > roomMicros + STUCK_MICROS;
-    context.send(from, new CreditResult(request.call(), lease.claim.isHeld() || stuck));
+    boolean backedUp =
+        !lease.claim.isHeld()
+            && leases.values().stream()
+                .anyMatch(other -> other.claim.isHeld() && context.isBackedUp(other.gateway));
+    context.send(from, new CreditResult(request.call(), lease.claim.isHeld() || stuck, backedUp));
   }
 
   void step(boolean hasRoom) {
@@ -130,7 +136,8 @@ final class StageCredits {
   void tick() {
     dropFenced();
     for (Map.Entry<Long, Lease> entry : List.copyOf(leases.entrySet())) {
-      if (context.now() > entry.getValue().renewedMicros + LEASE_MICROS) {
+      if (context.linkNow(entry.getValue().gateway)
+          > entry.getValue().renewedMicros + LEASE_MICROS) {
         end(entry.getKey());
       }
     }

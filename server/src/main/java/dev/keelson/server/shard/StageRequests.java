@@ -11,6 +11,7 @@ import dev.keelson.server.wire.PeerMessage.StageResult;
 import dev.keelson.server.wire.PeerMessage.Status;
 import dev.keelson.server.wire.StagePiece;
 import dev.keelson.server.wire.Staged;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,9 @@ final class StageRequests {
     Staged staged = piece.staged();
     boolean makesRoom = message.makesRoom() || onlyDeletes(staged);
     Status status = admit(message.identity(), staged, makesRoom);
+    if (status == Status.BUSY && staged.writes().isEmpty()) {
+      status = Status.OK; // A seal takes no room, and all that does is here.
+    }
     if (status == Status.OK && !makesRoom) {
       status = credits.admitToDisk(staged.key(), outrunsDisk);
     }
@@ -70,7 +74,8 @@ final class StageRequests {
       status = Status.NOT_READY;
     }
     if (status != Status.OK || piece.isLast()) {
-      answer(from, staged, makesRoom, status);
+      Staged whole = Objects.requireNonNullElse(staging.get(staged.shard(), staged.key()), staged);
+      answer(from, staged, message.makesRoom() || onlyDeletes(whole), status);
     }
     PeerMessage result = new PeerMessage.PieceResult(message.call(), staged.weight());
     context.whenDurable(() -> context.send(from, result));

@@ -4,6 +4,7 @@ import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Result;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +21,9 @@ public abstract class AgentContext {
   /** A call's number ends in the number of the agent that made it. */
   public static final int MAX_AGENTS = 8;
 
+  /** Well above a round trip between continents and the time between two soundings. */
+  private static final long BACKED_UP_MICROS = 500_000;
+
   private final int node;
   private final Tuning tuning;
   private final Long2ObjectOpenHashMap<BiConsumer<Integer, Result>> calls =
@@ -29,6 +33,7 @@ public abstract class AgentContext {
   private final long[] counts = new long[Counter.values().length];
 
   private final Histograms histograms = new Histograms();
+  private final Int2ObjectOpenHashMap<Transit> transits = new Int2ObjectOpenHashMap<>();
   private Set<Integer> avoided = Set.of();
   private long lastCall;
   private long wakeMicros = Long.MAX_VALUE;
@@ -66,6 +71,24 @@ public abstract class AgentContext {
 
   public final void avoid(Set<Integer> nodes) {
     avoided = nodes;
+  }
+
+  /** The clock for all waits on that node's bulk lanes. See {@link Transit}. */
+  public final long linkNow(int other) {
+    return transit(other).clockMicros(now());
+  }
+
+  /** Whether what is sent to or from that node in bulk now queues for long. */
+  public final boolean isBackedUp(int other) {
+    return linkNow(other) < now() - BACKED_UP_MICROS;
+  }
+
+  public final Transit transit(int other) {
+    return transits.getOrDefault(other, Transit.NONE);
+  }
+
+  public final void setTransit(int other, Transit transit) {
+    transits.put(other, transit);
   }
 
   /** Asks for another step by this time. */

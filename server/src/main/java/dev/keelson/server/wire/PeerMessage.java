@@ -166,6 +166,31 @@ public sealed interface PeerMessage {
   @Tag(66)
   record Here(long identity, boolean hearsYou) implements PeerMessage {}
 
+  /** For telling a transfer that is slow from one that is lost. */
+  sealed interface ToSoundings extends PeerMessage {}
+
+  /** Bytes of the receiver's bulk lane are reaching the sender. */
+  @Tag(44)
+  record Arriving() implements ToSoundings {}
+
+  /** Queues behind the sender's bulk messages. Answered {@link Echo}. */
+  @Tag(45)
+  record Sounding(long sentMicros) implements ToSoundings {
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
+  /** Queues behind the bulk messages in the other direction. */
+  @Tag(46)
+  record Echo(long sentMicros) implements ToSoundings {
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
   /** For a node's quorum reads. */
   sealed interface ToQuorumRead extends PeerMessage {}
 
@@ -375,6 +400,9 @@ public sealed interface PeerMessage {
     /** The credit of a replica, which has one read at a time and takes whatever answers it. */
     public static final long ANY_SIZE = -1;
 
+    /** With this credit, a read of pages may be answered with all its values withheld. */
+    public static final long NO_VALUES = 0;
+
     /** Whether an answer with this many bytes of values may be sent. */
     public boolean covers(long bytes) {
       return creditBytes == ANY_SIZE || bytes <= creditBytes;
@@ -471,9 +499,13 @@ public sealed interface PeerMessage {
   @Tag(30)
   record StageResult(long call, int shard, Status status) implements Result {}
 
-  /** A node that cannot make room says that it has granted, so as not to hold up the others. */
+  /**
+   * A node that cannot make room says that it has granted, so as not to hold up the others.
+   *
+   * @param backedUp whether the credit is held by a commit that comes over a slow link
+   */
   @Tag(42)
-  record CreditResult(long call, boolean granted) implements Result {}
+  record CreditResult(long call, boolean granted, boolean backedUp) implements Result {}
 
   /** A piece of this weight is on the disk, or has been dropped. */
   @Tag(43)

@@ -9,8 +9,8 @@ import java.util.function.Consumer;
 
 /** Joins pieces, from the network or the log, into staged writes. None comes out with a gap. */
 public final class StageAssembler {
-  /** By stage key, the pieces so far. A commit's shards come one after another. */
-  private final Map<Long, List<StagePiece>> unfinished = new LinkedHashMap<>();
+  /** By stage key and then by shard, the pieces so far. */
+  private final Map<Long, Map<Integer, List<StagePiece>>> unfinished = new LinkedHashMap<>();
 
   private long bytes;
 
@@ -22,11 +22,12 @@ public final class StageAssembler {
   /** Returns false if the piece is dropped, because the one before it is missing. */
   public boolean add(StagePiece piece, Consumer<Staged> onWhole) {
     long key = piece.staged().key();
+    int shard = piece.staged().shard();
     if (piece.offset() == 0) {
-      drop(key);
-      unfinished.put(key, new ArrayList<>());
+      drop(key, shard);
+      unfinished.computeIfAbsent(key, _ -> new LinkedHashMap<>()).put(shard, new ArrayList<>());
     }
-    List<StagePiece> pieces = unfinished.get(key);
+    List<StagePiece> pieces = unfinished.getOrDefault(key, Map.of()).get(shard);
     if (pieces == null || (piece.offset() > 0 && !follows(piece, pieces.getLast()))) {
       return false;
     }
@@ -35,7 +36,7 @@ public final class StageAssembler {
     if (piece.isLast()) {
       List<Write> writes = new ArrayList<>(piece.total());
       pieces.forEach(each -> writes.addAll(each.staged().writes()));
-      drop(key);
+      drop(key, shard);
       onWhole.accept(StagePiece.withWrites(piece.staged(), writes));
     }
     return true;
@@ -51,17 +52,24 @@ public final class StageAssembler {
   }
 
   public void drop(long key) {
-    if (unfinished.remove(key) instanceof List<StagePiece> pieces) {
-      pieces.forEach(piece -> bytes -= piece.staged().weight());
-    }
+    List.copyOf(unfinished.getOrDefault(key, Map.of()).keySet()).forEach(shard -> drop(key, shard));
   }
 
   public void forEachUnfinished(Consumer<StagePiece> action) {
-    unfinished.values().forEach(pieces -> pieces.forEach(action));
+    unfinished.values().forEach(shards -> shards.values().forEach(each -> each.forEach(action)));
+  }
+
+  private void drop(long key, int shard) {
+    if (unfinished.get(key) instanceof Map<Integer, List<StagePiece>> shards
+        && shards.remove(shard) instanceof List<StagePiece> pieces) {
+      pieces.forEach(piece -> bytes -= piece.staged().weight());
+      if (shards.isEmpty()) {
+        unfinished.remove(key);
+      }
+    }
   }
 
   private static boolean follows(StagePiece piece, StagePiece last) {
-    return piece.staged().shard() == last.staged().shard()
-        && piece.offset() == last.offset() + last.staged().writes().size();
+    return piece.offset() == last.offset() + last.staged().writes().size();
   }
 }

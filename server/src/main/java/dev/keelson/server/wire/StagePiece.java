@@ -13,6 +13,19 @@ import java.util.List;
  * @param total how many writes the shard has in all
  */
 public record StagePiece(Staged staged, int offset, int total) {
+  /**
+   * As the expiry of writes that are cut, it leaves them unfinished until their {@link #seal}. So
+   * their life starts when they have been sent, however long that took.
+   */
+  public static final long UNSEALED = 0;
+
+  /** The empty piece that finishes writes which were sent {@link #UNSEALED}. */
+  public static StagePiece seal(Staged whole, long expiryMillis) {
+    int total = whole.writes().size();
+    return new StagePiece(
+        new Staged(whole.key(), whole.shard(), expiryMillis, List.of()), total, total);
+  }
+
   public static List<StagePiece> cut(Staged whole) {
     List<StagePiece> pieces = new ArrayList<>();
     int offset = 0;
@@ -24,7 +37,7 @@ public record StagePiece(Staged staged, int offset, int total) {
   }
 
   public boolean isLast() {
-    return offset + staged.writes().size() == total;
+    return staged.expiryMillis() != UNSEALED && offset + staged.writes().size() == total;
   }
 
   static Staged withWrites(Staged like, List<Write> writes) {

@@ -19,7 +19,7 @@ public record Staged(long key, int shard, long expiryMillis, List<Write> writes)
     return Limits.isBulk(weight);
   }
 
-  /** How much longer to wait for this many bytes: as if they moved at 10 MB a second. */
+  /** Slack for reading, encoding or syncing this many bytes. It is no guess at a link's speed. */
   public static long transferMicros(long bytes) {
     return bytes / 10;
   }

@@ -246,7 +246,14 @@ public final class Machine {
   void send(int node, PeerMessage message, byte[] encoded) {
     if (cluster.tap().passes(id, node, message)) {
       Machine other = cluster.machine(node);
-      lane(node, message.bulk()).send(encoded.length, () -> other.receive(id, encoded));
+      Runnable onPart = message.bulk() ? () -> other.receivePart(id) : () -> {};
+      lane(node, message.bulk()).send(encoded.length, onPart, () -> other.receive(id, encoded));
+    }
+  }
+
+  private void receivePart(int from) {
+    if (host instanceof SimulatedHost run) {
+      run.post(() -> run.logic.onArriving(from));
     }
   }
 

@@ -11,6 +11,8 @@ import java.util.Set;
 public final class Network {
   private static final long LONGEST_MICROS = 5 * World.SECONDS;
 
+  private static final long PART_MICROS = 100 * World.MILLIS;
+  private static final int SEGMENT_BYTES = 1500;
   private static final long RESEND_MICROS = 200 * World.MILLIS;
 
   /** What becomes of the messages that meet a partition. */
@@ -34,10 +36,11 @@ public final class Network {
     }
 
     void send(Runnable delivery) {
-      send(0, delivery);
+      send(0, () -> {}, delivery);
     }
 
-    void send(int bytes, Runnable delivery) {
+    /** {@code onPart} runs now and then while the bytes of a long message are arriving. */
+    void send(int bytes, Runnable onPart, Runnable delivery) {
       if (lossy && world.chance(conditions.loss())) {
         return;
       }
@@ -49,6 +52,15 @@ public final class Network {
       long bytesPerSecond = bandwidths.get(route);
       long sendingMicros = bytesPerSecond == 0 ? 0 : bytes * World.SECONDS / bytesPerSecond;
       lastArrivalMicros = Math.max(lastArrivalMicros, now + micros) + sendingMicros;
+      for (long at = 0; at < sendingMicros && bytes > SEGMENT_BYTES; at += PART_MICROS) {
+        world.after(
+            lastArrivalMicros - sendingMicros + at - now,
+            () -> {
+              if (!cuts.containsKey(route)) {
+                onPart.run();
+              }
+            });
+      }
       world.after(lastArrivalMicros - now, () -> arrive(delivery));
     }
 

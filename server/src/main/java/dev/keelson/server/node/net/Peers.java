@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 /** The links to and from the other nodes. */
 final class Peers {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
+  private static final long PROGRESS_NANOS = 100_000_000;
 
   private final Traffic traffic;
   private final PeerInbox inbox;
@@ -200,6 +201,7 @@ final class Peers {
   private final class Inbound extends Connection {
     private final Hello.Peer hello;
     private boolean isHeard;
+    private long toldNanos = System.nanoTime() - PROGRESS_NANOS;
 
     Inbound(Channel channel, Hello.Peer hello) {
       super(channel, inbox.traffic);
@@ -209,7 +211,15 @@ final class Peers {
     @Override
     public void onFrame(byte[] bytes, int length) {
       PeerMessage message = PeerMessage.CODEC.decode(bytes, 0, length);
-      inbox.add(() -> deliver(message), length);
+      inbox.add(() -> tell(core -> core.onMessage(hello.node(), message)), length);
+    }
+
+    @Override
+    void onPartialInput() {
+      if (hello.bulk() && System.nanoTime() - toldNanos >= PROGRESS_NANOS) {
+        toldNanos = System.nanoTime();
+        inbox.add(() -> tell(core -> core.onArriving(hello.node())), 0);
+      }
     }
 
     @Override
@@ -217,9 +227,9 @@ final class Peers {
       inbox.add(this::retire, 0);
     }
 
-    private void deliver(PeerMessage message) {
+    private void tell(Consumer<NodeLogic> event) {
       if (isHeard) {
-        Peers.this.traffic.runner.post(() -> logic.get().onMessage(hello.node(), message));
+        Peers.this.traffic.runner.post(() -> event.accept(logic.get()));
       }
     }
 
