@@ -8,6 +8,8 @@ import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 
 /** An instance is remembered for as long as it lives, and no longer. */
 class OriginsTest {
@@ -38,6 +40,49 @@ class OriginsTest {
             .allMatch(point -> point.secret().equals("of " + point.x()));
         System.gc();
       }
+    }
+  }
+
+  @Test
+  void aFullHeapLeavesInstancesKnown(@TempDir Path folder) throws Exception {
+    Programs.run(
+        System.getProperty("java.home"),
+        Collector.class.getName(),
+        "fillsItsHeapAgainAndAgain",
+        folder,
+        "-Xmx16m",
+        "-XX:+UseSerialGC");
+  }
+
+  public static final class Collector {
+    private record Link(Object value, Link next) {}
+
+    public static void main(String[] args) {
+      byte[] stored = route(1);
+      List<OldPoint> early = decode(OldRoute.class, stored).points();
+      byte[] exact = encode(new Point(2, ""));
+      Link kept = new Link(decode(Point.class, exact), null);
+      try {
+        while (true) {
+          kept = new Link(new byte[64 << 10], kept);
+        }
+      } catch (OutOfMemoryError full) {
+        kept = kept.next().next();
+      }
+      for (int round = 0; round < 40; round++) {
+        try {
+          while (true) {
+            kept = new Link(decode(Point.class, exact), kept);
+          }
+        } catch (OutOfMemoryError full) {
+          // A different amount is freed each time, so that the next error strikes elsewhere.
+          for (int i = 0; i < 10 + round; i++) {
+            kept = kept.next();
+          }
+        }
+      }
+      kept = null;
+      assertThat(encode(new OldRoute(early))).isEqualTo(stored);
     }
   }
 
