@@ -16,7 +16,9 @@ refused or the other stored wrongly, so both are refused.
 
 **Wrong guess.** Drawing digits from any field of the same name gave a new point those of one that had only moved. `OlderToolPropertyTest` showed it.
 
-**Tests.** In `UnseenPartsTest`: `digitsAreKeptWhereOnlyOneStoredNumberCanBeMeant`, `anyEditOfPointsThatLookAlikeKeepsTheirOwnDigitsOrIsRefused` and
+**What the first fix missed.** A second tester copied a number to an earlier place in a list. The copy got the digits, and the untouched source was rounded. Now both get them.
+
+**Tests.** In `UnseenPartsTest`: `digitsAreKeptWhereOnlyOneStoredNumberCanBeMeant`, `aNumberThatIsCopiedToAnEarlierPlaceKeepsItsDigitsInBoth`, `anyEditOfPointsThatLookAlikeKeepsTheirOwnDigitsOrIsRefused` and
 `anEqualWrapperInAListThatChangesInheritsNothing`. `OlderToolTest.aRebuiltValueThatIsUnchangedKeepsItsUnknownFieldsIfThereIsNoChoice`.
 
 **Cost.** Those writes are refused, also where the guess was right. The tool must pass on its instances, mark a `@Key`, or widen its type.

@@ -115,6 +115,8 @@ final class Pairing {
             this::writtenContent)) {
       if (collection.isSet()) {
         pair(group.from, group.to.getFirst());
+      } else if (group.to.size() > group.from.size() && !element.holdsFallbackEnum()) {
+        continue; // Any of them may be the stored one, so Digits gives them all its digits.
       } else if (group.from.equals(group.to)
           || group.from.stream().map(i -> Views.exactly(stored.get(i))).distinct().count() == 1) {
         pairInOrder(group);

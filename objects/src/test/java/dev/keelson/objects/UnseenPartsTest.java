@@ -246,6 +246,14 @@ class UnseenPartsTest {
   }
 
   @Test
+  void aNumberThatIsCopiedToAnEarlierPlaceKeepsItsDigitsInBoth() {
+    New.Line line = new New.Line(List.of(), List.of(), List.of(1.1, 2.1, 3.1));
+    var levelled = List.of(1.1f, 3.1f, 3.1f);
+    assertThat(edited(line, Old.Line.class, _ -> new Old.Line(List.of(), List.of(), levelled)).knots())
+        .containsExactly(1.1, 3.1, 3.1);
+  }
+
+  @Test
   void anyEditOfPointsThatLookAlikeKeepsTheirOwnDigitsOrIsRefused() {
     int refused = 0;
     for (int seed = 0; seed < 2000; seed++) {
