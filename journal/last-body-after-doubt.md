@@ -12,6 +12,8 @@ A loop makes a new lambda each time round, so `SameBody` compares the expression
 An independent model tester found two more. A session took an `InDoubtException` that its last body threw, about another connection's commit, for its own: the next `save` returned that number and dropped the edits.
 Only an attempt that was sent can now be in doubt. And a session in doubt across a restore could not discard its edits. A replaced database now ends the doubt.
 
-**Tests.** `EditorTest.aSaveThatIsRepeatedAfterADoubtRunsItsBodyOnce` and the four after it.
+A later tester repeated the save while still cut off, and got `UnavailableException`, which promises no effect. It is now in doubt too.
+
+**Tests.** `EditorTest.aSaveThatIsRepeatedAfterADoubtRunsItsBodyOnce` and the five after it.
 
 **Cost.** A program that repeats a save with a different lambda now gets an exception. On the module path that holds for any new lambda whose package is not open.

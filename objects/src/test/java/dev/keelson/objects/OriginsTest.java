@@ -5,11 +5,11 @@ import static dev.keelson.objects.ObjectCodecTest.encode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.ref.WeakReference;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 
 /** An instance is remembered for as long as it lives, and no longer. */
 class OriginsTest {

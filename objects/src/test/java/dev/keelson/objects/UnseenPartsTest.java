@@ -249,7 +249,8 @@ class UnseenPartsTest {
   void aNumberThatIsCopiedToAnEarlierPlaceKeepsItsDigitsInBoth() {
     New.Line line = new New.Line(List.of(), List.of(), List.of(1.1, 2.1, 3.1));
     var levelled = List.of(1.1f, 3.1f, 3.1f);
-    assertThat(edited(line, Old.Line.class, _ -> new Old.Line(List.of(), List.of(), levelled)).knots())
+    assertThat(
+            edited(line, Old.Line.class, _ -> new Old.Line(List.of(), List.of(), levelled)).knots())
         .containsExactly(1.1, 3.1, 3.1);
   }
 

@@ -259,6 +259,22 @@ public final class Editor implements EditingSession {
 
   @Override
   public long save(Consumer<Transaction> last) {
+    try {
+      return saveOnce(last);
+    } catch (KeelsonException e) {
+      // Any other error would promise that the edits are not saved.
+      if (e instanceof InDoubtException
+          || e instanceof DatabaseReplacedException
+          || !(lastSave.state instanceof SaveAttempt.InDoubt(String id))) {
+        throw e;
+      }
+      InDoubtException doubt = new InDoubtException(id);
+      doubt.initCause(e);
+      throw doubt;
+    }
+  }
+
+  private long saveOnce(Consumer<Transaction> last) {
     return exclusively(
         () -> {
           Untold earlier = untold;

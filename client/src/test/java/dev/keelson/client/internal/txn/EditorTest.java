@@ -155,6 +155,18 @@ class EditorTest extends ScriptedTest {
   }
 
   @Test
+  void aRepeatedSaveThatCannotResolveTheFirstIsInDoubtToo() {
+    move(X, Y, 10);
+    saveInDoubt(true, adding(1));
+    cluster.once(
+        Request.Resolve.class,
+        resolve -> resolve.answer(new Reply.Refused(Reply.Reason.DENIED, "not just now")));
+    assertThatThrownBy(() -> session.save(adding(1))).isInstanceOf(InDoubtException.class);
+    assertThat(session.save(adding(1))).isEqualTo(cluster.current(X).number());
+    assertThat(read(db, Z)).isEqualTo(1);
+  }
+
+  @Test
   void anotherBodyIsNotTakenForTheOneThatWasInDoubt() {
     move(X, Y, 10);
     saveInDoubt(true, adding(1));
