@@ -115,13 +115,17 @@ final class Pairing {
             this::writtenContent)) {
       if (collection.isSet()) {
         pair(group.from, group.to.getFirst());
-      } else if (group.to.size() > group.from.size() && !element.holdsFallbackEnum()) {
-        continue; // Any of them may be the stored one, so Digits gives them all its digits.
-      } else if (group.from.equals(group.to)
-          || group.from.stream().map(i -> Views.exactly(stored.get(i))).distinct().count() == 1) {
+      } else if (leavesNoChoice(group)) {
         pairInOrder(group);
       }
     }
+  }
+
+  /** Of more equal values than were stored, any may be the old one. Each then gets its digits. */
+  private boolean leavesNoChoice(Group group) {
+    return group.from.equals(group.to)
+        || ((group.to.size() <= group.from.size() || element.holdsFallbackEnum())
+            && group.from.stream().map(i -> Views.exactly(stored.get(i))).distinct().count() == 1);
   }
 
   /** Whether this is a set that is {@linkplain Views#unchanged unchanged} but for its order. */
