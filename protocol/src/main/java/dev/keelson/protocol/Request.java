@@ -424,6 +424,10 @@ public sealed interface Request {
     @Tag(34)
     record Revoke(String name) implements Change {}
 
+    /** Takes pages for objects that bring their own ids. Answered {@link Reply.Allocated}. */
+    @Tag(51)
+    record Allocate(int pages) implements Change {}
+
     /** Opens shards up to this one and marks its pages below this number as used, for a restore. */
     @Tag(35)
     record Provision(int shard, long nextPage) implements Change {}

@@ -115,7 +115,7 @@ public final class AdminClient implements Admin {
 
   @Override
   public long allocate(int pages) {
-    Reply.Allocated allocated = call(new Request.Allocate(0, pages), Reply.Allocated.class);
+    Reply.Allocated allocated = call(new Request.Admin.Allocate(pages), Reply.Allocated.class);
     if (allocated.pages() < pages) {
       throw new LimitExceededException(
           "At most " + allocated.pages() + " pages can be allocated at once, not " + pages);

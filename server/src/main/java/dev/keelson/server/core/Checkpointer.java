@@ -2,6 +2,7 @@ package dev.keelson.server.core;
 
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.Tuning;
+import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.shard.Shards;
 import dev.keelson.server.support.CoreContext;
@@ -22,10 +23,14 @@ final class Checkpointer {
 
   private final CoreContext context;
   private final Raft raft;
+  private final Feed feed;
   private final Shards shards;
   private boolean running;
   private long lastMicros;
   private long lastLoggedBytes;
+
+  /** Until it has a leader, a restarted node enforces only the revocations of its checkpoint. */
+  private int savedRevocations;
 
   /** Since when a checkpoint has been waiting to start. */
   private long dueMicros;
@@ -36,10 +41,12 @@ final class Checkpointer {
    */
   private double share;
 
-  Checkpointer(CoreContext context, Raft raft, Shards shards) {
+  Checkpointer(CoreContext context, Raft raft, Feed feed, Shards shards) {
     this.context = context;
     this.raft = raft;
+    this.feed = feed;
     this.shards = shards;
+    this.savedRevocations = feed.ledger().revoked().size();
     this.lastMicros = context.now();
     this.dueMicros = lastMicros;
     this.share = drawShare();
@@ -52,6 +59,7 @@ final class Checkpointer {
     long mostUnstored = context.host().diskSpace().mostUnstoredBytes();
     boolean due =
         shards.needsCheckpoint()
+            || feed.ledger().revoked().size() != savedRevocations
             || shards.unsavedBytes() >= tuning.checkpointBytes() * share
             || (mostUnstored > 0 && shards.unsavedBytes() > mostUnstored / 2)
             || context.now() - lastMicros > period * share
@@ -72,6 +80,7 @@ final class Checkpointer {
     share = drawShare();
     lastMicros = context.now();
     lastLoggedBytes = context.loggedBytes();
+    savedRevocations = feed.ledger().revoked().size();
     context.count(Counter.CHECKPOINTS);
     Supplier<LogSnapshot> log = raft.capture();
     Shards.Cut cut = shards.cut();

@@ -12,6 +12,7 @@ import dev.keelson.server.host.Host;
 import dev.keelson.server.host.Mailbox;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.replication.QuorumRead;
 import dev.keelson.server.replication.Raft;
@@ -205,7 +206,13 @@ final class Gateways implements LedgerView.Listener {
             quorumRead.whenPresent(
                 () -> mailbox.send(new ToGateway.Present(ticket, quorumRead.lagMicros())));
         case ToCore.AskStatus(long call) -> answer(call, new Reply.Status(status.get()));
-        case ToCore.Vouch(long call) -> answer(call, vouch());
+        case ToCore.Vouch(long call, String admin) -> answer(call, vouch(admin));
+        case ToCore.AskOwner(long call, long client) ->
+            answer(
+                call,
+                feed.ledger().clients().nameOf(client) instanceof String owner
+                    ? new Reply.Holder(owner)
+                    : new Reply.Unknown());
         case ToCore.Report latest -> {
           report = latest;
           contention.note(latest.conflicts());
@@ -213,7 +220,12 @@ final class Gateways implements LedgerView.Listener {
       }
     }
 
-    private Reply vouch() {
+    /** With no leader, the node cannot tell which of its last entries count. So all of them do. */
+    private Reply vouch(String admin) {
+      if (feed.ledger().isRevoked(admin)
+          || raft.unapplied().anyMatch(entry -> Feed.revokes(entry, admin))) {
+        return Ledger.refusalOfRevoked(admin);
+      }
       return raft.vouch()
           ? Reply.DONE
           : new Reply.Refused(

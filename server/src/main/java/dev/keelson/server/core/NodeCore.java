@@ -114,7 +114,7 @@ public final class NodeCore implements NodeLogic {
     rescue = shards::rescue;
     rescueRecord = shards::rescue;
     gateways = new Gateways(context, raft, quorumRead, feed, shards, this::status);
-    checkpointer = new Checkpointer(context, raft, shards);
+    checkpointer = new Checkpointer(context, raft, feed, shards);
     outliers =
         new Outliers(
             context,
@@ -308,9 +308,7 @@ public final class NodeCore implements NodeLogic {
   }
 
   private boolean isRevoked(int node) {
-    return feed.ledger().hasRevocations()
-        && node != context.node()
-        && feed.ledger().isRevoked("node-" + node);
+    return node != context.node() && feed.ledger().isRevoked(node);
   }
 
   private List<String> waiting() {

@@ -24,6 +24,7 @@ final class ForwardChecks {
     return switch (request) {
       case Request.Allocate(long _, int pages) when pages < 1 || pages > Limits.ALLOCATION_PAGES ->
           limit("Ask for 1 to " + Limits.ALLOCATION_PAGES + " pages at a time");
+      case Admin.Allocate(int pages) -> check(new Request.Allocate(0, pages));
       case Request.Resolve resolve when !Clients.isWellFormed(resolve.id()) ->
           invalid("That is not a transaction id");
       case Request.Reserve reserve when reserve.reservation() < 1 ->

@@ -13,6 +13,7 @@ import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.host.ClientLink;
 import dev.keelson.server.host.GatewayLogic;
+import dev.keelson.server.ledger.Clients;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
@@ -290,7 +291,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
       }
       case Admin.RevokedNodes _ -> sessions.answer(session, call, revocations.nodes());
       case Admin.Vouch _ ->
-          core.ask(ToCore.Vouch::new, reply -> sessions.answer(session, call, reply));
+          core.ask(asked -> new ToCore.Vouch(asked, session.name), reply -> sessions.answer(session, call, reply));
       case Request.Open open when !session.open -> openings.open(session, call, open);
       case Request.Describe _ when session.open ->
           sessions.answer(session, call, openings.describe());
@@ -311,13 +312,31 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     }
   }
 
+  /** An incarnation that this node does not know, or not yet, is left to the sequencer. */
   private void commit(Session session, long call, Request.Commit request) {
-    deltaWrites.expand(
-        request,
-        whole -> commits.commit(session, call, whole),
+    Consumer<Reply.Refused> refuse =
         refusal -> {
           readerPools.release(session, request.reservation());
           sessions.answer(session, call, refusal);
+        };
+    Runnable proceed =
+        () -> deltaWrites.expand(request, whole -> commits.commit(session, call, whole), refuse);
+    long client = request.id().client();
+    if (client == session.ownClient) {
+      proceed.run();
+      return;
+    }
+    core.ask(
+        asked -> new ToCore.AskOwner(asked, client),
+        reply -> {
+          if (reply instanceof Reply.Holder(String owner)) {
+            if (!owner.equals(session.name)) {
+              refuse.accept(Clients.NOT_THE_OWNER);
+              return;
+            }
+            session.ownClient = client;
+          }
+          proceed.run();
         });
   }
 
@@ -340,6 +359,9 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
                   context.now() - arrivedMicros);
               grant(session, call, reserve, reply);
             } else {
+              if (reply instanceof Reply.Registered(long client)) {
+                session.ownClient = client;
+              }
               sessions.answer(session, call, reply);
             }
           };

@@ -2,6 +2,7 @@ package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Reply;
+import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
 import java.util.List;
 
@@ -21,8 +22,7 @@ final class Revocations {
   }
 
   private static Reply.Refused refusalOf(Session session) {
-    return new Reply.Refused(
-        Reply.Reason.DENIED, "The credentials of " + session.name + " have been revoked");
+    return Ledger.refusalOfRevoked(session.name);
   }
 
   Reply.RevokedNodes nodes() {

@@ -26,6 +26,9 @@ final class Session {
   /** Whether it is an admin's tool, which is served during a restore. */
   boolean operator;
 
+  /** The last incarnation that was found to belong to its name, or 0. */
+  long ownClient;
+
   long heardMicros;
 
   /** When it last asked for more than to be kept alive. */

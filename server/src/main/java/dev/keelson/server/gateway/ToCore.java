@@ -19,7 +19,13 @@ public sealed interface ToCore {
    * An operator's assurance that this node's disk is up to date. Answered {@link
    * PeerMessage.CommitResult}.
    */
-  record Vouch(long call) implements ToCore {}
+  record Vouch(long call, String admin) implements ToCore {}
+
+  /**
+   * Asks under which name a client incarnation was issued. Answered {@link
+   * PeerMessage.CommitResult}, with a holder unless the node does not know.
+   */
+  record AskOwner(long call, long client) implements ToCore {}
 
   /**
    * The gateway's part of the node's status.

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The client incarnations that the sequencer has issued, each with its lanes' last outcomes. */
 public final class Clients {
+  /** For a request that names an incarnation which was issued under another name. */
+  public static final Reply.Refused NOT_THE_OWNER =
+      new Reply.Refused(Reply.Reason.DENIED, "That belongs to another client");
+
   // Past either bound, the client that has gone longest without a commit is forgotten. One that
   // holds locks is never forgotten, and is counted apart.
 

@@ -1,7 +1,9 @@
 package dev.keelson.server.ledger;
 
+import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Reply;
 import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.Command;
@@ -16,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the sequencer has decided so far. Each node has one as of the entry that it last applied,
@@ -262,6 +265,20 @@ public final class Ledger {
 
   public boolean isRevoked(String name) {
     return revoked.contains(name);
+  }
+
+  public boolean isRevoked(int node) {
+    return hasRevocations() && isRevoked(Credentials.Subject.ofNode(node).name());
+  }
+
+  /** Why nothing may be done in this name, or null. */
+  public Reply.@Nullable Refused checkUnrevoked(String name) {
+    return isRevoked(name) ? refusalOfRevoked(name) : null;
+  }
+
+  public static Reply.Refused refusalOfRevoked(String name) {
+    return new Reply.Refused(
+        Reply.Reason.DENIED, "The credentials of " + name + " have been revoked");
   }
 
   public Set<String> revoked() {

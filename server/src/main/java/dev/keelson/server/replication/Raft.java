@@ -263,12 +263,14 @@ public final class Raft {
    * disk still does not count.
    */
   public boolean vouch() {
-    if (known.changes() > log.voterChanges()) {
+    if (machine.identity() == 0) {
+      return false;
+    } else if (known.changes() > log.voterChanges()) {
       keep(new VoterNote(machine.identity(), log.voterChanges()));
     }
-    vouched = machine.identity() != 0;
-    rejoining &= !vouched;
-    return vouched;
+    vouched = true;
+    rejoining = false;
+    return true;
   }
 
   /** This node's answer to a quorum read. */

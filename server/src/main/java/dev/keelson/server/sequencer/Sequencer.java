@@ -243,7 +243,12 @@ public final class Sequencer {
   /** Returns the reply, or null if it comes later. */
   private @Nullable Reply carryOut(int from, Forward forward) {
     String name = forward.principal().name();
-    if (!(forward.request() instanceof Request.Reserve)) {
+    // A gateway resolves its own clients' commits, even after they are revoked.
+    if (!(forward.request() instanceof Request.Resolve)
+        && speculative.ledger().checkUnrevoked(name) instanceof Refused refusal) {
+      speculative.open();
+      return refusal;
+    } else if (!(forward.request() instanceof Request.Reserve)) {
       numberDeferredBefore(forward.request());
       speculative.open();
     }
@@ -272,6 +277,7 @@ public final class Sequencer {
           speculative.ledger().locks().holderAgainst(0, inspect.id()) instanceof String holder
               ? new Reply.Holder(holder)
               : Reply.DONE;
+      case Admin.Allocate(int pages) -> placer.allocate(new Request.Allocate(0, pages));
       case Admin.AddNode add -> placer.addNode(add);
       case Admin.DrainNode drain -> placer.drainNode(drain.node());
       case Admin.Provision provision -> placer.provision(provision);
@@ -282,10 +288,7 @@ public final class Sequencer {
         speculative.log(new Command.Restoring(false));
         yield Reply.DONE;
       }
-      case Admin.Revoke revoke -> {
-        speculative.log(new Command.Revoke(revoke.name()));
-        yield Reply.DONE;
-      }
+      case Admin.Revoke revoke -> placer.revoke(revoke.name());
     };
   }
 
@@ -337,7 +340,8 @@ public final class Sequencer {
     Refused refusal = Validator.checkOwner(speculative.ledger(), id.client(), principal.name());
     if (refusal != null
         && refusal.reason() == Reason.DENIED
-        && !principal.may(Principal.Role.ADMIN)) {
+        && (!principal.may(Principal.Role.ADMIN)
+            || speculative.ledger().isRevoked(principal.name()))) {
       return refusal;
     }
     if (speculative.ledger().clients().outcome(id) instanceof Reply outcome) {
@@ -380,6 +384,9 @@ public final class Sequencer {
   }
 
   private void renew(PeerMessage.Renew renew) {
+    if (speculative.ledger().isRevoked(renew.name())) {
+      return;
+    }
     for (long reservation : renew.reservations()) {
       reservations.renew(renew.name(), reservation);
     }

@@ -6,6 +6,7 @@ import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
+import dev.keelson.server.ledger.Clients;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
@@ -24,14 +25,17 @@ final class Validator {
     if (owner == null) {
       return new Refused(Reason.UNKNOWN_CLIENT, "The cluster has forgotten this client");
     }
-    return owner.equals(name) ? null : new Refused(Reason.DENIED, "That belongs to another client");
+    return owner.equals(name) ? null : Clients.NOT_THE_OWNER;
   }
 
   /** Why the transaction cannot commit at the end of the log, or null if it can. */
   static @Nullable Reply objection(Decide request, SpeculativeState speculative, Feed feed) {
     Ledger ledger = speculative.ledger();
     Command.Commit commit = request.commit();
-    Reply objection = checkOwner(ledger, commit.id().client(), request.name());
+    Reply objection = ledger.checkUnrevoked(request.name());
+    if (objection == null) {
+      objection = checkOwner(ledger, commit.id().client(), request.name());
+    }
     if (objection == null) {
       objection = ledger.clients().outcome(commit.id());
     }
