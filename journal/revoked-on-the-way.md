@@ -14,7 +14,6 @@ afterwards, for 90 days, and nobody could release it. Reading the code for sibli
 A revoked name may still resolve its own commits. Its gateway does that for it, to drop the staged writes.
 
 The lead was that a wiped node accepts a revoked admin's `vouch`. It does not, since an empty disk takes none. A node that was away at the
-revocation cannot know of it, and until it has caught up it answers `status` and `vouch` for that name. `vouch` counts only once a majority has had it, and every majority
-has a node with the revocation in its log.
+revocation cannot know of it, and until it has caught up it answers `status` and `vouch` for that name.
 
 **Test.** `AccessGuardsTest`. **Cost.** One lookup for each request, and a checkpoint for each revocation.

@@ -291,7 +291,9 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
       }
       case Admin.RevokedNodes _ -> sessions.answer(session, call, revocations.nodes());
       case Admin.Vouch _ ->
-          core.ask(asked -> new ToCore.Vouch(asked, session.name), reply -> sessions.answer(session, call, reply));
+          core.ask(
+              asked -> new ToCore.Vouch(asked, session.name),
+              reply -> sessions.answer(session, call, reply));
       case Request.Open open when !session.open -> openings.open(session, call, open);
       case Request.Describe _ when session.open ->
           sessions.answer(session, call, openings.describe());
