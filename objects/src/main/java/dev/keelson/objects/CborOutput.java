@@ -237,6 +237,12 @@ class CborOutput {
     node(node, LongUnaryOperator.identity());
   }
 
+  static byte[] bytesOf(JsonNode node) {
+    CborOutput out = new CborOutput(Literal.INLINE);
+    out.node(node);
+    return out.toArray();
+  }
+
   /** Writes a tree, with the id in each reference replaced. */
   final void node(JsonNode node, LongUnaryOperator ids) {
     switch (node.getNodeType()) {

@@ -3,6 +3,8 @@ package dev.keelson.objects;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,13 +16,18 @@ import java.util.Set;
  * of a collection into those that it builds for it, as when it moves a point along one axis.
  *
  * <p>It pairs no elements. A value gets the digits of the one that left the same field and reads as
- * it does. If different ones do, the write is refused.
+ * it does. If different ones do, the write is refused. Likewise a number or flag that those which
+ * left did not have yet stays absent, unless one of them had the value that absence reads as.
  */
 final class Digits {
   private final Map<Inventory.Value, Inventory.Reading> inexact = new HashMap<>();
   private final Set<Inventory.Value> ambiguous = new HashSet<>();
 
+  /** By path, whether absence is the only source of what a missing field reads as. */
+  private final Map<String, Boolean> unset = new HashMap<>();
+
   Digits(Inventory gone) {
+    gone.records().forEach(this::noteUnset);
     for (Inventory.Reading reading : gone.readings()) {
       if (!reading.isExact()) {
         inexact.put(reading.value(), reading);
@@ -35,9 +42,28 @@ final class Digits {
     }
   }
 
+  private void noteUnset(Inventory.Nested record) {
+    for (RecordField field : record.binding().fields()) {
+      JsonNode stored = record.node().path(field.name());
+      boolean isAbsent =
+          stored.isMissingNode() || (stored.isNull() && !(stored instanceof EmptyNumber));
+      if (field.hasPrimitiveForm()
+          && (isAbsent || readsAsMissing(field, field.binding().view(stored)))) {
+        unset.merge(PartlyKnown.pathOf(record.path(), field.name()), isAbsent, Boolean::logicalAnd);
+      }
+    }
+  }
+
+  private static boolean readsAsMissing(RecordField field, JsonNode value) {
+    JsonNode missing = field.binding().view(MissingNode.getInstance());
+    return missing.isNull() ? value.isNull() : Views.identical(missing, value);
+  }
+
   /** A written node with those digits. The records that it passes on have their own. */
   JsonNode restore(Binding binding, JsonNode written, String path) {
-    if (inexact.isEmpty() || written.isNull() || written instanceof PassedOn) {
+    if ((inexact.isEmpty() && !unset.containsValue(true))
+        || written.isNull()
+        || written instanceof PassedOn) {
       return written;
     }
     return switch (binding) {
@@ -63,7 +89,14 @@ final class Digits {
         ObjectNode fields = JsonNodeFactory.instance.objectNode().setAll((ObjectNode) written);
         for (RecordField field : record.fields()) {
           String inner = PartlyKnown.pathOf(path, field.name());
-          fields.set(field.name(), restore(field.binding(), written.get(field.name()), inner));
+          JsonNode value = written.get(field.name());
+          boolean staysAbsent =
+              field.hasPrimitiveForm()
+                  && unset.getOrDefault(inner, false)
+                  && readsAsMissing(field, value);
+          fields.set(
+              field.name(),
+              staysAbsent ? NullNode.getInstance() : restore(field.binding(), value, inner));
         }
         yield fields;
       }

@@ -75,8 +75,7 @@ final class FieldMerge {
       present[field.index()] = true;
       known++;
       int value = stored.at;
-      if ((field.binding() instanceof Scalar || !skipIfSame(field))
-          && !Items.skipIfExact(field.binding(), stored)) {
+      if ((field.binding() instanceof Scalar || !skipIfSame(field)) && !field.skipIfExact(stored)) {
         stored.at = value;
         JsonNode before = field.binding() instanceof Scalar ? stored.node() : null;
         if (before == null || before.isContainerNode()) {

@@ -82,7 +82,7 @@ final class Merge {
   static ObjectNode record(
       RecordBinding record, JsonNode stored, ObjectNode written, Consumer<PartlyKnown> onRemoved) {
     JsonNode view = record.tracedView(stored);
-    if (Views.identical(view, stored)) {
+    if (Views.sameBytes(view, stored)) {
       return (ObjectNode) PassedOn.restoreParts(written);
     }
     record.checkIsVersion(stored);

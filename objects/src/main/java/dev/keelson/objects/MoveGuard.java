@@ -1,8 +1,6 @@
 package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.Transaction;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,9 +8,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.LongStream;
 
 /**
  * Stops a transaction that takes a record out of one object and builds it anew in another, without
@@ -24,11 +21,39 @@ import org.jspecify.annotations.Nullable;
  * session has cut, since a session holds much unrelated work.
  */
 final class MoveGuard {
-  /** A record that has left an object with its unknown fields. */
-  record Removal(Ref<?> from, PartlyKnown record) {}
+  /**
+   * A record that has left an object with its unknown fields, by its {@link Fingerprints}.
+   *
+   * @param view what the program saw of it
+   */
+  record Removal(
+      Ref<?> from,
+      RecordBinding binding,
+      String unknownFields,
+      boolean isNested,
+      long whole,
+      long view,
+      Likeness likeness) {
+    static Removal of(Ref<?> from, PartlyKnown record) {
+      RecordBinding binding = record.binding();
+      JsonNode view = DeepStack.call(() -> binding.view(record.stored()));
+      return new Removal(
+          from,
+          binding,
+          record.unknownFields(),
+          !record.path().isEmpty(),
+          Fingerprints.of(record.stored()),
+          Fingerprints.of(view),
+          Likeness.of(binding, view));
+    }
+
+    WrongTypeException refusal(String reason) {
+      return PartlyKnown.refusal(unknownFields, reason).at("Cannot move a record out of " + from);
+    }
+  }
 
   /** What a nested record keeps when it is edited: the names of its fields, and its key if any. */
-  private record Likeness(Set<String> fields, List<JsonNode> key) {
+  record Likeness(Set<String> fields, List<JsonNode> key) {
     static Likeness of(RecordBinding binding, JsonNode view) {
       return new Likeness(
           namesIn(view),
@@ -39,19 +64,33 @@ final class MoveGuard {
     }
   }
 
-  private static final byte[] NOTHING = {};
+  /** The records that an object held before the first write, as bytes or as fingerprints. */
+  private record Before(byte[] bytes, long[] prints) {
+    static final Before NOTHING = new Before(new byte[0], new long[0]);
 
-  /** By object, what it held before the first write. */
-  private final Map<Long, byte[]> written = new HashMap<>();
+    /** Takes no more room than twice a value of this size, whose bytes have a limit. */
+    Before beside(int writtenBytes) {
+      return bytes.length <= 2 * writtenBytes ? this : new Before(NOTHING.bytes, all().toArray());
+    }
 
-  private final List<Removal> removals = new ArrayList<>();
-
-  void wrote(long id) {
-    wrote(id, NOTHING);
+    LongStream all() {
+      LongStream.Builder all = LongStream.builder();
+      Fingerprints.forEachRecord(bytes, (record, print) -> all.add(print));
+      return LongStream.concat(all.build(), LongStream.of(prints));
+    }
   }
 
-  void wrote(long id, byte[] before) {
-    written.putIfAbsent(id, before);
+  private final Map<Long, Before> written = new HashMap<>();
+  private final List<Removal> removals = new ArrayList<>();
+
+  /** Notes an object that is created or deleted. */
+  void wrote(long id) {
+    written.put(id, Before.NOTHING);
+  }
+
+  void wrote(long id, byte[] before, byte[] after) {
+    Before first = written.getOrDefault(id, new Before(before, Before.NOTHING.prints));
+    written.put(id, first.beside(after.length));
   }
 
   boolean hasWritten(long id) {
@@ -59,7 +98,7 @@ final class MoveGuard {
   }
 
   void removed(Ref<?> from, List<PartlyKnown> records) {
-    records.forEach(record -> removals.add(new Removal(from, record)));
+    records.forEach(record -> removals.add(Removal.of(from, record)));
   }
 
   /** Nothing can have been moved out of an object that was not read, so that is not fetched. */
@@ -84,35 +123,42 @@ final class MoveGuard {
     if (removals.isEmpty() && earlier.isEmpty()) {
       return List.of();
     }
-    Map<JsonNode, Integer> arrived = new HashMap<>();
-    Map<Long, Set<JsonNode>> arrivals = new HashMap<>();
+    Map<Long, Integer> arrived = new HashMap<>();
+    Map<Long, Map<Long, JsonNode>> arrivals = new HashMap<>();
     written.forEach(
         (id, before) -> {
-          Map<JsonNode, Integer> gained = new HashMap<>();
-          forEachRecord(transaction.get(id), record -> gained.merge(record, 1, Integer::sum));
-          forEachRecord(before, record -> gained.merge(record, -1, Integer::sum));
-          gained.values().removeIf(count -> count <= 0);
-          gained.forEach((record, count) -> arrived.merge(record, count, Integer::sum));
-          arrivals.put(id, gained.keySet());
+          Map<Long, Integer> had = new HashMap<>();
+          before.all().forEach(print -> had.merge(print, 1, Integer::sum));
+          Map<Long, JsonNode> gained = new HashMap<>();
+          Fingerprints.forEachRecord(
+              transaction.get(id),
+              (record, print) -> {
+                if (had.merge(print, -1, Integer::sum) < 0) {
+                  arrived.merge(print, 1, Integer::sum);
+                  gained.put(print, record);
+                }
+              });
+          arrivals.put(id, gained);
         });
     Losses losses = new Losses();
     List<Removal> lost = new ArrayList<>();
     earlier.forEach(removal -> losses.add(removal, false));
     for (Removal removal : removals) {
-      boolean movedWhole = arrived.merge(fieldsOf(removal.record.stored()), -1, Integer::sum) >= 0;
+      boolean movedWhole = arrived.merge(removal.whole, -1, Integer::sum) >= 0;
       if (!movedWhole) {
-        losses.add(removal, !removal.record.path().isEmpty());
+        losses.add(removal, removal.isNested);
         lost.add(removal);
       }
     }
-    arrivals.forEach((id, records) -> records.forEach(record -> losses.check(record, id)));
+    arrivals.forEach(
+        (id, records) -> records.forEach((print, one) -> losses.check(one, print, id)));
     return lost;
   }
 
   /** The records that have gone with their unknown fields, in the ways that they could turn up. */
   private static final class Losses {
     /** By what the program saw of each. */
-    private final Map<JsonNode, Removal> byView = new HashMap<>();
+    private final Map<Long, Removal> byView = new HashMap<>();
 
     /** Those of which an edited version could be recognised. Two objects are enough for each. */
     private final Map<Likeness, Map<Long, Removal>> editable = new HashMap<>();
@@ -120,14 +166,13 @@ final class MoveGuard {
     private final Map<Set<String>, Set<RecordBinding>> bindingsByFields = new HashMap<>();
 
     void add(Removal removal, boolean byShapeAlone) {
-      RecordBinding binding = removal.record.binding();
-      JsonNode view = DeepStack.call(() -> binding.view(removal.record.stored()));
-      if (view.isEmpty()) {
+      RecordBinding binding = removal.binding;
+      Likeness likeness = removal.likeness;
+      if (likeness.fields.isEmpty()) {
         return;
       }
-      byView.put(view, removal);
+      byView.put(removal.view, removal);
       if (binding.hasKey() || byShapeAlone) {
-        Likeness likeness = Likeness.of(binding, view);
         bindingsByFields.computeIfAbsent(likeness.fields, key -> new HashSet<>()).add(binding);
         Map<Long, Removal> bySource = editable.computeIfAbsent(likeness, key -> new HashMap<>());
         if (bySource.size() < 2) {
@@ -137,10 +182,9 @@ final class MoveGuard {
     }
 
     /** Throws if a record that is new in this object may be one of them. */
-    void check(JsonNode record, long id) {
-      if (byView.get(record) instanceof Removal removal) {
-        throw refusal(
-            removal,
+    void check(JsonNode record, long print, long id) {
+      if (byView.get(print) instanceof Removal removal) {
+        throw removal.refusal(
             "it would be lost on the way to object %d. Add it to your record, or pass on the instance that you read"
                 .formatted(id));
       }
@@ -148,8 +192,7 @@ final class MoveGuard {
         for (Removal removal :
             editable.getOrDefault(Likeness.of(binding, record), Map.of()).values()) {
           if (removal.from.id() != id) {
-            throw refusal(
-                removal,
+            throw removal.refusal(
                 ("it would be lost if that is the %s which is new in object %d. Add it to your record. If"
                         + " it is another, tell them apart with @Key, or use two transactions")
                     .formatted(binding.name(), id));
@@ -159,32 +202,11 @@ final class MoveGuard {
     }
   }
 
-  private static WrongTypeException refusal(Removal removal, String reason) {
-    return removal.record.refusal(reason).at("Cannot move a record out of " + removal.from);
-  }
-
-  private static JsonNode fieldsOf(JsonNode record) {
-    ObjectNode fields = JsonNodeFactory.instance.objectNode().setAll((ObjectNode) record);
-    return fields.without(SealedBinding.TYPE_FIELD);
-  }
-
   private static Set<String> namesIn(JsonNode record) {
-    return record.propertyStream().map(Map.Entry::getKey).collect(Collectors.toSet());
-  }
-
-  private static void forEachRecord(byte @Nullable [] object, Consumer<JsonNode> action) {
-    if (object != null && Document.isDocument(object)) {
-      forEachRecord(Document.decode(object).fields(), action);
-    }
-  }
-
-  /** Visits the fields of each record or map in a node, without the names of their types. */
-  private static void forEachRecord(JsonNode node, Consumer<JsonNode> action) {
-    if (node.isObject()) {
-      action.accept(fieldsOf(node));
-    }
-    for (JsonNode part : node) {
-      forEachRecord(part, action);
-    }
+    return record
+        .propertyStream()
+        .map(Map.Entry::getKey)
+        .filter(name -> !name.equals(SealedBinding.TYPE_FIELD))
+        .collect(Collectors.toSet());
   }
 }

@@ -95,8 +95,9 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
         throw missing(ref);
       }
       List<PartlyKnown> removed = new ArrayList<>();
-      view().put(ref.id(), encodeOver(ref, written, stored, removed::add));
-      moves.wrote(ref.id(), stored);
+      byte[] next = encodeOver(ref, written, stored, removed::add);
+      view().put(ref.id(), next);
+      moves.wrote(ref.id(), stored, next);
       moves.removed(ref, removed);
     }
   }

@@ -21,10 +21,17 @@ record PartlyKnown(RecordBinding binding, JsonNode stored, String path, List<Str
 
   /** The error for a write that would have to guess where the unknown fields belong. */
   WrongTypeException refusal(String reason) {
-    String fields = unknown.stream().map(f -> pathOf(path, f)).collect(Collectors.joining(", "));
+    return refusal(unknownFields(), reason);
+  }
+
+  static WrongTypeException refusal(String unknownFields, String reason) {
     return new WrongTypeException(
-        "this program does not know the stored field %.300s of %s, and %s"
-            .formatted(fields, binding.name(), reason));
+        "this program does not know the stored field %s, and %s".formatted(unknownFields, reason));
+  }
+
+  String unknownFields() {
+    String fields = unknown.stream().map(f -> pathOf(path, f)).collect(Collectors.joining(", "));
+    return "%.300s of %s".formatted(fields, binding.name());
   }
 
   WrongTypeException uncertainMatch() {

@@ -288,7 +288,7 @@ final class RecordBinding implements Binding {
         nameIsDue = nameIsDue && !in.take(typeEntry);
         field = stored.readKey(in);
       }
-      if (field == null || !Items.skipIfExact(field.binding(), in)) {
+      if (field == null || !field.skipIfExact(in)) {
         return false;
       }
     }

@@ -44,6 +44,11 @@ record RecordField(
     return found;
   }
 
+  /** See {@link Binding#skipIfExact}. No value is written as an absent number is stored. */
+  boolean skipIfExact(Decoding in) {
+    return !(hasPrimitiveForm && in.take(Cbor.NULL)) && Items.skipIfExact(binding, in);
+  }
+
   private WrongTypeException here(WrongTypeException e) {
     return e.at("field " + name);
   }

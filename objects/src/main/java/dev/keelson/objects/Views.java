@@ -2,6 +2,7 @@ package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,7 +21,12 @@ import org.jspecify.annotations.Nullable;
 final class Views {
   private Views() {}
 
-  /** Whether two nodes are stored as the same bytes: order and a decimal's scale count. */
+  /** Stricter than {@link #identical}: it tells an {@link EmptyNumber} from a plain null. */
+  static boolean sameBytes(JsonNode a, JsonNode b) {
+    return identical(a, b) && Arrays.equals(CborOutput.bytesOf(a), CborOutput.bytesOf(b));
+  }
+
+  /** Whether two nodes are equal, where order and a decimal's scale count. */
   static boolean identical(JsonNode a, JsonNode b) {
     if (a.getNodeType() != b.getNodeType() || a.size() != b.size()) {
       return false;

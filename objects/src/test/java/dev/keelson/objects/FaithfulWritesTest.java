@@ -311,6 +311,36 @@ class FaithfulWritesTest {
     assertThat(read(plate, Wrapped.class).coats()).isEmpty();
     save(plate, Wrapped.class);
     assertThat(read(plate, Second.class).coats()).isZero();
+    db.write(tx -> tx.put(plate.as(Wrapped.class), new Wrapped("Q", Optional.empty())));
+    assertThat(read(plate, Second.class).coats()).isZero();
+  }
+
+  @Test
+  void aFieldThatNobodySetStaysAbsentInElementsThatAreRebuilt() {
+    record Point(int x) {}
+    record Route(List<Point> points) {}
+    @StoredAs("Point")
+    record Loaded(int x, int load) {}
+    @StoredAs("Route")
+    record Primitive(List<Loaded> points) {}
+    @StoredAs("Point")
+    record MaybeLoaded(int x, Optional<Integer> load) {}
+    @StoredAs("Route")
+    record Wrapped(List<MaybeLoaded> points) {}
+    Ref<Route> route = store(new Route(List.of(new Point(1), new Point(2))));
+
+    var shifted = new Primitive(List.of(new Loaded(11, 0), new Loaded(12, 5)));
+    db.write(tx -> tx.put(route.as(Primitive.class), shifted));
+    assertThat(read(route, Primitive.class)).isEqualTo(shifted);
+    assertThat(read(route, Wrapped.class).points())
+        .extracting(MaybeLoaded::load)
+        .containsExactly(Optional.empty(), Optional.of(5));
+
+    var again = List.of(new MaybeLoaded(21, Optional.empty()), new MaybeLoaded(22, Optional.of(0)));
+    db.write(tx -> tx.put(route.as(Wrapped.class), new Wrapped(again)));
+    assertThat(read(route, Wrapped.class).points()).isEqualTo(again);
+    assertThat(read(route, Primitive.class).points())
+        .containsExactly(new Loaded(21, 0), new Loaded(22, 0));
   }
 
   @Test

@@ -16,14 +16,17 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +51,8 @@ class SmallHeapTest {
         "anEditPastTheBoundIsRefusedAndTheOthersAreSaved",
         "whatTheBodiesOfEditsHoldCountsToo",
         "abandonedSessionsGiveTheirRoomBack",
+        "aTransactionKeepsNoLargeValueThatItShrinks",
+        "aTransactionKeepsNoUnknownFieldThatItDeletes",
       })
   void memoryStaysBounded(String scenario) throws Exception {
     Programs.run(
@@ -63,6 +68,11 @@ class SmallHeapTest {
   record Attributed(Map<String, String> attributes) {}
 
   record Curve(List<Integer> points) {}
+
+  record Part(String name, Blob mesh) {}
+
+  @StoredAs("Part")
+  record OlderPart(String name) {}
 
   /** Each public method is a scenario. */
   public static final class Workstation {
@@ -175,6 +185,28 @@ class SmallHeapTest {
       for (int i = 0; i < 200; i++) {
         db.edit().write("abandoned", tx -> tx.put(id, new byte[LARGE]));
       }
+    }
+
+    public void aTransactionKeepsNoLargeValueThatItShrinks() {
+      changeLargeParts((tx, part) -> tx.put(part, new Part("empty", Blob.of(new byte[0]))));
+    }
+
+    public void aTransactionKeepsNoUnknownFieldThatItDeletes() {
+      changeLargeParts(
+          (tx, part) -> {
+            tx.get(part.as(OlderPart.class));
+            tx.delete(part.as(OlderPart.class));
+          });
+    }
+
+    private void changeLargeParts(BiConsumer<ObjectTransaction, Ref<Part>> change) {
+      Keelson db = Keelson.connect(options.withCacheBytes(8 << 20));
+      Part large = new Part("hull", Blob.of(new byte[LARGE]));
+      List<Ref<Part>> parts =
+          Stream.generate(() -> db.update(tx -> tx.createApart(large))).limit(250).toList();
+      db.write(tx -> parts.forEach(part -> change.accept(tx, part)));
+      assertThat(db.<Optional<Part>>read(view -> view.find(parts.getLast())))
+          .isNotEqualTo(Optional.of(large));
     }
 
     private void editUntilRefused(int capturedBytes) {

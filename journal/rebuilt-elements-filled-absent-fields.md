@@ -1,0 +1,17 @@
+# Rebuilt elements filled in a field that nobody had set
+
+**Found by** an independent model tester.
+
+**How it showed.** A route's points were stored before the field `load` existed. A tool with `int load` moved them, and a tool with `Optional<Integer> load` then read 0 where it had read empty.
+The other way round, the points got an empty number, which the `int` tool refused.
+
+**Cause.** A record that is merged keeps its absent fields. An element without a key is not merged but built anew, and `Digits` carried over only inexact numbers.
+
+**Fix.** `Digits` carries absence too. If an element that left had the very value that absence reads as, the written value is stored as it is. Refusing that, as for ambiguous digits,
+would refuse every list that holds points from before and after a field was added.
+
+The first fix missed the second half of its own test. Two shortcuts took a stored null, which marks an absent number, for exactly the empty value that the tool wrote, and so stored that instead.
+
+**Test.** `FaithfulWritesTest.aFieldThatNobodySetStaysAbsentInElementsThatAreRebuilt`.
+
+**Cost.** A write that rebuilds elements looks once more at each number of those that left. An object that holds such a null is written by the full merge.
