@@ -1,6 +1,6 @@
 # Rebuilt elements filled in a field that nobody had set
 
-**Found by** an independent model tester.
+**Found by** two independent model testers. No release had it in lists: the fix of K7 caused it.
 
 **How it showed.** A route's points were stored before the field `load` existed. A tool with `int load` moved them, and a tool with `Optional<Integer> load` then read 0 where it had read empty.
 The other way round, the points got an empty number, which the `int` tool refused.

@@ -31,6 +31,8 @@ final class Digits {
     for (Inventory.Reading reading : gone.readings()) {
       if (!reading.isExact()) {
         inexact.put(reading.value(), reading);
+      } else if (!Views.identical(reading.view(), reading.stored())) {
+        inexact.putIfAbsent(reading.value(), reading); // The same number, of another kind.
       }
     }
     for (Inventory.Reading reading : gone.readings()) {
@@ -106,7 +108,7 @@ final class Digits {
   private JsonNode scalar(JsonNode written, String path) {
     Inventory.Value value = Inventory.Value.of(path, written);
     Inventory.Reading source = inexact.get(value);
-    if (source == null) {
+    if (source == null || (source.isExact() && ambiguous.contains(value))) {
       return written;
     } else if (ambiguous.contains(value)) {
       throw source.uncertainValue();

@@ -28,8 +28,9 @@ final class Inventory {
       return Value.of(path.substring(path.lastIndexOf('.') + 1), view);
     }
 
+    /** A decimal's scale is part of its value. */
     boolean isExact() {
-      return Views.sameValue(view, stored);
+      return stored.isBigDecimal() ? Views.identical(view, stored) : Views.sameValue(view, stored);
     }
 
     WrongTypeException uncertainValue() {

@@ -101,9 +101,13 @@ final class MoveGuard {
     records.forEach(record -> removals.add(Removal.of(from, record)));
   }
 
-  /** Nothing can have been moved out of an object that was not read, so that is not fetched. */
+  /**
+   * An object is not fetched for this if nothing can have been moved out of it: the transaction has
+   * not read it, and the program has met no unknown field in any of its type.
+   */
   void deleting(Ref<?> ref, Transaction transaction) {
-    byte[] stored = transaction.hasRead(ref.id()) ? transaction.get(ref.id()) : null;
+    boolean mayHaveSeen = transaction.hasRead(ref.id()) || ref.codec().wasReadInPart();
+    byte[] stored = mayHaveSeen ? transaction.get(ref.id()) : null;
     if (stored != null) {
       try {
         removed(ref, ref.codec().partlyKnownIn(stored));
@@ -172,8 +176,8 @@ final class MoveGuard {
         return;
       }
       byView.put(removal.view, removal);
+      bindingsByFields.computeIfAbsent(likeness.fields, key -> new HashSet<>()).add(binding);
       if (binding.hasKey() || byShapeAlone) {
-        bindingsByFields.computeIfAbsent(likeness.fields, key -> new HashSet<>()).add(binding);
         Map<Long, Removal> bySource = editable.computeIfAbsent(likeness, key -> new HashMap<>());
         if (bySource.size() < 2) {
           bySource.put(removal.from.id(), removal);
@@ -181,14 +185,22 @@ final class MoveGuard {
       }
     }
 
-    /** Throws if a record that is new in this object may be one of them. */
-    void check(JsonNode record, long print, long id) {
+    private void checkIsNoCopy(long print, long id) {
       if (byView.get(print) instanceof Removal removal) {
         throw removal.refusal(
             "it would be lost on the way to object %d. Add it to your record, or pass on the instance that you read"
                 .formatted(id));
       }
+    }
+
+    /** Throws if a record that is new in this object may be one of them. */
+    void check(JsonNode record, long print, long id) {
+      checkIsNoCopy(print, id);
       for (RecordBinding binding : bindingsByFields.getOrDefault(namesIn(record), Set.of())) {
+        if (binding.unknownFields(record).isEmpty()) {
+          // The records inside it may have brought their own unknown fields along.
+          checkIsNoCopy(Fingerprints.of(DeepStack.call(() -> binding.view(record))), id);
+        }
         for (Removal removal :
             editable.getOrDefault(Likeness.of(binding, record), Map.of()).values()) {
           if (removal.from.id() != id) {

@@ -303,6 +303,11 @@ final class ObjectCodec<T> implements Decoder<T> {
     return in.fallbacks;
   }
 
+  /** Whether the program has ever read a record of this type that holds more than it sees. */
+  boolean wasReadInPart() {
+    return family().members().stream().anyMatch(RecordBinding::isRemembered);
+  }
+
   /** The records in a stored object that have fields which this program lacks. */
   List<PartlyKnown> partlyKnownIn(byte[] stored) {
     for (RecordBinding record : family().members()) {

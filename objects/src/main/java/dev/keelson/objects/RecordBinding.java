@@ -184,6 +184,7 @@ final class RecordBinding implements Binding {
       return;
     }
     List<String> unknown = unknownFields(node);
+    unknown.removeIf(byName::containsKey); // A fallback constant is in a field that it has.
     if (missing.size() == fields.size() && !unknown.isEmpty()) {
       throw new WrongTypeException(
           "it has the fields %.200s, and none in common with %s"

@@ -80,6 +80,18 @@ class FallbackTest {
   }
 
   @Test
+  void anUnknownConstantIsNotTakenForARenamedField() {
+    @StoredAs("Plate")
+    record Noted(String tag, Old.Metal metal, String note) {}
+    Ref<Noted> plate = store(new New.Plate("a", New.Metal.BRASS)).as(Noted.class);
+
+    db.write(tx -> tx.modify(plate, old -> new Noted("b", old.metal(), old.note())));
+    Ref<Noted> copy = store(read(plate, Noted.class));
+
+    assertThat(read(copy, New.Plate.class)).isEqualTo(new New.Plate("b", New.Metal.BRASS));
+  }
+
+  @Test
   void whatIsUnknownReadsAsTheFallback() {
     var plate = new Old.Plate("a", Old.Metal.UNKNOWN);
     assertThat(read(store(ROOM), Old.Room.class))
