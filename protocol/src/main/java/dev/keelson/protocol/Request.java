@@ -181,7 +181,6 @@ public sealed interface Request {
    * @param locks the client's locks that cover something read or written, which must still stand
    * @param bases in the order of the writes, those whose values are a {@link Delta} from the
    *     version named. If the gateway lacks one, it refuses the commit as too old.
-   * @param makesRoom whether it deletes objects and shrinks the data, so that a full disk takes it
    * @param defers whether its number may be deferred, which takes a reservation that defers. If it
    *     has none and would wait for readers, it is answered with a conflict at once.
    * @param deferredReads those of the reads that were of deferred values, and not at the snapshot
@@ -197,7 +196,6 @@ public sealed interface Request {
       long[] locks,
       List<Held> bases,
       String message,
-      boolean makesRoom,
       boolean defers,
       List<DeferredRead> deferredReads)
       implements Request {
@@ -223,7 +221,6 @@ public sealed interface Request {
           List.of(),
           "",
           false,
-          false,
           List.of());
     }
 
@@ -238,7 +235,6 @@ public sealed interface Request {
           locks,
           bases,
           message,
-          makesRoom,
           defers,
           deferredReads);
     }

@@ -13,6 +13,7 @@ import dev.keelson.protocol.Write;
 import dev.keelson.server.gateway.Stager.Part;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.limits.GatewayLimits;
+import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Latency;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * QUEUED --room at the replicas, and no conflict in the feed--> STAGING
  * QUEUED --the same, and its writes go in the log--> STAGED
  * STAGING --a majority of every shard--> STAGED
+ * STAGING --a disk is full, and the writes prove to shrink the data--> QUEUED, under a new key
  * STAGED --a leader is known--> ASKED --its commit result--> answered
  * ASKED --the log has no room for its writes--> QUEUED, to be staged
  * ASKED --silence or a new leader--> resolved: the sequencer finds the decision or fences it
@@ -62,9 +64,18 @@ final class Commits {
     ASKED
   }
 
+  /** What is known of whether a commit shrinks the data. It is asked only if a disk is full. */
+  private enum Room {
+    UNKNOWN,
+    WEIGHING,
+    TAKES,
+    MAKES
+  }
+
   private final AgentContext context;
   private final CoreLink core;
   private final LedgerView feed;
+  private final ShardReader reader;
   private final Sessions sessions;
   private final Forwarder forwarder;
   private final ReaderPools readerPools;
@@ -94,6 +105,7 @@ final class Commits {
       AgentContext context,
       CoreLink core,
       LedgerView feed,
+      ShardReader reader,
       Sessions sessions,
       Forwarder forwarder,
       ReaderPools readerPools,
@@ -104,6 +116,7 @@ final class Commits {
     this.context = context;
     this.core = core;
     this.feed = feed;
+    this.reader = reader;
     this.sessions = sessions;
     this.forwarder = forwarder;
     this.readerPools = readerPools;
@@ -140,7 +153,8 @@ final class Commits {
     long bytes = CommitChecks.bytesOf(request);
     Reply objection = CommitChecks.check(request, feed.ledger());
     if (objection == null) {
-      new Commit(session, call, request, bytes).begin();
+      admission.onCommit(session);
+      new Commit(session, call, request, bytes, Room.UNKNOWN).begin();
     } else {
       readerPools.release(session, request.reservation());
       answer(session, call, objection);
@@ -156,7 +170,6 @@ final class Commits {
 
   /** Gives the replicas' room to the waiting commits. */
   void step() {
-
     int stayed = 0;
     for (Iterator<Commit> each = queued.iterator(); each.hasNext() && stayed < MAX_LOOKED_AT; ) {
       if (each.next().tryToStage()) {
@@ -251,13 +264,15 @@ final class Commits {
     private long weight;
     private BulkStager.@Nullable Upload upload;
     private Phase phase = Phase.QUEUED;
+    private Room room;
     private long resendMicros;
     private long deadlineMicros = arrivedMicros + GatewayLimits.COMMIT_QUEUE_MICROS;
     private long askedMicros;
     private long askedTerm;
     private int askedNode;
 
-    Commit(Session session, long call, Request.Commit request, long bytes) {
+    Commit(Session session, long call, Request.Commit request, long bytes, Room room) {
+      this.room = room;
       this.session = session;
       this.call = call;
       this.request = request;
@@ -268,7 +283,6 @@ final class Commits {
     }
 
     void begin() {
-      admission.onCommit(session);
       inFlight.put(key, this);
       session.updateKind = queuedAsHot ? Admission.Kind.HOT_UPDATE : Admission.Kind.UPDATE;
       proceed();
@@ -295,9 +309,7 @@ final class Commits {
     }
 
     private void stageInPieces() {
-      parts =
-          stager.split(
-              key, StagePiece.UNSEALED, request.writes(), request.makesRoom(), feed.ledger());
+      split(StagePiece.UNSEALED);
       if (upload == null) {
         deadlineMicros = arrivedMicros + GatewayLimits.BULK_COMMIT_QUEUE_MICROS;
         upload = bulkStager.new Upload(key, request.id(), parts, this::proceed);
@@ -307,8 +319,12 @@ final class Commits {
       }
     }
 
+    private void split(long untilMillis) {
+      parts = stager.split(key, untilMillis, request.writes(), room == Room.MAKES, feed.ledger());
+    }
+
     private void stage() {
-      parts = stager.split(key, expiryMillis, request.writes(), request.makesRoom(), feed.ledger());
+      split(expiryMillis);
       if (!tryToStage()) {
         queued.add(this);
       }
@@ -352,9 +368,43 @@ final class Commits {
         giveUp(Reason.UNAVAILABLE, what + " does not have a majority of its replicas");
       } else if (phase == Phase.STAGED) {
         ask();
+      } else if (room == Room.UNKNOWN && lacksRoom()) {
+        weigh(); // The other replicas may be down.
       } else if (now >= resendMicros) {
         resendMicros = now + RESEND_MICROS + Staged.transferMicros(bytes);
         parts.stream().filter(part -> !part.isDurable()).forEach(Part::sendToThoseLacking);
+      }
+    }
+
+    private boolean lacksRoom() {
+      return parts.stream().anyMatch(part -> !part.isDurable() && part.metFullDisk());
+    }
+
+    private void weigh() {
+      room = Room.WEIGHING;
+      Savings.find(reader, feed.ledger().commitNumber(), request.writes(), this::onWeighed);
+    }
+
+    /** A new key keeps the refusals that are still on their way from counting. */
+    private void onWeighed(boolean makesRoom) {
+      room = Room.TAKES;
+      if (phase != Phase.STAGING || !inFlight.containsKey(key)) {
+        return;
+      } else if (makesRoom) {
+        end();
+        parts.forEach(part -> part.unstage(upload != null));
+        new Commit(session, call, request, bytes, Room.MAKES).begin();
+      } else {
+        parts.stream().filter(Part::isRefused).findFirst().ifPresent(this::onRefused);
+      }
+    }
+
+    private void onRefused(Part part) {
+      if (room == Room.UNKNOWN && part.metFullDisk()) {
+        weigh();
+      } else if (room != Room.WEIGHING) {
+        String why = part.metFullDisk() ? "is out of disk space" : "has too many writes waiting";
+        giveUp(Reason.OVERLOADED, "Shard " + part.shard() + " " + why);
       }
     }
 
@@ -377,23 +427,17 @@ final class Commits {
         return;
       }
       boolean durable = true;
+      Part refused = null;
       for (Part part : parts) {
         if (part.shard() == result.shard()) {
           part.onResult(from, result.status());
         }
-        if (part.isRefused()) {
-          giveUp(
-              Reason.OVERLOADED,
-              "Shard "
-                  + part.shard()
-                  + (part.metFullDisk()
-                      ? " is out of disk space"
-                      : " has too many writes waiting"));
-          return;
-        }
+        refused = refused == null && part.isRefused() ? part : refused;
         durable &= part.isDurable();
       }
-      if (durable) {
+      if (refused != null) {
+        onRefused(refused);
+      } else if (durable) {
         phase = Phase.STAGED;
         if (upload != null) {
           expiryMillis = upload.expiryMillis();

@@ -91,6 +91,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
             context,
             core,
             feed,
+            reader,
             sessions,
             forwarder,
             readerPools,

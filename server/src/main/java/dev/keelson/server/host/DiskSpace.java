@@ -7,8 +7,9 @@ package dev.keelson.server.host;
  * @param headroomBytes what may be stored before writes must wait for the clearing. It is negative
  *     if they have outrun it, and at most 0 on a full disk
  * @param spareBytes how much more data would fit once all is cleared
+ * @param workingBytes what the disk itself has left, the reserve included
  */
-public record DiskSpace(State state, long headroomBytes, long spareBytes) {
+public record DiskSpace(State state, long headroomBytes, long spareBytes, long workingBytes) {
   public static final DiskSpace ENOUGH = new DiskSpace(State.ENOUGH, false);
   public static final DiskSpace FULL = new DiskSpace(State.FULL, 0, 0);
 
@@ -17,6 +18,9 @@ public record DiskSpace(State state, long headroomBytes, long spareBytes) {
 
   /** A write is in the log, perhaps in it again after a cut, in the history and in the store. */
   private static final int COPIES_ON_THE_WAY = 4;
+
+  /** How much of the reserve the writes that make room may take on their way to the store. */
+  private static final long MAX_BORROWED_BYTES = 4 << 20;
 
   public enum State {
     ENOUGH,
@@ -28,9 +32,17 @@ public record DiskSpace(State state, long headroomBytes, long spareBytes) {
     FULL
   }
 
+  public DiskSpace(State state, long headroomBytes, long spareBytes) {
+    this(state, headroomBytes, spareBytes, Long.MAX_VALUE);
+  }
+
   /** For a disk that has no size, as a simulated one. */
   public DiskSpace(State state, boolean overdrawn) {
     this(state, overdrawn ? -1 : Long.MAX_VALUE, Long.MAX_VALUE);
+  }
+
+  public DiskSpace withWorkingBytes(long bytes) {
+    return new DiskSpace(state, headroomBytes, spareBytes, bytes);
   }
 
   /** Whether writes have outrun the clearing, and must wait for it. */
@@ -41,6 +53,12 @@ public record DiskSpace(State state, long headroomBytes, long spareBytes) {
   /** Whether more may be taken in, beside so many bytes that are on their way to the store. */
   public boolean hasRoomBeside(long unstoredBytes) {
     return !isFull() && !overdrawn() && unstoredBytes <= mostUnstoredBytes();
+  }
+
+  /** The same for writes that may make room. Those take some first, from the reserve if need be. */
+  public boolean hasRoomBeside(long unstoredBytes, boolean makesRoom) {
+    long borrowable = Math.min(MAX_BORROWED_BYTES, workingBytes / COPIES_ON_THE_WAY);
+    return hasRoomBeside(unstoredBytes) || (makesRoom && unstoredBytes <= borrowable);
   }
 
   /** How much may be on its way to the store at once. */

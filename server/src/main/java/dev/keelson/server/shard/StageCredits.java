@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 
 /**
  * Grants gateways the credit to stage bulk commits on this node, as fast as its checkpoints store
@@ -83,7 +82,7 @@ final class StageCredits {
    * Whether the disk has room for all of a commit, which its log and its store both hold for a
    * while. Once it has, it is not asked again, since the commit's own pieces take that room.
    */
-  Status admitToDisk(long key, BooleanSupplier outrunsDisk) {
+  Status admitToDisk(long key, boolean makesRoom, long unstoredBytes) {
     if (leases.get(key) instanceof Lease lease && !lease.admitted) {
       DiskSpace space = context.host().diskSpace();
       long others =
@@ -91,9 +90,9 @@ final class StageCredits {
               .filter(each -> each.admitted)
               .mapToLong(each -> each.bytes)
               .sum();
-      if (!space.couldHold(2 * lease.bytes)) {
+      if (makesRoom ? 2 * lease.bytes > space.workingBytes() : !space.couldHold(2 * lease.bytes)) {
         return Status.DISK_FULL;
-      } else if (outrunsDisk.getAsBoolean() || !space.hasRoomBeside(others)) {
+      } else if (!space.hasRoomBeside(Math.max(unstoredBytes, others), makesRoom)) {
         return Status.BUSY;
       }
       lease.admitted = true;

@@ -14,6 +14,7 @@ import dev.keelson.server.wire.Staged;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes or declines the writes that gateways stage here, and answers once they are durable. */
@@ -27,8 +28,8 @@ final class StageRequests {
   /** Whether too much already waits for a decision or for the disk. */
   private final BooleanSupplier isBehind;
 
-  /** Whether what is on its way to the store would take all the room that the disk has now. */
-  private final BooleanSupplier outrunsDisk;
+  /** What is on its way to the store. */
+  private final LongSupplier unstoredBytes;
 
   StageRequests(
       CoreContext context,
@@ -37,20 +38,22 @@ final class StageRequests {
       StageCredits credits,
       IntFunction<@Nullable Replica> replicas,
       BooleanSupplier isBehind,
-      BooleanSupplier outrunsDisk) {
+      LongSupplier unstoredBytes) {
     this.context = context;
     this.feed = feed;
     this.staging = staging;
     this.credits = credits;
     this.replicas = replicas;
     this.isBehind = isBehind;
-    this.outrunsDisk = outrunsDisk;
+    this.unstoredBytes = unstoredBytes;
   }
 
   void onStage(int from, PeerMessage.Stage stage) {
-    boolean makesRoom = stage.makesRoom() || onlyDeletes(stage.staged());
+    boolean makesRoom = stage.makesRoom() || addsOnlyRoots(stage.staged());
     Status status = admit(stage.identity(), stage.staged(), makesRoom);
-    if (status == Status.OK && !makesRoom && outrunsDisk.getAsBoolean()) {
+    if (status == Status.OK
+        && !onlyDeletes(stage.staged())
+        && !context.host().diskSpace().hasRoomBeside(unstoredBytes.getAsLong(), makesRoom)) {
       status = Status.BUSY;
     }
     if (status == Status.OK) {
@@ -62,20 +65,20 @@ final class StageRequests {
   void onPiece(int from, PeerMessage.Piece message) {
     StagePiece piece = message.piece();
     Staged staged = piece.staged();
-    boolean makesRoom = message.makesRoom() || onlyDeletes(staged);
+    boolean makesRoom = message.makesRoom() || addsOnlyRoots(staged);
     Status status = admit(message.identity(), staged, makesRoom);
     if (status == Status.BUSY && staged.writes().isEmpty()) {
       status = Status.OK; // A seal takes no room, and all that does is here.
     }
-    if (status == Status.OK && !makesRoom) {
-      status = credits.admitToDisk(staged.key(), outrunsDisk);
+    if (status == Status.OK && !onlyDeletes(staged)) {
+      status = credits.admitToDisk(staged.key(), makesRoom, unstoredBytes.getAsLong());
     }
     if (status == Status.OK && !(credits.isLeased(staged.key()) && staging.write(piece))) {
       status = Status.NOT_READY;
     }
     if (status != Status.OK || piece.isLast()) {
       Staged whole = Objects.requireNonNullElse(staging.get(staged.shard(), staged.key()), staged);
-      answer(from, staged, message.makesRoom() || onlyDeletes(whole), status);
+      answer(from, staged, message.makesRoom() || addsOnlyRoots(whole), status);
     }
     PeerMessage result = new PeerMessage.PieceResult(message.call(), staged.weight());
     context.whenDurable(() -> context.send(from, result));
@@ -112,8 +115,18 @@ final class StageRequests {
     }
   }
 
-  /** Such writes pass on a full disk, whatever the rest of their commit does. */
+  /** Such writes never wait for room, which may be waiting for them. */
   private static boolean onlyDeletes(Staged staged) {
+    for (Write write : staged.writes()) {
+      if (write.kind() != Write.Kind.DELETE) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Such writes pass on a full disk, whatever the rest of their commit does. */
+  private static boolean addsOnlyRoots(Staged staged) {
     for (Write write : staged.writes()) {
       if (write.kind() != Write.Kind.DELETE && Ids.page(write.id()) != Ids.ROOT_PAGE) {
         return false;

@@ -47,6 +47,7 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
 
   public boolean diskFull;
   public boolean diskOverdrawn;
+  public long workingBytes = Long.MAX_VALUE;
 
   /** Outlives the disk, unless the script loses it too. */
   public VoterNote voterNote = VoterNote.NONE;
@@ -238,7 +239,8 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
 
   @Override
   public DiskSpace diskSpace() {
-    return diskOverdrawn ? new DiskSpace(DiskSpace.State.CLEARING, true) : Host.super.diskSpace();
+    return (diskOverdrawn ? new DiskSpace(DiskSpace.State.CLEARING, true) : Host.super.diskSpace())
+        .withWorkingBytes(workingBytes);
   }
 
   @Override

@@ -112,7 +112,6 @@ public final class Committer {
               credentials.locks(),
               upload.bases(),
               tx.message,
-              tx.writes.makesRoom(),
               tx.defers(),
               tx.deferredReads());
       Reply outcome = send(incarnation, commit, credit, onReply, caller);

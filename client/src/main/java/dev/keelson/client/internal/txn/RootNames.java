@@ -58,9 +58,7 @@ final class RootNames {
     long id = Roots.bucketOf(name);
     RootBucket bucket = tx.writes.roots(id);
     bucket = bucket == null ? new RootBucket(read(id)) : bucket;
-    int replaced = tx.writes.ids().contains(id) ? 0 : bucket.length();
     tx.writes.putRoots(id, bucket, bucket.lengthWith(name, target));
-    tx.writes.replaces(replaced);
     bucket.set(name, target);
   }
 

@@ -50,9 +50,6 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   private final Transactions shared;
   private final PageMasks overwritten = new PageMasks();
 
-  /** Of the large values that were read, which the cache may drop before they are replaced. */
-  private final Map<Long, Integer> largeLengths = new HashMap<>();
-
   /** By number, what nested reads saw before the snapshot. Only the commit checks that gap. */
   private final Map<Long, PageMasks> readEarlier = new HashMap<>();
 
@@ -119,9 +116,6 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
         super.locate(id, need);
       } else {
         locateBeside(deferred, id, need);
-      }
-      if (at.length > Limits.SMALL_OBJECT_BYTES) {
-        largeLengths.put(id, at.length);
       }
       wantedNumbers |= need == Need.VERSION && hotReads.contains(id);
       return;
@@ -222,7 +216,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     change(
         () -> {
           readExisting(id);
-          replace(id, Write.Kind.PUT, value);
+          writes.put(id, Write.Kind.PUT, value);
         });
   }
 
@@ -238,7 +232,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
           if (earlier == null) {
             remember(id);
           }
-          replace(id, earlier == null ? Write.Kind.BLIND : earlier.kind(), value);
+          writes.put(id, earlier == null ? Write.Kind.BLIND : earlier.kind(), value);
           overwritten.add(id);
         });
   }
@@ -248,7 +242,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     change(
         () -> {
           readExisting(id);
-          replace(id, Write.Kind.DELETE, NO_VALUE);
+          writes.put(id, Write.Kind.DELETE, NO_VALUE);
         });
   }
 
@@ -724,18 +718,6 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
       }
     }
     throw new NoSuchObjectException("Object " + id + " was deleted or never existed");
-  }
-
-  /** Writes the object that the cursor points at. A value that was not fetched is a large one. */
-  private void replace(long id, Write.Kind kind, byte[] value) {
-    boolean first = writes.get(id) == null;
-    writes.put(id, kind, value);
-    if (first) {
-      writes.replaces(
-          at.length == Cursor.WITHHELD
-              ? largeLengths.getOrDefault(id, Limits.SMALL_OBJECT_BYTES)
-              : at.length);
-    }
   }
 
   private long add(long id, byte[] value) {

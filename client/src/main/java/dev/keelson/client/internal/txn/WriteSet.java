@@ -23,9 +23,6 @@ final class WriteSet {
   private final PageMasks ids = new PageMasks();
   private long bytes;
 
-  /** What the written objects held before. */
-  private long replacedBytes;
-
   static void checkSize(byte[] value) {
     checkSize(value.length);
   }
@@ -99,17 +96,6 @@ final class WriteSet {
     }
     ids.add(id);
     bytes = total;
-  }
-
-  /** Notes that the first write to an object replaces a stored value of about this length. */
-  void replaces(int length) {
-    replacedBytes += length;
-  }
-
-  /** Whether it deletes something, and the data does not grow. */
-  boolean makesRoom() {
-    return bytes <= replacedBytes
-        && byId.values().stream().anyMatch(write -> write.kind() == Write.Kind.DELETE);
   }
 
   List<Write> inOrder() {

@@ -1,0 +1,120 @@
+package dev.keelson.server.guards;
+
+import static dev.keelson.server.guards.Client.assertRefused;
+import static dev.keelson.server.guards.Client.blind;
+import static dev.keelson.server.guards.Client.delete;
+import static dev.keelson.server.guards.Client.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.Write;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which commits a full disk takes. No client has a say in that. */
+class FullDiskGuardsTest {
+  private final Cluster cluster = new Cluster();
+  private final Client ann = cluster.connect(2);
+  private final long a = cluster.a;
+  private final long b = cluster.b;
+  private final long z = cluster.z;
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 20_000, 2 * Limits.BULK_BYTES})
+  void aCommitPassesIfItLeavesLessThanItFoundOnAnyShard(int bytes) {
+    ann.commit(put(z, text(bytes)));
+    fillDisks();
+
+    assertFull(put(a, text(bytes + 20)), delete(z));
+    ann.commit(put(a, text(bytes)), delete(z));
+    assertFull(put(a, text(bytes)));
+    ann.commit(blind(a, text(bytes - 1)));
+    assertThat(cluster.measure(3, "staged_bytes")).isZero();
+  }
+
+  @Test
+  void emptyObjectsAndIdleDeletionsFreeNothing() {
+    fillDisks();
+    assertFull(put(a, ""), put(a + 2, ""), delete(a + 3));
+  }
+
+  @Test
+  void whatIsReplacedIsCountedOnceOverSeveralReads() {
+    int half = Limits.FETCH_BYTES / 2;
+    ann.commit(put(a, text(half)), put(b, text(half)), put(b + 1, text(half)));
+    fillDisks();
+
+    assertFull(delete(a), delete(b), delete(b + 1), put(z, text(3 * half + 100)));
+    ann.commit(delete(a), delete(b), delete(b + 1), put(z, text(3 * half)));
+  }
+
+  @Test
+  void itPassesWithOneNodeFullAndAnotherDown() {
+    ann.commit(put(a, text(100)));
+    cluster.node(2).diskFull = true;
+    cluster.node(3).crash();
+    ann.commit(delete(a), put(b, text(50)));
+  }
+
+  @Test
+  void shrinkingWaitsForTheStoreButDeletingDoesNot() {
+    int bytes = 100_000;
+    Write[] page =
+        LongStream.range(a, a + Ids.SLOTS)
+            .mapToObj(id -> put(id, text(bytes)))
+            .toArray(Write[]::new);
+    ann.commit(page);
+    cluster.run(3000);
+    fillDisks();
+    ann.commit(put(z, ""));
+    cluster.nodes().forEach(node -> node.checkpointsStalled = true);
+    cluster.node(1).workingBytes = cluster.node(2).workingBytes = 6 * bytes;
+
+    for (int i = 0; i < 2; i++) {
+      ann.commit(put(a + i, text(bytes - 1)));
+      cluster.run(10);
+    }
+    assertRefused(ann.ask(ann.transaction(put(a + 2, text(bytes - 1)))), Reason.OVERLOADED);
+    ann.commit(delete(a + 3));
+
+    cluster.nodes().forEach(node -> node.checkpointsStalled = false);
+    cluster.run(3000);
+    ann.commit(put(a + 2, text(bytes - 1)));
+  }
+
+  @Test
+  void aShortDiskGetsBackTheLogThatRefusedCommitsTook() {
+    cluster.run(3000);
+    Client bob = cluster.connect(1, "bob");
+    assertThat(bob.ask(bob.locking(1, a))).isNotInstanceOf(Reply.Refused.class);
+    cluster.awaitCheckpoint(3);
+    long checkpoints = cluster.measure(3, "checkpoints");
+    for (int i = 0; i < 3; i++) {
+      assertThat(ann.ask(ann.transaction(blind(a, text(100_000)))))
+          .isNotInstanceOf(Reply.Committed.class);
+    }
+    fillDisks();
+    cluster.run(1500);
+    assertThat(cluster.measure(3, "checkpoints")).isEqualTo(checkpoints + 1);
+  }
+
+  private void fillDisks() {
+    cluster.nodes().forEach(node -> node.diskFull = true);
+  }
+
+  private void assertFull(Write... writes) {
+    assertThat(ann.ask(ann.transaction(writes)))
+        .isInstanceOfSatisfying(
+            Reply.Refused.class,
+            refused -> assertThat(refused.message()).contains("out of disk space"));
+  }
+
+  private static String text(int length) {
+    return "x".repeat(length);
+  }
+}
