@@ -73,7 +73,7 @@ class FullDiskGuardsTest {
     fillDisks();
     ann.commit(put(z, ""));
     cluster.nodes().forEach(node -> node.checkpointsStalled = true);
-    cluster.node(1).workingBytes = cluster.node(2).workingBytes = 6 * bytes;
+    cluster.node(1).workingBytes = cluster.node(2).workingBytes = 6L * bytes;
 
     for (int i = 0; i < 2; i++) {
       ann.commit(put(a + i, text(bytes - 1)));

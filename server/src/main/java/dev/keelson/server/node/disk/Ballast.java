@@ -2,6 +2,7 @@ package dev.keelson.server.node.disk;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,42 +11,86 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * A file that only holds room. Storing a deletion and clearing what it deleted both need some, so
- * the file is given up when another program has left none. It belongs to one thread.
+ * A file that holds part of the node's reserve where no other program can take it. Storing a
+ * deletion and clearing what it deleted both need some room.
+ *
+ * <p>What the file gives up, a program that is still filling the disk takes for good. So it gives
+ * up room only while work waits for it, in steps that start small and double. If another program
+ * takes them, it pauses and starts small again. One thread adjusts it, and any may ask its size.
  */
 final class Ballast {
-  private static final long MAX_BYTES = 256 << 20;
-  private static final int MIN_STEP_BYTES = 256 << 10;
-  private static final int STEP_BYTES = 4 << 20;
+  static final long MAX_BYTES = 256 << 20;
+  static final int PATIENCE_CALLS = 16;
 
-  /** A program that is still filling the disk would take the room at once. */
-  static final int PATIENCE_CALLS = 8;
+  private static final int GROWTH_BYTES = 4 << 20;
+  private static final int FIRST_STEP_BYTES = 16 << 10;
 
   private final Path file;
-  private int callsWithoutRoom;
+  private volatile long bytes;
 
-  Ballast(Path folder) {
+  /** What has been given up since the work began to wait, or since the last pause. */
+  private long givenBytes;
+
+  /** What the folder took and could take, before that was given up. */
+  private long oursBefore;
+
+  private int pausedCalls;
+
+  Ballast(Path folder) throws IOException {
     file = folder.resolve("reserve");
+    bytes = Files.exists(file) ? Files.size(file) : 0;
   }
 
-  /**
-   * Deletes the file if the disk has been nearly out of room for a while, or else grows it by one
-   * step if due.
-   */
-  void adjust(Space space, long largestTableBytes) throws IOException {
-    long wanted = Math.min(MAX_BYTES, 2 * largestTableBytes); // A checkpoint, and then a rewrite.
-    long bytes = Files.exists(file) ? Files.size(file) : 0;
-    callsWithoutRoom = space.freeBytes() < bytes && space.isShort() ? callsWithoutRoom + 1 : 0;
-    if (callsWithoutRoom >= PATIENCE_CALLS) {
-      Files.delete(file);
-    } else if (bytes < wanted && space.roomBytes() > wanted - bytes + STEP_BYTES) {
+  long bytes() {
+    return bytes;
+  }
+
+  /** Takes a step towards a size. It grows only by the spare bytes, which nothing else needs. */
+  void keep(long wantedBytes, long spareBytes) throws IOException {
+    givenBytes = 0;
+    pausedCalls = 0;
+    long growth = Math.min(GROWTH_BYTES, Math.min(wantedBytes - bytes, spareBytes));
+    if (bytes > wantedBytes) {
+      shrinkTo(wantedBytes);
+    } else if (growth > 0) {
       try (FileChannel channel = FileChannel.open(file, CREATE, APPEND)) {
-        channel.write(ByteBuffer.allocate(Math.clamp(wanted - bytes, MIN_STEP_BYTES, STEP_BYTES)));
+        bytes = channel.size() + channel.write(ByteBuffer.allocate((int) growth));
       } catch (IOException e) {
         if (!FullDisk.isCauseOf(e)) {
           throw e;
         }
       }
+    }
+  }
+
+  /**
+   * Gives up a step of room to work that waits for it, unless another program takes the steps.
+   *
+   * @param ours see {@link Space#leftByOthers}
+   */
+  void giveWay(long ours) throws IOException {
+    oursBefore = givenBytes == 0 ? ours : oursBefore;
+    if (pausedCalls > 0) {
+      pausedCalls--;
+    } else if (oursBefore - ours > givenBytes / 2) {
+      givenBytes = 0;
+      pausedCalls = PATIENCE_CALLS;
+    } else if (bytes > 0) {
+      long step = Math.min(bytes, Math.max(FIRST_STEP_BYTES, givenBytes));
+      givenBytes += step;
+      shrinkTo(bytes - step);
+    }
+  }
+
+  private void shrinkTo(long size) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
+      bytes = channel.truncate(size).size();
+    } catch (IOException e) {
+      if (!FullDisk.isCauseOf(e)) {
+        throw e;
+      }
+      Files.deleteIfExists(file); // Some file systems need room to shorten a file.
+      bytes = 0;
     }
   }
 }

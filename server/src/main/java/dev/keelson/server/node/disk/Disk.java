@@ -64,6 +64,7 @@ public final class Disk implements Closeable {
   private final FileStore device;
   private final ObjectStore store;
   private final HistoryFolder history;
+  private final Ballast ballast;
   private final RecoveredLog recoveredLog;
   private final WriteAheadLog log;
   private final Worker checkpointing;
@@ -99,6 +100,7 @@ public final class Disk implements Closeable {
             store,
             settings.history(),
             StoreLimits.ofThisProcess().openTables() / 4);
+    ballast = new Ballast(folder.path());
     recoveredLog = new RecoveredLog(folder.log(), store.last().cut());
     log = new WriteAheadLog(folder.log(), recoveredLog, settings.layout(), onDurable, halt);
     space = review();
@@ -183,7 +185,8 @@ public final class Disk implements Closeable {
   }
 
   public DiskSpace space() {
-    return store.isCrowded() ? DiskSpace.CRAMMED : verdict;
+    DiskSpace now = verdict;
+    return store.isCrowded() ? DiskSpace.CRAMMED.withWorkingBytes(now.workingBytes()) : now;
   }
 
   public long storedBytes(int shard) {
@@ -285,6 +288,7 @@ public final class Disk implements Closeable {
         folder,
         store,
         history.bytes(),
+        ballast.bytes(),
         device,
         settings.limitBytes(),
         log.totals().bytes() - storedLogBytes);
@@ -296,8 +300,10 @@ public final class Disk implements Closeable {
     Space.Clearable before = clearable();
     Space now = measureSpace();
     Space.Clearable clearable = before.max(clearable());
-    long totalBytes = Math.min(settings.limitBytes(), device.getTotalSpace());
-    verdict = now.judge(verdict, clearable, totalBytes);
+    long totalBytes = totalBytes();
+    verdict =
+        now.judge(verdict, clearable, totalBytes)
+            .withWorkingBytes(now.freeBytes() + ballast.bytes());
     history.adjust(now, totalBytes);
     if (now.isShort() && !clearable.onlyHistory()) {
       store.wakeMerging();
@@ -305,17 +311,36 @@ public final class Disk implements Closeable {
     return now;
   }
 
+  private long totalBytes() throws IOException {
+    return Math.min(settings.limitBytes(), device.getTotalSpace());
+  }
+
+  /** In turn with {@link #review}, which must not see the file at two sizes. */
+  private synchronized void adjustBallast(Space now) throws IOException {
+    long awaited = store.awaitedBytes();
+    if (FullDisk.waitingWrites() > 0
+        || (awaited > 0 && awaited <= now.freeBytes() + ballast.bytes())) {
+      ballast.giveWay(Space.leftByOthers(folder.path(), device));
+      store.wakeMerging();
+    } else {
+      long totalBytes = totalBytes();
+      long belowLimit = settings.limitBytes() - (now.usedBytes() - ballast.bytes());
+      long largest = store.largestTableBytes();
+      ballast.keep(
+          Space.ballastFor(largest, totalBytes, belowLimit), now.idleBytes(largest, totalBytes));
+    }
+  }
+
   private Space.Clearable clearable() {
     return store.clearable().plus(history.clearable());
   }
 
   private void watch() throws IOException, InterruptedException {
-    Ballast ballast = new Ballast(folder.path());
     for (boolean wasFull = false; ; Thread.sleep(WATCH_PERIOD)) {
       history.sweep();
       Space now = review();
       space = now;
-      ballast.adjust(now, store.largestTableBytes());
+      adjustBallast(now);
       boolean full = space().isFull();
       if (full && !wasFull && !verdict.isFull()) {
         LOG.warn(

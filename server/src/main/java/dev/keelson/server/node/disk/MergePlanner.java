@@ -59,8 +59,7 @@ final class MergePlanner {
   private final Collection<List<Run>> stacks;
   private final Map<Table, List<Run>> tables;
 
-  /** By tier, what a merge would drop of each run. Most tiers stay the same from plan to plan. */
-  private final Map<List<Run>, long[]> wastedBytes;
+  private final Waste wasted;
 
   /**
    * Tiers in which a merge has met damage. They and their tables are left alone until they change.
@@ -75,10 +74,10 @@ final class MergePlanner {
       Manifest manifest,
       Collection<Manifest> snapshots,
       Space space,
-      Map<List<Run>, long[]> wastedBytes,
+      Waste wasted,
       Set<List<Run>> stuckTiers) {
     this.stuckTiers = stuckTiers;
-    this.wastedBytes = wastedBytes;
+    this.wasted = wasted;
     this.manifest = manifest;
     this.space = space;
     waste = Math.clamp(space.roomBytes() / (2.0 * manifest.bytes() + 1), MIN_WASTE, MAX_WASTE);
@@ -103,7 +102,7 @@ final class MergePlanner {
     stuckTiers.forEach(tier -> tier.forEach(run -> stuckTables.add(run.table())));
     wanted.addAll(stacks);
     snapshots.forEach(snapshot -> wanted.addAll(snapshot.stacks()));
-    wastedBytes.keySet().retainAll(wanted);
+    wasted.retain(wanted);
   }
 
   /** What could go if there were no snapshots, but for dropped shards, which they soon let go. */
@@ -170,21 +169,31 @@ final class MergePlanner {
    * the table takes, however large its extents are.
    */
   List<Merge> reclaim() {
+    return reclaimable()
+        .filter(table -> table.getValue() <= space.freeBytes())
+        .min(comparingDouble(table -> (double) table.getValue() / table.getKey().bytes()))
+        .map(table -> rewrite(Set.of(table.getKey())))
+        .orElse(List.of());
+  }
+
+  /** The least free room with which {@link #reclaim} would rewrite a table, or 0 if none is due. */
+  long leastRoomToReclaim() {
+    return reclaimable().mapToLong(Map.Entry::getValue).min().orElse(0);
+  }
+
+  /** The tables that are worth rewriting, with what would be left of each. */
+  private Stream<Map.Entry<Table, Long>> reclaimable() {
     Map<Table, Long> left = new HashMap<>();
     tables.forEach((table, runs) -> left.put(table, bytesOf(runs)));
     for (List<Run> tier : tiers) {
-      long[] wasted = wastedBytes(tier);
-      for (int i = 0; i < wasted.length; i++) {
-        left.merge(tier.get(i).table(), -wasted[i], Long::sum);
+      long[] bytes = wasted.of(tier);
+      for (int i = 0; i < bytes.length; i++) {
+        left.merge(tier.get(i).table(), -bytes[i], Long::sum);
       }
     }
     return left.entrySet().stream()
         .filter(table -> table.getValue() <= table.getKey().bytes() * (1 - RECLAIMED_WASTE))
-        .filter(table -> table.getValue() <= space.freeBytes())
-        .filter(table -> !stuckTables.contains(table.getKey()))
-        .min(comparingDouble(table -> (double) table.getValue() / table.getKey().bytes()))
-        .map(table -> rewrite(Set.of(table.getKey())))
-        .orElse(List.of());
+        .filter(table -> !stuckTables.contains(table.getKey()));
   }
 
   /** Copies what is left of the emptiest table, so that it can be deleted. */
@@ -321,10 +330,6 @@ final class MergePlanner {
   }
 
   private long mergedBytes(List<Run> runs) {
-    return bytesOf(runs) - Arrays.stream(wastedBytes(runs)).sum();
-  }
-
-  private long[] wastedBytes(List<Run> runs) {
-    return wastedBytes.computeIfAbsent(runs, Overlay::wastedBytes);
+    return bytesOf(runs) - Arrays.stream(wasted.of(runs)).sum();
   }
 }

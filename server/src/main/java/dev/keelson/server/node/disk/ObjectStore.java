@@ -59,6 +59,9 @@ final class ObjectStore implements Closeable {
   /** Free room changes without notice, so even a quiet store is looked at this often. */
   private static final int QUIET_SECONDS = 5;
 
+  /** As {@link #awaitedBytes}: a write has failed, and any more room may be enough. */
+  private static final long ANY_MORE = 1;
+
   /** What the snapshots from one on cost, when it was the oldest of those asked about. */
   private record SnapshotCost(@Nullable StoreSnapshot oldest, long bytes) {}
 
@@ -104,18 +107,24 @@ final class ObjectStore implements Closeable {
   /** How far behind the merge under way is, or 0 if none is. */
   private volatile int lag;
 
+  /** The free room for which clearing a short disk waits, or 0. */
+  private volatile long awaitedBytes;
+
   // The checkpointing thread's.
   private final TableWriter checkpointWriter;
   private long storedNanos = System.nanoTime() - SOON_NANOS;
 
   // The merging thread's.
   private final TableWriter mergeWriter;
-  private final Map<List<Run>, long[]> wastedBytes = new HashMap<>();
+  private final Waste waste = new Waste();
   private final Set<List<Run>> stuckTiers = new HashSet<>();
   private long mergedExtent = -1;
 
   /** Whether the disk has been full, and there may still be waste to clear. */
   private boolean reclaiming;
+
+  /** Whether the record keeps tables alive only because there is no room to replace it. */
+  private boolean isRecordStale;
 
   private ObjectStore(Path folder, StoreLimits limits, boolean stopped) {
     this.stopped = stopped;
@@ -218,6 +227,10 @@ final class ObjectStore implements Closeable {
         : new Space.Clearable(Math.max(0, bytes() - liveBytes), false);
   }
 
+  long awaitedBytes() {
+    return awaitedBytes;
+  }
+
   /** Stores a checkpoint durably, however long the disk is full or merging is behind. */
   void store(Checkpoint checkpoint, LogPosition cut) throws IOException, InterruptedException {
     IoRateLimiter rateLimiter =
@@ -245,7 +258,7 @@ final class ObjectStore implements Closeable {
   }
 
   /**
-   * Retires the tables that are no longer used, and does a merge. Returns false if none is due.
+   * Retires the tables that are no longer used, and does a merge. Returns false if no work is due.
    *
    * @throws DamagedBlockException if the merge must wait until a repair has hidden that block
    */
@@ -273,6 +286,7 @@ final class ObjectStore implements Closeable {
         throw e;
       }
       lag = 0;
+      awaitedBytes = space.isShort() ? ANY_MORE : 0;
       return false; // Something else took the room. The next plan allows for that.
     } finally {
       clearedVersion = space.isShort() && !merged ? seen : -1;
@@ -390,21 +404,20 @@ final class ObjectStore implements Closeable {
   }
 
   private boolean merge(Space space) throws IOException, InterruptedException {
-    StoreSnapshot oldest = oldestFrom(0);
-    StoreSnapshot charged = oldestFrom(chargedFrom);
-    MergePlanner planner = planner(space);
-    snapshotCost = new SnapshotCost(oldest, planner.snapshotBytes());
-    chargedCost =
-        charged == null || charged.equals(oldest)
-            ? new SnapshotCost(charged, snapshotCost.bytes)
-            : new SnapshotCost(charged, planner.snapshotBytesFrom(charged.manifest()));
-    List<Merge> due = planner.next(mergedExtent);
-    liveBytes = planner.liveBytes();
-    List<Merge> merges = due.isEmpty() && reclaiming ? planner.reclaim() : due;
+    MergePlanner planner = plan(space);
+    if (reclaiming && waste.hasGuesses() && dueIn(planner).isEmpty()) {
+      waste.measureSome();
+      planner = plan(space);
+    }
+    List<Merge> merges = dueIn(planner);
+    awaitedBytes = 0;
     if (merges.isEmpty()) {
-      reclaiming = false;
       lag = 0;
-      return false;
+      reclaiming = reclaiming && waste.hasGuesses();
+      if (space.isShort() && !reclaiming) {
+        awaitedBytes = isRecordStale ? ANY_MORE : planner.leastRoomToReclaim();
+      }
+      return reclaiming;
     }
     lag = planner.lag();
     List<List<Run>> made = new ArrayList<>();
@@ -423,6 +436,25 @@ final class ObjectStore implements Closeable {
     return true;
   }
 
+  /** Also brings up to date what the data and the snapshots are known to take. */
+  private MergePlanner plan(Space space) {
+    StoreSnapshot oldest = oldestFrom(0);
+    StoreSnapshot charged = oldestFrom(chargedFrom);
+    MergePlanner planner = planner(space);
+    snapshotCost = new SnapshotCost(oldest, planner.snapshotBytes());
+    chargedCost =
+        charged == null || charged.equals(oldest)
+            ? new SnapshotCost(charged, snapshotCost.bytes)
+            : new SnapshotCost(charged, planner.snapshotBytesFrom(charged.manifest()));
+    liveBytes = planner.liveBytes();
+    return planner;
+  }
+
+  private List<Merge> dueIn(MergePlanner planner) {
+    List<Merge> due = planner.next(mergedExtent);
+    return due.isEmpty() && reclaiming ? planner.reclaim() : due;
+  }
+
   private boolean archive() throws IOException, InterruptedException {
     Optional<Archiving> due = Archiving.dueIn(manifest);
     if (due.isPresent()) {
@@ -434,7 +466,7 @@ final class ObjectStore implements Closeable {
   }
 
   private synchronized MergePlanner planner(Space space) {
-    return new MergePlanner(manifest, snapshotManifests(), space, wastedBytes, stuckTiers);
+    return new MergePlanner(manifest, snapshotManifests(), space, waste, stuckTiers);
   }
 
   private List<Manifest> snapshotManifests() {
@@ -538,8 +570,8 @@ final class ObjectStore implements Closeable {
     indexes.retainOwners(owners::contains);
     if (unused.stream().anyMatch(this::isRecorded)) {
       forgetReleasedSnapshots();
-      unused.removeIf(this::isRecorded);
     }
+    isRecordStale = unused.removeIf(this::isRecorded);
     return unused;
   }
 

@@ -3,8 +3,6 @@ package dev.keelson.server.node.disk;
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ObjectVisitor;
-import dev.keelson.server.node.disk.CheckpointRecord.Kind;
-import dev.keelson.server.node.disk.CheckpointRecord.Place;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -17,7 +15,6 @@ final class Overlay {
   /** As {@code since}, it passes over nothing. */
   static final long ALL_VERSIONS = -1;
 
-  private static final int OBJECT_OVERHEAD_BYTES = Long.BYTES + Integer.BYTES;
   private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
 
   private Overlay() {}
@@ -75,34 +72,6 @@ final class Overlay {
       }
     }
     return true;
-  }
-
-  /**
-   * By run, about how many of its bytes a merge would drop: what is hidden, if a block's objects
-   * are of one size, and the blocks of deletions that format 3 wrote out.
-   */
-  static long[] wastedBytes(List<Run> newestFirst) {
-    long[] wasted = new long[newestFirst.size()];
-    if (wasted.length == 1 && newestFirst.getFirst().place().kind() != Kind.FORMAT_3) {
-      return wasted;
-    }
-    long[] found = new long[Run.EXTENT_PAGES];
-    for (int i = 0; i < wasted.length; i++) {
-      RunIndex index = newestFirst.get(i).indexOnce();
-      Place place = newestFirst.get(i).place();
-      long entryBytes = ((long) place.indexBytes() - Table.CHECKSUM_BYTES) / index.blocks();
-      for (int block = 0; block < index.blocks(); block++) {
-        long mask = index.mask(block);
-        int objects = Long.bitCount(mask);
-        boolean valueless =
-            place.kind() == Kind.FORMAT_3
-                && index.length(block) == objects * OBJECT_OVERHEAD_BYTES + Table.CHECKSUM_BYTES;
-        int dropped = valueless ? objects : Long.bitCount(mask & found[index.page(block)]);
-        wasted[i] += (index.length(block) + entryBytes) * dropped / objects;
-        found[index.page(block)] |= mask;
-      }
-    }
-    return wasted;
   }
 
   private static int nextPage(Cursor[] cursors) {

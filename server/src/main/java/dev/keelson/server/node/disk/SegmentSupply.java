@@ -77,7 +77,11 @@ final class SegmentSupply {
   void discardBefore(long number) throws IOException {
     for (; firstKept < number; firstKept++) {
       Path file = Segment.fileOf(folder, firstKept);
+      // One that a large batch has overrun would hold that room until it is reused.
       if (spares.size() < maxSpares) {
+        try (FileChannel channel = FileChannel.open(file, WRITE)) {
+          channel.truncate(segmentBytes);
+        }
         spares.add(file);
       } else {
         Files.delete(file);

@@ -43,7 +43,7 @@ record Space(long usedBytes, long freeBytes, long roomBytes) {
 
   /**
    * Keeps a reserve for the log and the checkpoints, and for rewriting the largest table, without
-   * which deleting could not make room.
+   * which deleting could not make room. The ballast is part of that reserve, and yields to data.
    *
    * @param unstoredBytes what has been logged and has yet to be checkpointed
    */
@@ -51,6 +51,7 @@ record Space(long usedBytes, long freeBytes, long roomBytes) {
       DataFolder folder,
       ObjectStore store,
       long historyBytes,
+      long ballastBytes,
       FileStore disk,
       long limitBytes,
       long unstoredBytes)
@@ -64,7 +65,34 @@ record Space(long usedBytes, long freeBytes, long roomBytes) {
     long total = disk.getTotalSpace();
     long reserve =
         leastReserve(total) + Math.min(store.largestTableBytes(), total / 4) + unstoredBytes;
-    return new Space(used, free, Math.min(free - reserve, limitBytes - used));
+    long yielding = Math.max(0, ballastBytes - workingBytes(Math.min(total, limitBytes)));
+    return new Space(
+        used, free, Math.min(free + ballastBytes - reserve, limitBytes - (used - yielding)));
+  }
+
+  /**
+   * How much of the reserve the ballast should hold: room for a checkpoint and then a rewrite. Near
+   * the folder's limit it keeps only what the node needs to work at all.
+   *
+   * @param belowLimitBytes how far the rest of the folder is from its limit
+   */
+  static long ballastFor(long largestTableBytes, long totalBytes, long belowLimitBytes) {
+    long workingBytes = workingBytes(totalBytes);
+    long bytes =
+        Math.min(largestTableBytes, totalBytes / 4) + Math.min(largestTableBytes, workingBytes);
+    return Math.min(Math.min(Ballast.MAX_BYTES, bytes), Math.max(belowLimitBytes, workingBytes));
+  }
+
+  /** What is free beyond what the log, a checkpoint and the clearing may need at any moment. */
+  long idleBytes(long largestTableBytes, long totalBytes) {
+    return freeBytes - leastReserve(totalBytes) / 2 - (isShort() ? largestTableBytes : 0);
+  }
+
+  /** What a folder takes, unfinished files included, and could take. Only others can lessen it. */
+  static long leftByOthers(Path folder, FileStore disk) throws IOException {
+    long before = sizeOf(folder, Set.of());
+    long free = disk.getUsableSpace();
+    return Math.max(before, sizeOf(folder, Set.of())) + free;
   }
 
   boolean isShort() {
@@ -83,14 +111,16 @@ record Space(long usedBytes, long freeBytes, long roomBytes) {
     if (!isShort()) {
       return new DiskSpace(DiskSpace.State.ENOUGH, headroomBytes, spareBytes);
     } else if (spareBytes < 0 || (last.isFull() && !clearable.onlyHistory)) {
-      return freeBytes < leastReserve(totalBytes) / WORKING_SHARE
-          ? DiskSpace.CRAMMED
-          : DiskSpace.FULL;
+      return freeBytes < workingBytes(totalBytes) ? DiskSpace.CRAMMED : DiskSpace.FULL;
     }
     return new DiskSpace(
         clearable.onlyHistory ? DiskSpace.State.HELD_BY_HISTORY : DiskSpace.State.CLEARING,
         headroomBytes,
         spareBytes);
+  }
+
+  private static long workingBytes(long totalBytes) {
+    return leastReserve(totalBytes) / WORKING_SHARE;
   }
 
   private static long leastReserve(long totalBytes) {

@@ -4,25 +4,59 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BallastTest {
+  private static final long WANTED = 6 << 20;
+  private static final long PLENTY = 1L << 40;
+  private static final int CALLS_A_MINUTE = 240;
+
   @TempDir Path folder;
+  private Ballast ballast;
+
+  @BeforeEach
+  void fill() throws IOException {
+    ballast = new Ballast(folder);
+    for (int step = 0; step < 10; step++) {
+      ballast.keep(Space.ballastFor(WANTED / 2, PLENTY, PLENTY), PLENTY);
+    }
+  }
 
   @Test
-  void roomForTwoTablesIsHeldUntilTheDiskHasNoneLeft() throws IOException {
-    Ballast ballast = new Ballast(folder);
-    for (int step = 0; step < 10; step++) {
-      ballast.adjust(new Space(0, 1L << 30, 1L << 29), 3 << 20);
+  void roomForTwoTablesIsHeldUntilWorkWaitsForIt() throws IOException {
+    for (int call = 0; call < CALLS_A_MINUTE; call++) {
+      ballast.keep(WANTED, -1);
     }
-    assertThat(folder.resolve("reserve")).hasSize(6 << 20);
-    for (int step = 1; step < Ballast.PATIENCE_CALLS; step++) {
-      ballast.adjust(new Space(0, 0, -1), 3 << 20);
+    assertThat(folder.resolve("reserve")).hasSize(WANTED);
+    giveWayUndisturbed(WANTED, 10);
+    ballast.keep(WANTED, -1);
+    assertThat(folder.resolve("reserve")).isEmptyFile();
+  }
+
+  @Test
+  void aProgramThatTakesWhatComesFreeGetsLittleOfIt() throws IOException {
+    for (int call = 0; call < 10 * CALLS_A_MINUTE; call++) {
+      ballast.giveWay(ballast.bytes());
     }
-    assertThat(folder.resolve("reserve")).exists();
-    ballast.adjust(new Space(0, 0, -1), 3 << 20);
-    ballast.adjust(new Space(0, 6 << 20, -1), 3 << 20);
-    assertThat(folder).isEmptyDirectory();
+    assertThat(ballast.bytes()).isGreaterThan(WANTED / 2);
+    giveWayUndisturbed(ballast.bytes(), Ballast.PATIENCE_CALLS + 11);
+    assertThat(folder.resolve("reserve")).isEmptyFile();
+  }
+
+  @Test
+  void itShrinksWithTheTablesAndNearTheLimit() throws IOException {
+    ballast = new Ballast(folder);
+    ballast.keep(Space.ballastFor(1 << 20, PLENTY, PLENTY), 0);
+    assertThat(folder.resolve("reserve")).hasSize(2 << 20);
+    ballast.keep(Space.ballastFor(1 << 20, 40 << 20, -1), 0);
+    assertThat(folder.resolve("reserve")).hasSize(1 << 20);
+  }
+
+  private void giveWayUndisturbed(long ours, int calls) throws IOException {
+    for (int call = 0; call < calls; call++) {
+      ballast.giveWay(ours);
+    }
   }
 }

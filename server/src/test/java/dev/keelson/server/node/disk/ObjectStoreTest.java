@@ -394,6 +394,45 @@ class ObjectStoreTest {
   }
 
   @Test
+  void deletingLargeObjectsBesideSmallOnesMakesRoomOnAFullDisk() throws Exception {
+    NavigableMap<Long, Row> model = assemblies();
+    long loaded = usedBytes();
+    model.putAll(deleteBodies(model));
+    mergeAll(FULL);
+    assertThat(usedBytes()).isLessThan(loaded / 4);
+    assertShows(store.snapshot(), model);
+  }
+
+  @Test
+  void largeObjectsThatOnlyTheHistoryHoldsCountAsRoom() throws Exception {
+    NavigableMap<Long, Row> model = assemblies();
+    long limit = store.bytes() / 2;
+    store.snapshot().keepAs(1);
+    deleteBodies(model);
+    while (store.merge(() -> within(limit))) {}
+    assertThat(judge(limit).state()).isEqualTo(DiskSpace.State.HELD_BY_HISTORY);
+  }
+
+  /** Stores pages that each have one body of 8,000 bytes, and 63 small parts. */
+  private NavigableMap<Long, Row> assemblies() throws Exception {
+    NavigableMap<Long, Row> rows = new TreeMap<>();
+    for (long id = Ids.SLOTS; id < 20 * Ids.SLOTS; id++) {
+      rows.put(id, new Row(1, text(id % Ids.SLOTS == 5 ? 8000 : 16)));
+    }
+    store.store(checkpoint("", List.of(), rows), CUT);
+    return rows;
+  }
+
+  private Map<Long, Row> deleteBodies(Map<Long, Row> rows) throws Exception {
+    Map<Long, Row> deletions = new HashMap<>();
+    rows.keySet().stream()
+        .filter(id -> id % Ids.SLOTS == 5)
+        .forEach(id -> deletions.put(id, new Row(2, null)));
+    store.store(checkpoint("", List.of(), deletions), CUT);
+    return deletions;
+  }
+
+  @Test
   void aScanOfManyRunsHoldsOneLargeObjectAtATime() throws Exception {
     for (long page = 1; page <= 4; page++) {
       Row large = new Row(page, "x".repeat(2 << 20));
@@ -596,6 +635,19 @@ class ObjectStoreTest {
     assertThat(store.merge(() -> new Space(used, used / 4, -1))).isFalse();
     mergeAll(new Space(used, used, -1));
     assertThat(usedBytes()).isLessThan(used);
+  }
+
+  @Test
+  void aFullDiskSaysHowMuchRoomItsClearingWaitsFor() throws Exception {
+    store.store(checkpoint("", List.of(), ship(1, 1, 1)), CUT);
+    mergeAll(new Space(0, 0, -1));
+    assertThat(store.awaitedBytes()).isZero();
+    store.store(checkpoint("", List.of(), ship(2, 1, 0.3)), CUT);
+    long used = usedBytes();
+    mergeAll(new Space(used, 0, -1));
+    mergeAll(new Space(used, store.awaitedBytes(), -1));
+    assertThat(usedBytes()).isLessThan(used);
+    assertThat(store.awaitedBytes()).isZero();
   }
 
   @Test
