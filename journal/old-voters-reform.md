@@ -27,7 +27,7 @@ a third voter was committed by one of the first two, and the other could re-form
 - A new voter is committed by a majority of the old voters too.
 
 **What cannot be closed.** If whole machines go back, notes and all, and no other node reaches them, every byte that they can see is that of a cluster which never grew and has lost power. That cluster must re-form.
-They take commits until the first later node calls. Changes from before the upgrade to this format are not counted either.
+They take commits until the first later node calls.
 
 **Wrong guesses.** Refusing empty voters is not enough: an old disk is not empty. Comparing epochs shows that two histories differ, but not which is right.
 

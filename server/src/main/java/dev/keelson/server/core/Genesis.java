@@ -3,6 +3,7 @@ package dev.keelson.server.core;
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.replication.Raft;
 import dev.keelson.server.sequencer.Layout;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.LogSnapshot;
@@ -51,7 +52,8 @@ public final class Genesis {
     }
     Ledger ledger = new Ledger(Ledger.Image.founded(identity, topology));
     Arrays.stream(opening).forEach(ledger::apply);
-    byte[] state = Feed.CODEC.encode(new Feed.Image(ledger.image(), List.of(), 0));
+    byte[] state =
+        Feed.CODEC.encode(new Feed.Image(ledger.image(), List.of(), Raft.FOUNDING_VOTER_CHANGES));
     return new WalRecord.Snapshot(new LogSnapshot(INDEX, 1, voters, state));
   }
 }

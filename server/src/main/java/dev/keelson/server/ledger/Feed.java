@@ -139,6 +139,16 @@ public final class Feed extends LedgerView implements StateMachine {
   }
 
   @Override
+  public long epoch() {
+    return ledger().epoch();
+  }
+
+  @Override
+  public boolean hasPassedThrough(long epoch) {
+    return ledger().descendsFrom(epoch, 0);
+  }
+
+  @Override
   public long voterChanges() {
     return voterChanges;
   }

@@ -1,11 +1,13 @@
 package dev.keelson.server.replication;
 
 import dev.keelson.server.wire.PeerMessage.Vote;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,9 @@ final class Election {
   private final @Nullable Set<Long> preVoteBoots;
 
   private final Map<Integer, Vote> grants = new TreeMap<>();
+
+  /** The incarnations that have caught up since they started. */
+  private final Set<Long> caughtUp = new HashSet<>();
 
   private Election(long term, long ballot, List<Integer> voters, @Nullable Set<Long> preVoteBoots) {
     this.term = term;
@@ -65,9 +70,12 @@ final class Election {
     return preVoteBoots != null && preVoteBoots.isEmpty();
   }
 
-  void count(int from, Vote vote) {
+  void count(int from, Vote vote, boolean hasCaughtUp) {
     if (vote.ballot() == ballot && voters.contains(from)) {
       grants.compute(from, (_, _) -> vote.granted() ? vote : null);
+      if (hasCaughtUp) {
+        caughtUp.add(vote.boot());
+      }
     }
   }
 
@@ -87,7 +95,15 @@ final class Election {
 
   /** The incarnations whose acknowledgements count in this term although they are rejoining. */
   Set<Long> reformers(boolean candidateIsRejoining) {
-    return hasMajority(candidateIsRejoining) ? Set.of() : boots();
+    return hasMajority(candidateIsRejoining) ? bootsThatFellBehind() : boots();
+  }
+
+  private Set<Long> bootsThatFellBehind() {
+    return counted().filter(Vote::rejoining).map(Vote::boot).collect(Collectors.toSet());
+  }
+
+  private Stream<Vote> counted() {
+    return grants.values().stream().filter(vote -> caughtUp.contains(vote.boot()));
   }
 
   private Set<Long> boots() {
@@ -95,7 +111,6 @@ final class Election {
   }
 
   private boolean hasMajority(boolean candidateIsRejoining) {
-    return !candidateIsRejoining
-        && grants.values().stream().filter(vote -> !vote.rejoining()).count() > voters.size() / 2;
+    return !candidateIsRejoining && counted().count() > voters.size() / 2;
   }
 }

@@ -54,6 +54,12 @@ import org.jspecify.annotations.Nullable;
 public final class Raft {
   public static final String DIVERGED = Follower.DIVERGED;
 
+  /**
+   * Where a new database's count of voter changes begins. Earlier releases kept none, so what they
+   * wrote has 0, and is outdated once a leader has confirmed the voters this many times.
+   */
+  public static final int FOUNDING_VOTER_CHANGES = 2;
+
   private static final long AFTER_LINK_DOWN_MICROS = 10_000;
 
   /** How long a slow node lets the others go first, when it hands over or the leader is lost. */
@@ -82,8 +88,17 @@ public final class Raft {
   private int foreignNode;
   private VoterNote known;
 
-  /** An operator has vouched for this disk, and no leader has been seen since. */
+  /** An operator has vouched for this disk, and it has not caught up with a leader since. */
   private boolean vouched;
+
+  /** The term of the last data that was applied. */
+  private long dataTerm;
+
+  /**
+   * The latest epoch in which this incarnation counted, or 0. If a candidate's history has passed
+   * through it, this node was not admitted by old disks alone, however far it has fallen behind.
+   */
+  private long countedIn;
 
   // On the clock of patience.
   private long campaignMicros;
@@ -208,6 +223,7 @@ public final class Raft {
     if (leader != null
         && isEstablishedLeader()
         && log.voters().equals(log.votersAt(commitIndex))
+        && log.voterChanges() == log.voterChangesAt(commitIndex)
         && voters.stream().filter(leader::isInStep).count() > voters.size() / 2) {
       leader.append(new LogEntry.Voters(voters, log.voterChanges() + 1));
       leader.updateFollowers();
@@ -336,8 +352,14 @@ public final class Raft {
 
   public void tick() {
     patience.tick();
+    if (!rejoining && dataTerm == log.term()) {
+      countedIn = machine.epoch();
+    }
     if (leading != null) {
       leading.updateFollowers();
+      if (log.voterChanges() < FOUNDING_VOTER_CHANGES) {
+        changeVoters(log.voters());
+      }
       if (leading.hasLostQuorum() || (isEstablishedLeader() && !mayCampaign())) {
         dropRole();
       } else if (isEstablishedLeader()
@@ -373,6 +395,7 @@ public final class Raft {
       weight += entry.weight();
       if (entry.body() instanceof LogEntry.Data data) {
         entry = new LogEntry(entry.term(), new LogEntry.Data(machine.apply(data.bytes())));
+        dataTerm = entry.term();
       } else if (entry.body() instanceof LogEntry.Voters change) {
         machine.applyVoterChanges(change.changes());
         learn(machine.identity(), change.changes());
@@ -406,15 +429,12 @@ public final class Raft {
 
   /**
    * A node that is two changes behind may have re-formed with other old disks, and have been
-   * admitted by them alone. So it must be admitted again.
+   * admitted by them alone. So it must be admitted again, unless an operator vouches for it.
    */
   private void hear(Counted message) {
     boolean wasOutdated = isOutdated();
     learn(message.identity(), message.voterChanges() - 1);
-    if (lacksCommittedChangeOf(message)) {
-      rejoining = true;
-      vouched = false;
-    }
+    rejoining |= lacksCommittedChangeOf(message) && !vouched;
     if (isOutdated() && !wasOutdated) {
       dropRole();
     }
@@ -506,7 +526,7 @@ public final class Raft {
       dropRole();
       following = new Follower(leader, log);
     }
-    vouched = false;
+    vouched &= isOutdated();
     long timeout = patience.stretch(RaftLimits.ELECTION_TIMEOUT_MICROS);
     stickyUntilMicros = patience.now() + timeout - RaftLimits.HEARTBEAT_MICROS;
     campaignIn(timeout + (context.avoids(context.node()) ? DEFERENCE_MICROS : 0));
@@ -569,7 +589,7 @@ public final class Raft {
     if (current == null) {
       return;
     }
-    current.count(from, vote);
+    current.count(from, vote, !vote.rejoining() || machine.hasPassedThrough(vote.countedIn()));
     if (!current.isWon(rejoining, isWhole())) {
       return;
     }
@@ -638,7 +658,14 @@ public final class Raft {
   private Vote vote(AskVote ask, boolean granted) {
     long term = granted ? ask.term() : log.term();
     return new Vote(
-        machine.identity(), term, ask.ballot(), granted, boot, rejoining, log.voterChanges());
+        machine.identity(),
+        term,
+        ask.ballot(),
+        granted,
+        boot,
+        rejoining,
+        countedIn,
+        log.voterChanges());
   }
 
   private void observe(long term) {

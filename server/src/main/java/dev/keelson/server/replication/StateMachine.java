@@ -22,6 +22,12 @@ public interface StateMachine {
 
   long voterChanges();
 
+  /** Names this stretch of the history. Each leader's first data begins a new one. */
+  long epoch();
+
+  /** Whether the state is known to have passed through that epoch. */
+  boolean hasPassedThrough(long epoch);
+
   /** Captures the present state, to be encoded later on any thread. */
   Supplier<byte[]> capture();
 

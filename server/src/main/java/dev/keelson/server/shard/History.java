@@ -274,7 +274,7 @@ final class History {
   /** A copy begins. No span covers the shard after the number up to which it was whole. */
   void onCopying(int shard, long wholeThrough) {
     copying.add(shard);
-    spans.forEach(span -> span.endBy(shard, wholeThrough == 0 ? -1 : wholeThrough));
+    spans.forEach(span -> span.endAtCopy(shard, wholeThrough));
   }
 
   /**

@@ -115,6 +115,11 @@ final class Span {
     through.put(shard, Math.min(through.get(shard), number));
   }
 
+  /** A shard that is being copied is covered only up to the number at which it was whole. */
+  void endAtCopy(int shard, long wholeThrough) {
+    endBy(shard, wholeThrough == 0 ? -1 : wholeThrough);
+  }
+
   boolean covers(int shard) {
     return from.containsKey(shard) && from.get(shard) <= through.get(shard);
   }

@@ -70,6 +70,8 @@ public final class StoppedShards {
       present.through.put(shard, replica.applied());
       present.setStoreSnapshot(store);
       covering.add(present);
+    } else {
+      spans.forEach(span -> span.endAtCopy(shard, replica.wholeThrough()));
     }
     Ranges ranges = past.ranges(covering);
     for (long below = Long.MAX_VALUE;

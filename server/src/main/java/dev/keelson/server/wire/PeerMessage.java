@@ -63,6 +63,7 @@ public sealed interface PeerMessage {
    * @param term the term asked for if granted, else the voter's own
    * @param boot names this incarnation of the voter
    * @param rejoining whether the vote counts only if every voter gives one
+   * @param countedIn an epoch in which this incarnation counted, or 0
    */
   @Tag(2)
   record Vote(
@@ -72,6 +73,7 @@ public sealed interface PeerMessage {
       boolean granted,
       long boot,
       boolean rejoining,
+      long countedIn,
       long voterChanges)
       implements Counted {}
 

@@ -3,6 +3,7 @@ package dev.keelson.server.guards;
 import static dev.keelson.server.guards.Client.blind;
 import static dev.keelson.server.guards.Client.put;
 import static dev.keelson.server.guards.Client.text;
+import static dev.keelson.server.replication.Raft.FOUNDING_VOTER_CHANGES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Ids;
@@ -245,7 +246,16 @@ final class Cluster extends ScriptedNetwork<NodeCore> {
     deliver(
         1,
         node,
-        new Append(IDENTITY, last.term(), index, last.term(), List.of(entry), index + 1, 0, 0, 0));
+        new Append(
+            IDENTITY,
+            last.term(),
+            index,
+            last.term(),
+            List.of(entry),
+            index + 1,
+            0,
+            0,
+            FOUNDING_VOTER_CHANGES));
   }
 
   /** A copy of a message with one field changed. */

@@ -5,6 +5,7 @@ import static dev.keelson.server.guards.Client.delete;
 import static dev.keelson.server.guards.Client.put;
 import static dev.keelson.server.guards.Cluster.IDENTITY;
 import static dev.keelson.server.guards.Cluster.STRANGER;
+import static dev.keelson.server.replication.Raft.FOUNDING_VOTER_CHANGES;
 import static dev.keelson.server.support.ScriptedNetwork.ANY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
@@ -73,7 +74,8 @@ class RecoveryGuardsTest {
     cluster.isolate(3);
     cluster.run(300);
     long term = cluster.status(3).term() + 5;
-    cluster.deliver(2, 3, new AskVote(IDENTITY, term, 1, false, 999, term - 1, false, 0));
+    cluster.deliver(
+        2, 3, new AskVote(IDENTITY, term, 1, false, 999, term - 1, false, FOUNDING_VOTER_CHANGES));
     cluster.awaitCheckpoint(3);
     cluster.node(3).restart();
 

@@ -1,5 +1,6 @@
 package dev.keelson.server.replication;
 
+import static dev.keelson.server.replication.Raft.FOUNDING_VOTER_CHANGES;
 import static dev.keelson.server.replication.RaftGroup.IDENTITY;
 import static dev.keelson.server.support.ScriptedNetwork.ANY;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -106,11 +107,25 @@ class ElectionTest {
     group.runUntil(() -> !group.sent(AskVote.class, 2, 3).isEmpty());
     AskVote ask = group.sent(AskVote.class, 2, 3).getLast();
 
-    group.deliver(3, 2, new Vote(IDENTITY, ask.term(), ask.ballot() + 1, true, 5, false, 0));
-    group.deliver(4, 2, new Vote(IDENTITY, ask.term(), ask.ballot(), true, 5, false, 0));
-    group.deliver(3, 2, new Vote(IDENTITY, ask.term() - 1, ask.ballot(), false, 5, false, 0));
+    group.deliver(
+        3,
+        2,
+        new Vote(
+            IDENTITY, ask.term(), ask.ballot() + 1, true, 5, false, 0, FOUNDING_VOTER_CHANGES));
+    group.deliver(
+        4,
+        2,
+        new Vote(IDENTITY, ask.term(), ask.ballot(), true, 5, false, 0, FOUNDING_VOTER_CHANGES));
+    group.deliver(
+        3,
+        2,
+        new Vote(
+            IDENTITY, ask.term() - 1, ask.ballot(), false, 5, false, 0, FOUNDING_VOTER_CHANGES));
     assertThat(group.sent(AskVote.class, 2, 3)).allMatch(AskVote::preVote);
-    group.deliver(3, 2, new Vote(IDENTITY, ask.term(), ask.ballot(), true, 5, false, 0));
+    group.deliver(
+        3,
+        2,
+        new Vote(IDENTITY, ask.term(), ask.ballot(), true, 5, false, 0, FOUNDING_VOTER_CHANGES));
     assertThat(group.sent(AskVote.class, 2, 3).getLast().preVote()).isFalse();
   }
 
@@ -199,7 +214,10 @@ class ElectionTest {
 
   @Test
   void nodeOfAnotherDatabaseIsIgnored() {
-    assertThat(group.deliver(2, 3, new Append(5, term + 9, 1, 1, List.of(), 1, 0, 0, 0))).isEmpty();
+    assertThat(
+            group.deliver(
+                2, 3, new Append(5, term + 9, 1, 1, List.of(), 1, 0, 0, FOUNDING_VOTER_CHANGES)))
+        .isEmpty();
     assertThat(group.raft(3).term()).isEqualTo(term);
     assertThat(group.raft(3).foreignNode()).isEqualTo(2);
   }
@@ -219,7 +237,8 @@ class ElectionTest {
   }
 
   private static AskVote ask(long term, long lastIndex, long lastTerm) {
-    return new AskVote(IDENTITY, term, 1, false, lastIndex, lastTerm, false, 0);
+    return new AskVote(
+        IDENTITY, term, 1, false, lastIndex, lastTerm, false, FOUNDING_VOTER_CHANGES);
   }
 
   /** Whether node 3 grants it. */

@@ -1,5 +1,6 @@
 package dev.keelson.server.replication;
 
+import static dev.keelson.server.replication.Raft.FOUNDING_VOTER_CHANGES;
 import static dev.keelson.server.replication.RaftGroup.IDENTITY;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -144,11 +145,13 @@ class FollowerTest {
   void countsOnceItsOwnMarkerIsCommittedAndOnItsDisk() {
     append(2, 1, 1, 1, "a");
     long boot = lastAnswer().boot();
-    group.deliver(1, 3, new Append(IDENTITY, 2, 2, 2, List.of(), 2, boot + 1, 2, 0));
+    group.deliver(
+        1, 3, new Append(IDENTITY, 2, 2, 2, List.of(), 2, boot + 1, 2, FOUNDING_VOTER_CHANGES));
     assertThat(group.raft(3).isRejoining()).as("admitted as another incarnation").isTrue();
 
     group.node(3).logStalled = true;
-    group.deliver(1, 3, new Append(IDENTITY, 2, 2, 2, entries(2, "m"), 3, boot, 3, 0));
+    group.deliver(
+        1, 3, new Append(IDENTITY, 2, 2, 2, entries(2, "m"), 3, boot, 3, FOUNDING_VOTER_CHANGES));
     assertThat(group.raft(3).isRejoining()).as("admitted before its fsync").isTrue();
 
     group.node(3).logStalled = false;
@@ -206,7 +209,15 @@ class FollowerTest {
         1,
         3,
         new Append(
-            IDENTITY, term, previous, previousTerm, entries(term, letters), commit, 0, 0, 0));
+            IDENTITY,
+            term,
+            previous,
+            previousTerm,
+            entries(term, letters),
+            commit,
+            0,
+            0,
+            FOUNDING_VOTER_CHANGES));
   }
 
   private void install(long index, String state) {

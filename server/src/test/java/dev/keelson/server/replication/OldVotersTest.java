@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.server.host.VoterNote;
 import dev.keelson.server.support.ScriptedNode;
+import dev.keelson.server.wire.LogSnapshot;
 import dev.keelson.server.wire.PeerMessage.Append;
 import dev.keelson.server.wire.PeerMessage.Appended;
 import dev.keelson.server.wire.WalRecord;
@@ -146,6 +147,90 @@ class OldVotersTest {
 
     group.elect(2);
     group.runUntil(() -> group.text(2).equals("a"));
+  }
+
+  @Test
+  void aMajorityGoesOnWhenVouchedForThoughOneOfItMissedTwoChanges() {
+    group = RaftGroup.of(3, 1);
+    group.node(2).crash();
+    replaceThreeByFour();
+    start(2);
+    group.nominate(4);
+    group.runUntil(group.raft(2)::isOutdated);
+    IntStream.of(2, 4).forEach(node -> group.raft(node).vouch());
+
+    group.runUntil(() -> group.raft(4).isEstablishedLeader() && group.text(2).equals("b"));
+  }
+
+  @Test
+  void aVoterThatWasOnlyCutOffDuringTwoChangesStillCounts() {
+    group = RaftGroup.of(3, 1);
+    group.propose(1, "a");
+    group.run(100);
+    var away = group.isolate(2);
+    replaceThreeByFour();
+    away.discard();
+    group.nominate(4);
+
+    group.runUntil(() -> group.text(2).equals("ab") && !group.raft(2).isRejoining());
+    group.propose(4, "c");
+    assertThat(group.text(4)).isEqualTo("abc");
+  }
+
+  @Test
+  void oldMachinesThatHaveReformedDoNotElectAVoterThatLacksACommit() {
+    grow();
+    group.node(5).crash();
+    group.node(6).crash();
+    group.propose(1, "c");
+    group.node(4).crash();
+    startOnOldDisks(false);
+    group.elect(1);
+    group.propose(1, "x");
+    group.run(100);
+    group.nominate(5);
+    start(5, 6);
+    IntStream.of(5, 6).forEach(node -> group.raft(node).vouch());
+    group.run(5000);
+
+    assertThat(group.raft(1).isOutdated()).isTrue();
+    assertThat(group.raft(5).leader()).isZero();
+  }
+
+  private void replaceThreeByFour() {
+    for (List<Integer> voters : List.of(List.of(1, 2, 3, 4), List.of(1, 2, 4))) {
+      group.raft(1).changeVoters(voters);
+      group.run(100);
+    }
+    group.propose(1, "b");
+    group.node(1).crash();
+    group.node(3).crash();
+  }
+
+  @Test
+  void aDiskFromBeforeChangesThatAnEarlierReleaseMadeElectsNobody() {
+    group = RaftGroup.stopped(3);
+    group.nodes().forEach(node -> putUncountedDisk(node.id, List.of(1, 2, 3)));
+    start(1, 2, 3);
+    group.elect(2);
+    group.propose(2, "a");
+    group.run(100);
+    group.nodes().forEach(ScriptedNode::crash);
+    putUncountedDisk(1, List.of(1));
+    group.nominate(ANY);
+    group.forgetSent();
+    start(1);
+    group.run(5000);
+    assertThat(group.raft(1).leader()).isZero();
+
+    start(2, 3);
+    group.runUntil(() -> group.text(1).equals("a"));
+  }
+
+  private void putUncountedDisk(int node, List<Integer> voters) {
+    group.node(node).wipe();
+    var snapshot = new LogSnapshot(voters.size(), 1, voters, new byte[0]);
+    group.node(node).log().add(new WalRecord.Snapshot(snapshot));
   }
 
   private void grow() {

@@ -111,6 +111,18 @@ final class RaftGroup extends ScriptedNetwork<RaftGroup.Member> {
       voterChanges = changes;
     }
 
+    /** Each entry begins an epoch, which the hash of the text names. */
+    @Override
+    public long epoch() {
+      return text.toString().hashCode();
+    }
+
+    @Override
+    public boolean hasPassedThrough(long epoch) {
+      return IntStream.rangeClosed(1, text.length())
+          .anyMatch(end -> text.substring(0, end).hashCode() == epoch);
+    }
+
     @Override
     public long voterChanges() {
       return voterChanges;
@@ -137,8 +149,9 @@ final class RaftGroup extends ScriptedNetwork<RaftGroup.Member> {
   /** Every node starts at index 1 of term 1. Those past the voters are learners. */
   private RaftGroup(int voters, int nodes) {
     super(nodes, (host, disk) -> new Member(host, disk, upTo(nodes)));
+    byte[] state = new byte[Raft.FOUNDING_VOTER_CHANGES];
     for (ScriptedNode<Member> node : nodes()) {
-      node.log().add(new WalRecord.Snapshot(new LogSnapshot(1, 1, upTo(voters), new byte[0])));
+      node.log().add(new WalRecord.Snapshot(new LogSnapshot(1, 1, upTo(voters), state)));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.server.replication;
 
+import static dev.keelson.server.replication.Raft.FOUNDING_VOTER_CHANGES;
 import static dev.keelson.server.replication.RaftGroup.IDENTITY;
 import static dev.keelson.server.support.ScriptedNetwork.ANY;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -110,7 +111,8 @@ class ReplicationTest {
   @Test
   void secondLeaderInOneTermHaltsTheNode() {
     var entry = new LogEntry(group.raft(1).term(), new LogEntry.Data("x".getBytes(ISO_8859_1)));
-    Append rival = new Append(IDENTITY, entry.term(), 1, 1, List.of(entry), 1, 0, 0, 0);
+    Append rival =
+        new Append(IDENTITY, entry.term(), 1, 1, List.of(entry), 1, 0, 0, FOUNDING_VOTER_CHANGES);
     assertThatIllegalStateException().isThrownBy(() -> group.deliver(2, 1, rival));
   }
 

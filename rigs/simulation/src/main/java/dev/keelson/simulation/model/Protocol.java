@@ -101,9 +101,7 @@ final class Protocol {
     note(voter, changes - 1);
     Part part = voter.parts[number];
     boolean reform = part.boot() == Boot.AS_AT_START || shortcut == Shortcut.REFORM_ACROSS_RESTARTS;
-    Vote vote =
-        new Vote(
-            (was.admitted && !twoBehind) || part.vote().majority(), reform || part.vote().reform());
+    Vote vote = new Vote(was.admitted || part.vote().majority(), reform || part.vote().reform());
     voter.parts[number] = new Part(vote, reform ? Boot.VOTED : part.boot(), 0, 0);
     steps.accept(next, "%d votes in term %d", node, campaign.term());
   }

@@ -1,0 +1,53 @@
+package dev.keelson.server.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.server.host.HistoryStore;
+import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.shard.HistoryImage.Coverage;
+import dev.keelson.server.shard.HistoryImage.ShardImage;
+import dev.keelson.server.shard.HistoryImage.SpanImage;
+import dev.keelson.server.shard.ShardsImage.ReplicaImage;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StoppedShardsTest {
+  private static final StoredObjects EMPTY =
+      new StoredObjects() {
+        @Override
+        public void scan(long fromId, long toId, ObjectVisitor visitor) {}
+
+        @Override
+        public void release() {}
+      };
+
+  /** Release 0.3.0 left a shard in its spans until the copy had ended. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 20})
+  void aShardThatWasBeingCopiedIsNotWholeInTheSpansOfThatTime(long wholeThrough) {
+    var spans =
+        List.of(
+            new SpanImage(1, 1, 0, 1, List.of(new Coverage(0, wholeThrough, 50)), List.of()),
+            new SpanImage(2, 2, 1, 2, List.of(new Coverage(0, 50, 60)), List.of()));
+    var past = new ShardImage(0, 0, new long[0], List.of());
+    HistoryStore files =
+        new HistoryStore() {
+          @Override
+          public Found recover() {
+            return new Found(Set.of(), Map.of(1L, EMPTY, 2L, EMPTY));
+          }
+        };
+    var shards =
+        new StoppedShards(
+            EMPTY,
+            new ShardsImage(List.of(new ReplicaImage(0, 60, wholeThrough, 0)), List.of()),
+            files,
+            new HistoryImage(3, 2, 60, spans, List.of(past), List.of()));
+
+    assertThat(shards.partsOf(0)).isNotEmpty().allMatch(part -> part.through() <= wholeThrough);
+  }
+}
