@@ -10,6 +10,8 @@ import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Version;
+import dev.keelson.server.node.health.Answer;
+import dev.keelson.server.node.health.Health;
 import dev.keelson.simulation.oracle.History;
 import dev.keelson.simulation.oracle.Oracle;
 import dev.keelson.simulation.world.Cluster;
@@ -59,17 +61,28 @@ final class Audit {
     world.await(PATIENCE_MICROS, this::isHealthy, () -> "no recovery. " + cluster.describe());
   }
 
-  /** Waits until the members also have the history, after which another disk may be replaced. */
+  /** Waits until {@code status} has no complaint, after which another disk may be replaced. */
   void awaitSafety() {
     world.await(
         PATIENCE_MICROS,
-        () -> isHealthy() && members().stream().allMatch(Audit::isRefilled),
-        () -> "history is fetched for ever. " + cluster.describe());
+        () -> isHealthy() && isSettled(status()),
+        () -> "status goes on saying: " + status().summary() + cluster.describe());
+    workload.historyDue().setTooManyLack(false);
   }
 
-  /** Whether a node that is up says that it lacks neither data nor history. */
-  static boolean isRefilled(Machine machine) {
-    return machine.status().waiting().isEmpty() && machine.measure("history_fetching") == 0;
+  /** Clocks whose rates are a tenth apart can make equal round trips look slow on one side. */
+  private boolean isSettled(Health status) {
+    return status.settled()
+        || (cluster.network().conditions().drift() >= 0.1
+            && status.problems().stream().allMatch(one -> one.contains("has a slow network")));
+  }
+
+  /** What the operator's {@code status} would say. */
+  Health status() {
+    return Health.of(
+        cluster.running().stream()
+            .<Answer>map(machine -> new Answer.Given(machine.address(), machine.status()))
+            .toList());
   }
 
   /**
@@ -77,12 +90,20 @@ final class Audit {
    * all that was committed and nothing else, and the whole record satisfies the oracle.
    */
   void checkClients() {
+    checkClients(world.nowMicros());
+  }
+
+  /** The same after faults, which all ended at this time. One minute covers the whole recovery. */
+  void checkClients(long healedMicros) {
     awaitHealth();
     resolveDoubts();
     Catalogue catalogue = workload.catalogue();
     for (Seat seat : workload.seats()) {
       demand(seat, () -> seat.read(catalogue.some(30)));
       demand(seat, seat::updateAny);
+    }
+    if (world.nowMicros() - healedMicros > PATIENCE_MICROS) {
+      throw new Violation("progress", "the recovery takes over a minute. " + cluster.describe());
     }
     resolveDoubts();
     Seat visitor = workload.newVisitor();

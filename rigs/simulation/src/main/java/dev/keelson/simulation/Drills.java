@@ -5,7 +5,9 @@ import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 
 import dev.keelson.client.Snapshot;
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Request;
+import dev.keelson.server.node.health.Health;
 import dev.keelson.simulation.world.Cluster;
 import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
@@ -33,12 +35,52 @@ final class Drills {
   private final Audit audit;
   private final int tolerableLosses;
 
-  Drills(Cluster cluster, Workload workload, Audit audit, int replication) {
+  Drills(Cluster cluster, Workload workload, Audit audit) {
     this.world = cluster.world();
     this.cluster = cluster;
     this.workload = workload;
     this.audit = audit;
-    this.tolerableLosses = (Math.min(replication, audit.members().size()) - 1) / 2;
+    this.tolerableLosses = tolerableLosses(audit);
+  }
+
+  /**
+   * By the fewest copies of a shard, but one whenever {@code status} calls several nodes healthy.
+   */
+  private static int tolerableLosses(Audit audit) {
+    audit.awaitSafety();
+    Health status = audit.status();
+    int copies = status.shards().stream().mapToInt(one -> one.replicas().size()).min().orElse(1);
+    return Math.max((copies - 1) / 2, status.isHealthy() && status.nodes().size() > 1 ? 1 : 0);
+  }
+
+  /** Drains a replica of the hottest object's shard while all work on that, and loses a disk. */
+  void drainInARush() {
+    int shard = Ids.shard(workload.catalogue().hottest());
+    List<Integer> replicas = new ArrayList<>(audit.status().shards().get(shard).replicas());
+    if (replicas.size() != 3 || audit.members().size() == 3) {
+      return;
+    }
+    Collections.shuffle(replicas, world.random());
+    Machine leaving = cluster.machine(replicas.get(0));
+    Machine holder = cluster.machine(replicas.get(1));
+    DeferralInAMove meeting = new DeferralInAMove(cluster, shard, leaving, holder);
+    cluster.addTap(meeting);
+    workload.historyDue().setTooManyLack(true);
+    var operator = cluster.addWorkstation();
+    Probe.ask(operator, holder, new Request.Admin.DrainNode(leaving.id()), _ -> {});
+    workload.resume();
+    while (workload.isRushing() && !meeting.isOver()) {
+      world.run(MILLIS);
+    }
+    meeting.end();
+    workload.startResting(false);
+    operator.crash();
+    world.run(world.spread(SECONDS, 20 * SECONDS));
+    leaving.start();
+    holder.start();
+    audit.awaitHealth();
+    workload.redirect(audit.members());
+    workload.awaitRest();
   }
 
   /** Replaces each node, or only its disk, in turn. A snapshot stays open throughout. */
@@ -76,9 +118,6 @@ final class Drills {
     long capacity = workload.oracle().history().liveBytes() + SMALL_DISK_ROOM_BYTES;
     small.forEach(machine -> machine.setCapacity(capacity));
     world.trace().note("operator", "has small disks", small.toString(), capacity);
-    if (small.size() > tolerableLosses) {
-      workload.oracle().excuseLostHistory();
-    }
 
     Seat seat = workload.newVisitor();
     List<Long> fillers = fill(seat, small.size() <= tolerableLosses);

@@ -39,13 +39,25 @@ final class Historian {
             history -> {
               long number = world.random().nextLong(history.newest() + 1);
               switch (world.random().nextInt(5)) {
-                case 0 -> scan(history, number);
-                case 1 -> history.commitsAfter(number).limit(5).forEach(this::note);
-                case 2 -> readVersions(history, catalogue.any());
+                case 0 -> needing(number, () -> scan(history, number));
+                case 1 ->
+                    needing(
+                        number, () -> history.commitsAfter(number).limit(5).forEach(this::note));
+                case 2 -> needing(0, () -> readVersions(history, catalogue.any()));
                 case 3 -> askForTime(history);
-                default -> readSome(history, number);
+                default -> needing(number, () -> readSome(history, number));
               }
             });
+  }
+
+  /** Makes reads that may be too old only if the history no longer reaches this commit. */
+  private void needing(long number, Runnable reads) {
+    try {
+      reads.run();
+    } catch (SnapshotTooOldException e) {
+      workload.calledTooOld().add(number);
+      throw e;
+    }
   }
 
   void scan(History history, long number) {
@@ -65,7 +77,7 @@ final class Historian {
     commitAt(history, time).ifPresent(number -> workload.timeAnswers().put(time, number));
   }
 
-  /** Empty if the time is said to name no one commit, which only a wrong clock can cause. */
+  /** Empty if the time is said to name no one commit, which takes most clocks to be wrong. */
   OptionalLong commitAt(History history, Instant time) {
     try {
       return OptionalLong.of(history.commitAt(time));

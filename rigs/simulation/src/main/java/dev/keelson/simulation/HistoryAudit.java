@@ -25,8 +25,11 @@ final class HistoryAudit {
   /** Nodes smooth over a step this small, and hear of each other's clocks this late at most. */
   private static final long SMOOTHED_MILLIS = 2000;
 
+  /** How far off a time may be while a few clocks are wrong. */
+  private static final long PROMISED_MILLIS = 1000;
+
   private final World world;
-  private final Cluster cluster;
+  private final Workload workload;
   private final Oracle oracle;
   private final Clocks clocks;
   private final Seat seat;
@@ -34,7 +37,7 @@ final class HistoryAudit {
 
   HistoryAudit(Workload workload, Seat seat) {
     this.world = workload.world();
-    this.cluster = workload.cluster();
+    this.workload = workload;
     this.oracle = workload.oracle();
     this.clocks = workload.clocks();
     this.seat = seat;
@@ -49,6 +52,10 @@ final class HistoryAudit {
           if (!mayHaveGone(oldest)) {
             throw new Violation("history", "all before commit " + oldest + " is lost");
           }
+          if (!oracle.wasRewound()
+              && workload.calledTooOld().ceiling(oldest) instanceof Long kept) {
+            throw new Violation("history", kept + " was too old, and now it begins at " + oldest);
+          }
           try {
             readFrom(history, oldest);
           } catch (SnapshotTooOldException e) {
@@ -62,20 +69,38 @@ final class HistoryAudit {
   }
 
   private boolean mayHaveGone(long before) {
-    return before == 0
-        || !oracle.mustKeepAllHistory()
-        || oracle.wasSentBy(before, cluster.historyDueFromMicros());
+    return workload.historyDue().mayHaveGone(before);
   }
 
-  /** A time that led to a commit during the faults leads to no other now. */
+  /** A time that led to a commit during the faults is that commit's, and still leads to it. */
   Optional<KeelsonException> checkAnswerStands(Instant time, long number) {
     return historian.attempt(
         history -> {
-          long now = historian.commitAt(history, time).orElse(number);
-          if (now != number) {
+          checkTruth(time, number);
+          String now;
+          try {
+            now = Long.toString(history.commitAt(time));
+          } catch (SnapshotTooOldException e) {
+            now = number <= history.oldest() ? Long.toString(number) : e.toString();
+          } catch (IllegalArgumentException e) {
+            now = e.toString();
+          }
+          if (!now.equals(Long.toString(number)) && !oracle.wasRewound()) {
             throw new Violation("time", time + " led to commit " + number + ", and now to " + now);
           }
         });
+  }
+
+  /** That commit had been sent by then, and the next one had not been answered. */
+  private void checkTruth(Instant time, long number) {
+    long micros = (time.toEpochMilli() - Cluster.START_MILLIS) * MILLIS;
+    long errorMicros = (clocks.worstErrorMillis() + slackMillis() + 1) * MILLIS;
+    if (!oracle.wasRewound()
+        && ((number > 0 && !oracle.wasSentBy(number, micros + errorMicros))
+            || (number < oracle.history().last()
+                && oracle.wasAnsweredBy(number + 1, micros - errorMicros)))) {
+      throw new Violation("time", time + " led to commit " + number + ", which was not the last");
+    }
   }
 
   /** With the clocks right again, a time since the last commit soon leads to it. */
@@ -105,7 +130,10 @@ final class HistoryAudit {
   }
 
   private long slackMillis() {
-    return clocks.worstErrorMillis() > Clocks.SKEW_MILLIS ? SMOOTHED_MILLIS : 1;
+    if (clocks.worstErrorMillis() > Clocks.SKEW_MILLIS) {
+      return SMOOTHED_MILLIS;
+    }
+    return clocks.wereStepped() ? PROMISED_MILLIS - clocks.worstErrorMillis() : 1;
   }
 
   private void readFrom(History history, long oldest) {

@@ -116,13 +116,25 @@ final class Nemesis implements Tap {
     while (world.nowMicros() < end) {
       world.run(world.spread(10 * MILLIS, longestGapMicros));
       damaged.removeIf(machine -> machine.isUp() && machine.status().waiting().isEmpty());
-      lackingHistory.removeIf(machine -> machine.isUp() && Audit.isRefilled(machine));
+      lackingHistory.removeIf(machine -> machine.isUp() && isRefilled(machine));
+      workload.historyDue().setTooManyLack(lackingHistory.size() > tolerableLosses);
       Machine copied = world.pick(cluster.machines());
       oldCopies.put(copied, copied.disk().afterPowerCut(world));
       Fault fault = faults.next();
       world.trace().note("nemesis", "fault " + fault.name().toLowerCase(Locale.ROOT));
       inflict(fault, target(), world.pick(workload.seats()));
     }
+  }
+
+  /** Adds a node soon. */
+  void growWithin(long micros) {
+    Machine added = cluster.addMachine();
+    world.after(
+        world.spread(micros / 100, micros),
+        () -> {
+          added.start();
+          order(new Request.Admin.AddNode(added.id(), added.address(), ""));
+        });
   }
 
   /** Mends everything that is still broken. */
@@ -218,8 +230,11 @@ final class Nemesis implements Tap {
         later(() -> machine.setDiskStuck(false));
       }
       case FULL_DISK -> {
-        mayLackHistory(machine);
-        machine.setCrammed(world.chance(0.5));
+        boolean crammed = world.chance(0.5);
+        if (crammed) {
+          mayLackHistory(machine);
+        }
+        machine.setCrammed(crammed);
         machine.setDiskFull(true);
         later(() -> machine.setDiskFull(false));
       }
@@ -283,9 +298,12 @@ final class Nemesis implements Tap {
 
   /** The history is promised only while fewer than half of a shard's replicas lack it. */
   private void mayLackHistory(Machine machine) {
-    if (lackingHistory.add(machine) && lackingHistory.size() > tolerableLosses) {
-      workload.oracle().excuseLostHistory();
-    }
+    lackingHistory.add(machine);
+    workload.historyDue().setTooManyLack(lackingHistory.size() > tolerableLosses);
+  }
+
+  private static boolean isRefilled(Machine machine) {
+    return machine.status().waiting().isEmpty() && machine.measure("history_fetching") == 0;
   }
 
   private void freeze(Program program) {

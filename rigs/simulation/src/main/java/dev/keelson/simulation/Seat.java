@@ -10,6 +10,7 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.Snapshot;
+import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.Watch;
@@ -19,6 +20,7 @@ import dev.keelson.simulation.oracle.Operation.Kind;
 import dev.keelson.simulation.oracle.Oracle;
 import dev.keelson.simulation.oracle.Run;
 import dev.keelson.simulation.oracle.Watching;
+import dev.keelson.simulation.world.Violation;
 import dev.keelson.simulation.world.Workstation;
 import dev.keelson.simulation.world.World;
 import java.util.ArrayList;
@@ -429,6 +431,9 @@ final class Seat {
       return Optional.of(e);
     } catch (KeelsonException e) {
       operation.failed();
+      if (e instanceof SnapshotTooOldException && !oracle.wasRewound()) {
+        throw new Violation("history", operation + " loses its snapshot: " + e.getMessage());
+      }
       note(e);
       return Optional.of(e);
     }

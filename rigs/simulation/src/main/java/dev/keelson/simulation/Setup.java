@@ -9,11 +9,16 @@ import dev.keelson.simulation.world.World;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** The shape of one run. Sizes are mostly tiny, so that rare paths are the usual ones. */
+/**
+ * The shape of one run. Sizes are mostly tiny, so that rare paths are the usual ones.
+ *
+ * @param grows whether nodes are added in the storm, and the copies left to rise with them
+ */
 record Setup(
     int nodes,
     int shards,
     int replication,
+    boolean grows,
     int workstations,
     int indexKeepers,
     long stormMicros,
@@ -32,6 +37,7 @@ record Setup(
         nodes,
         random.nextInt(1, 5),
         Math.min(nodes, world.pick(List.of(1, 3, 3, 3, 3, 3, 5))),
+        nodes < 3 && world.chance(0.6),
         rushes ? random.nextInt(4, 9) : random.nextInt(2, 6),
         world.chance(0.2) ? 2 : 0,
         world.spread(SECONDS, 16 * SECONDS),

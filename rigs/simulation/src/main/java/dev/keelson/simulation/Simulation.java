@@ -10,6 +10,7 @@ import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Trace;
 import dev.keelson.simulation.world.World;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -29,6 +30,9 @@ public final class Simulation {
    */
   public record Result(
       long seed, long digest, long micros, Map<String, Long> counts, @Nullable Throwable failure) {}
+
+  private static final int BALLAST_BYTES = 512 << 10;
+  private static final int BALLAST_OBJECT_BYTES = 8 << 10;
 
   private final World world;
   private final Setup setup;
@@ -65,12 +69,19 @@ public final class Simulation {
 
   private void run() {
     world.trace().note("setup", "runs", setup.toString());
-    if (world.chance(0.5)) {
+    boolean hasBallast = world.chance(0.08);
+    if (hasBallast) {
+      cluster.limitHistory(Duration.ofDays(1).toMillis(), BALLAST_BYTES / 2);
+    } else if (world.chance(0.4)) {
       cluster.limitHistory(world.spread(1000, 60_000), world.spread(1 << 10, 4 << 20));
     } else {
       cluster.limitHistory(Duration.ofDays(1).toMillis(), Long.MAX_VALUE);
     }
-    cluster.found(setup.nodes(), setup.shards(), setup.replication());
+    if (setup.grows()) {
+      cluster.found(Collections.nCopies(setup.nodes(), ""), setup.shards(), setup.nodes());
+    } else {
+      cluster.found(setup.nodes(), setup.shards(), setup.replication());
+    }
     cluster.machines().forEach(workload.clocks()::mend);
     cluster.network().setConditions(setup.conditions().calmed());
     audit.awaitHealth();
@@ -82,6 +93,9 @@ public final class Simulation {
       audit.demand(indexer, indexer::createIndex);
       indexer.workstation().crash();
     }
+    if (hasBallast) {
+      loadBallast();
+    }
     for (int i = 0; i < setup.workstations() + setup.indexKeepers(); i++) {
       workload.addSeat(i >= setup.workstations());
     }
@@ -89,11 +103,14 @@ public final class Simulation {
     if (setup.rollsAllBack()) {
       loseHistory(nemesis);
     }
+    for (int nodes = setup.nodes(); setup.grows() && nodes < 3; nodes++) {
+      nemesis.growWithin(setup.stormMicros());
+    }
     storm(nemesis, false);
     world
         .trace()
         .count("runs with 50 changes a second", oracle.mostChangesInASecond() >= 50 ? 1 : 0);
-    drill(new Drills(cluster, workload, audit, setup.replication()));
+    drill(new Drills(cluster, workload, audit), hasBallast);
     audit.checkReplicas();
     if (world.chance(0.2)) {
       audit.checkGarbage();
@@ -101,8 +118,27 @@ public final class Simulation {
     cluster.running().forEach(Machine::tally);
   }
 
-  private void drill(Drills drills) {
-    if (world.chance(0.1)) {
+  /** Stores more than the history's share, as every real cluster has, and lets it settle. */
+  private void loadBallast() {
+    world.trace().note("operator", "has more data than the share");
+    Seat loader = workload.newVisitor();
+    for (int bytes = 0; bytes < BALLAST_BYTES; bytes += BALLAST_OBJECT_BYTES) {
+      audit.demand(loader, () -> loader.write((body, tx) -> body.fill(tx, BALLAST_OBJECT_BYTES)));
+    }
+    workload.historyDue().onBallast(loader.lastCommit());
+    loader.workstation().crash();
+    world.run(2 * setup.tuning().checkpointMicros() + SECONDS);
+  }
+
+  private void drill(Drills drills, boolean hasBallast) {
+    boolean hasGrown = setup.grows() && audit.members().size() >= 3;
+    if (hasGrown) {
+      world.trace().count("grown clusters", 1);
+    }
+    if (setup.rushMicros() > 0 && world.chance(0.5)) {
+      drills.drainInARush();
+      audit.checkClients();
+    } else if (world.chance(hasBallast || hasGrown ? 0.5 : 0.1)) {
       drills.replaceEverything();
       audit.checkClients();
     } else if (!setup.largeObjects() && world.chance(0.15)) {
@@ -119,13 +155,14 @@ public final class Simulation {
     nemesis.storm(setup.stormMicros());
     workload.startResting(holdTransactionsOpen);
     nemesis.heal();
+    long healedMicros = world.nowMicros();
     cluster.network().setConditions(setup.conditions().calmed());
     audit.awaitHealth();
     nemesis.awaitOrders();
     audit.awaitHealth();
     workload.redirect(audit.members());
     workload.awaitRest();
-    audit.checkClients();
+    audit.checkClients(healedMicros);
   }
 
   /**

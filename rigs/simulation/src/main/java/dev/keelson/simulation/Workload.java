@@ -17,7 +17,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The applications of one run, and what they share. */
@@ -32,6 +34,7 @@ final class Workload implements AutoCloseable {
   private final Oracle oracle;
   private final Catalogue catalogue;
   private final Clocks clocks;
+  private final HistoryDue historyDue;
   private final CacheFiles cacheFiles;
   private final Menu<Seat.Task> tasks;
   private final Menu<Writer.Way> ways;
@@ -40,6 +43,7 @@ final class Workload implements AutoCloseable {
   private final List<Seat> seats = new ArrayList<>();
   private final ArrayDeque<Doubt> doubts = new ArrayDeque<>();
   private final Map<Instant, Long> timeAnswers = new TreeMap<>();
+  private final NavigableSet<Long> calledTooOld = new TreeSet<>();
   private long rushEndMicros;
   private boolean resting;
   private boolean holdsTransactionsOpen;
@@ -49,7 +53,8 @@ final class Workload implements AutoCloseable {
     this.cluster = cluster;
     this.oracle = oracle;
     this.catalogue = new Catalogue(world, setup.largeObjects());
-    this.clocks = new Clocks(world);
+    this.clocks = new Clocks(cluster);
+    this.historyDue = new HistoryDue(cluster, oracle);
     this.cacheFiles = new CacheFiles(world);
     this.tasks = new Menu<>(world, Seat.Task.values(), task -> task.weight);
     this.ways = new Menu<>(world, Writer.Way.values(), _ -> 1);
@@ -75,6 +80,15 @@ final class Workload implements AutoCloseable {
 
   Clocks clocks() {
     return clocks;
+  }
+
+  HistoryDue historyDue() {
+    return historyDue;
+  }
+
+  /** The commits that could not be read so far, since they were too old. */
+  NavigableSet<Long> calledTooOld() {
+    return calledTooOld;
   }
 
   /** The commits to which times have led so far. */
@@ -149,6 +163,7 @@ final class Workload implements AutoCloseable {
     rushEndMicros = world.nowMicros() + rushMicros;
     doubts.clear();
     timeAnswers.clear();
+    calledTooOld.clear();
   }
 
   boolean isResting() {

@@ -6,6 +6,8 @@ import static dev.keelson.simulation.world.World.SECONDS;
 import dev.keelson.client.Checkout;
 import dev.keelson.client.Claim;
 import dev.keelson.client.Database;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.simulation.oracle.Operation;
 import dev.keelson.simulation.oracle.Operation.Kind;
@@ -136,6 +138,10 @@ final class Writer {
     } catch (UndoRefusedException e) {
       e.objects().forEach(id -> run.sawChangedSince(id, number));
       throw new Body.GaveUp();
+    } catch (SnapshotTooOldException e) {
+      workload.calledTooOld().add(number - 1);
+      world.trace().count("undos too old", 1);
+      throw new KeelsonException(String.valueOf(e.getMessage()));
     } catch (IllegalArgumentException e) {
       if (!oracle.wasRewound()) {
         throw e;

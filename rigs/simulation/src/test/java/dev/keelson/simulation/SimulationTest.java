@@ -41,6 +41,9 @@ class SimulationTest {
             "gets a new disk",
             "is replaced",
             "disks filled",
+            "has more data than the share",
+            "grown clusters",
+            "moves that met a deferred commit",
             "loses data",
             "rolls every disk back",
             "node conflicts",
@@ -56,7 +59,8 @@ class SimulationTest {
             "node versions_repaired",
             "node versions_copied",
             "node pages_not_tracked",
-            "SnapshotTooOldException",
+            "undos too old",
+            "past too old",
             "LockedException",
             "OverloadedException")) {
       assertThat(campaign.counts().getOrDefault(path, 0L)).as(path).isPositive();

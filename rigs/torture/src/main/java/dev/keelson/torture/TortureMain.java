@@ -56,6 +56,17 @@ public final class TortureMain implements Callable<Integer> {
   @Option(names = "--replication", paramLabel = "3|5", description = "Replicas of each shard.")
   int replication = 3;
 
+  @Option(
+      names = "--founders",
+      paramLabel = "N",
+      description = "Found the cluster with so many nodes, and add the others under load.")
+  @Nullable Integer founders;
+
+  @Option(
+      names = "--ballast",
+      description = "First store more on each node than its history's share, about 600 MiB.")
+  boolean ballast;
+
   @Mixin WorkloadOptions workload = new WorkloadOptions();
 
   @Option(
@@ -94,6 +105,12 @@ public final class TortureMain implements Callable<Integer> {
     if ((replication != 3 && replication != 5) || nodes < replication) {
       throw new IllegalArgumentException("Give 3 or 5 replicas, and at least as many nodes");
     }
+    if (founders != null && (founders < 1 || founders > nodes || replication != 3)) {
+      throw new IllegalArgumentException("Give 1 to " + nodes + " founders, and 3 replicas");
+    }
+    if (ballast && kinds.contains(FaultKind.SMALL_DISKS)) {
+      throw new IllegalArgumentException("Small disks cannot hold the ballast");
+    }
     Path root =
         folder == null
             ? Files.createTempDirectory("keelson-torture")
@@ -119,15 +136,20 @@ public final class TortureMain implements Callable<Integer> {
 
   private void torture(Path root, Path histories, HistoryFile history, List<FaultKind> kinds)
       throws IOException, InterruptedException {
-    try (Rig rig = new Rig(root, nodes, replication)) {
+    try (Rig rig = new Rig(root, founders == null ? nodes : founders, nodes, replication)) {
       history.add(new Event.Supervised());
       rig.start();
       ClientOptions options = ClientOptions.of(rig.addresses().toArray(String[]::new));
       try (Supervisor supervisor = new Supervisor(options, DATASET, history);
           Fleet fleet = workload.start(supervisor, histories, "w", rig.addresses())) {
         try {
-          new Nemesis(rig, fleet, supervisor, history, kinds, workload.seed, output.log())
-              .run(Duration.ofSeconds(workload.seconds));
+          var nemesis =
+              new Nemesis(rig, fleet, supervisor, history, kinds, workload.seed, output.log());
+          nemesis.grow();
+          if (ballast) {
+            nemesis.loadBallast();
+          }
+          nemesis.run(Duration.ofSeconds(workload.seconds));
         } catch (Rig.StuckException e) {
           output.log().println(e);
           history.add(new Event.Incident(e.toString()));

@@ -1,6 +1,7 @@
 package dev.keelson.simulation.oracle;
 
 import dev.keelson.client.Outcome;
+import dev.keelson.simulation.world.Violation;
 import dev.keelson.simulation.world.Workstation;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,7 +76,11 @@ public final class Operation {
     switch (outcome) {
       case Outcome.Committed committed -> returned(committed.commitNumber());
       case Outcome.Aborted _ -> failed();
-      case Outcome.Unknown _ -> {}
+      case Outcome.Unknown _ -> {
+        if (!oracle.wasRewound()) {
+          throw new Violation("outcome", this + " resolves to unknown");
+        }
+      }
     }
   }
 

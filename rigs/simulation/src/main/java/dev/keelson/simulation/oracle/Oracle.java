@@ -40,6 +40,9 @@ public final class Oracle implements Tap {
    */
   private record Holding(Workstation holder, long[] ids, long from, long to) {}
 
+  private static final int RECORD_BYTES = 100;
+  private static final int VERSION_BYTES = 40;
+
   private final World world;
   private final History history = new History();
   private final Fates fates = new Fates();
@@ -56,7 +59,6 @@ public final class Oracle implements Tap {
 
   private long ticks;
   private long rewoundAt;
-  private boolean mustKeepAllHistory = true;
 
   public Oracle(World world) {
     this.world = world;
@@ -172,13 +174,24 @@ public final class Oracle implements Tap {
     return commits.get((int) number - 1).sentMicros <= micros;
   }
 
-  /** More disks are lost or full at once than the history is promised to survive. */
-  public void excuseLostHistory() {
-    mustKeepAllHistory = false;
+  public boolean wasAnsweredBy(long number, long micros) {
+    return commits.get((int) number - 1).answeredMicros <= micros;
   }
 
-  public boolean mustKeepAllHistory() {
-    return mustKeepAllHistory;
+  /** At least what the records and versions of the commits after this one take in the history. */
+  public long historyBytesAfter(long number) {
+    long bytes = 0;
+    for (Fate fate : commits.subList((int) number, commits.size())) {
+      bytes += RECORD_BYTES;
+      for (long id : fate.run.writes.keySet()) {
+        bytes += VERSION_BYTES + lengthAt(id, fate.number) + lengthAt(id, fate.number - 1);
+      }
+    }
+    return bytes;
+  }
+
+  private int lengthAt(long id, long number) {
+    return history.at(id, number).value() instanceof byte[] value ? value.length : 0;
   }
 
   /** The most changes that any one object has had within a second, as of the last check. */

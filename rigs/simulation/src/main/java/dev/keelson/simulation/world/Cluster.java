@@ -22,7 +22,7 @@ import java.util.Optional;
 /** The machines and workstations of one simulation, and the network between them. */
 public final class Cluster {
   /** How long anything may take once nothing is broken. */
-  public static final long PATIENCE_MICROS = 90 * World.SECONDS;
+  public static final long PATIENCE_MICROS = 60 * World.SECONDS;
 
   private static final int FIRST_WORKSTATION = 100;
 
@@ -187,11 +187,16 @@ public final class Cluster {
     shareFilledMicros = world.nowMicros();
   }
 
-  /** History from before this time may have gone for its age, or for a share that was full. */
-  public long historyDueFromMicros() {
+  /** When a node's history last took more than its share. */
+  public long shareFilledMicros() {
+    return shareFilledMicros;
+  }
+
+  /** History from before this time may have gone for its age. */
+  public long historyAgedByMicros() {
     // A node's clock may run fast.
     long keptMicros = Math.min(historyBudget.keepMillis(), Integer.MAX_VALUE) * 1000 * 3 / 4;
-    return Math.max(shareFilledMicros, world.nowMicros() - keptMicros);
+    return world.nowMicros() - keptMicros;
   }
 
   /** At first as long as a node may be silent, so that a run can wait for pins to expire. */

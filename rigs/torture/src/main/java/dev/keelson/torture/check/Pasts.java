@@ -12,6 +12,9 @@ final class Pasts {
     for (Event.PastMissing missing : history.events(Event.PastMissing.class)) {
       findings.add(Anomaly.HISTORY_LOST, missing::description);
     }
+    if (!history.events(Event.Supervised.class).isEmpty()) {
+      checkTooOld(history, findings);
+    }
     for (Event.ReadAsOf past : history.events(Event.ReadAsOf.class)) {
       if (history.run(past.run()) instanceof Run reader) {
         Arrays.stream(reader.reads)
@@ -32,6 +35,19 @@ final class Pasts {
         findings.add(
             Anomaly.WRONG_PAST,
             () -> "the log lists " + Arrays.toString(logged.keys()) + " for " + run);
+      }
+    }
+  }
+
+  /** What is too old is gone for good, so the history must come to begin after it. */
+  private static void checkTooOld(History history, Findings findings) {
+    long oldest =
+        history.events(Event.HistoryBegins.class).stream()
+            .mapToLong(Event.HistoryBegins::commit)
+            .reduce(0, Math::max);
+    for (Event.TooOld refused : history.events(Event.TooOld.class)) {
+      if (refused.commit() >= oldest) {
+        findings.add(Anomaly.HISTORY_LOST, () -> refused + ", but it begins at " + oldest);
       }
     }
   }

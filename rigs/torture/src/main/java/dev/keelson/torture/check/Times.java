@@ -16,15 +16,18 @@ import java.util.NavigableMap;
  */
 final class Times {
   private static final long TOLERANCE_MICROS = 1_000_000;
+  private static final long SETTLING_MICROS = 30_000_000;
 
   private final Findings findings;
   private final NavigableMap<Long, Run> commits;
   private final List<Event.ClocksWrong> wrongClocks;
+  private final List<Event.Fault> faults;
 
   private Times(History history, Findings findings) {
     this.findings = findings;
     this.commits = history.byNumber();
     this.wrongClocks = history.events(Event.ClocksWrong.class);
+    this.faults = history.events(Event.Fault.class);
   }
 
   static void check(History history, Findings findings) {
@@ -76,12 +79,27 @@ final class Times {
     }
   }
 
-  /** Once clocks have been set back, the cluster also refuses the times of later outages. */
   private void checkRefusal(Event.TimeRefused refused) {
     if (around(refused.millis()).to() < refused.span().from()
-        && areClocksRight(new Span(0, refused.span().to()))) {
+        && wrongClocks.stream().noneMatch(wrong -> explains(wrong, refused))) {
       findings.add(Anomaly.WRONG_TIME, refused::toString);
     }
+  }
+
+  /**
+   * Wrong clocks spoil all that is asked meanwhile, the times that they skipped or showed, those of
+   * later outages, and for half a minute the times since they were set.
+   */
+  private boolean explains(Event.ClocksWrong wrong, Event.TimeRefused refused) {
+    Span spell = wrong.span().narrowed(-TOLERANCE_MICROS);
+    Span shown = new Span(spell.from() + wrong.aheadMicros(), spell.to() + wrong.aheadMicros());
+    Span time = around(refused.millis());
+    return refused.span().overlaps(spell)
+        || time.overlaps(spell)
+        || time.overlaps(shown)
+        || (time.from() > spell.from()
+            && (refused.span().from() < spell.to() + SETTLING_MICROS
+                || faults.stream().anyMatch(fault -> fault.span().overlaps(time))));
   }
 
   private boolean areClocksRight(Span span) {

@@ -79,6 +79,15 @@ public enum FaultKind {
     return this == FULL_DISK || this == SMALL_DISKS;
   }
 
+  boolean mayLoseDisk() {
+    return target == Target.DISK || target == Target.MEMBERSHIP;
+  }
+
+  /** Callers are promised no error while only one fault does. */
+  boolean hindersNodes() {
+    return target != Target.CLIENT && this != CLOCK_SKEW;
+  }
+
   /** Its name on the command line and in reports. */
   public String label() {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');

@@ -5,6 +5,7 @@ import dev.keelson.torture.history.Clock;
 import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.Event.Span;
 import dev.keelson.torture.history.HistoryFile;
+import dev.keelson.torture.workload.Cargo;
 import dev.keelson.torture.workload.Fleet;
 import dev.keelson.torture.workload.Supervisor;
 import java.io.IOException;
@@ -50,6 +51,26 @@ public final class Nemesis {
     this.log = log;
   }
 
+  /** Adds nodes under load, one at a time, until the cluster has its size. */
+  public void grow() throws InterruptedException {
+    while (rig.members.size() < rig.size) {
+      awaitRecovery();
+      log.printf(
+          "%s %7s  %-13s node %d%n",
+          Clock.format(scene.history().now()), "", "grow", rig.addNode());
+    }
+  }
+
+  /** Stores more on each node than its history's share, as every real cluster has. */
+  public void loadBallast() {
+    Cargo cargo = scene.supervisor().cargo(rig.addresses(), random.split());
+    long wanted = Rig.BALLAST_BYTES * rig.size / rig.replication;
+    for (long offered = 0; offered < wanted; offered += Cargo.LOAD_BYTES) {
+      cargo.load();
+    }
+    scene.supervisor().auditHistory(Supervisor.Room.NONE);
+  }
+
   /**
    * Starts episodes until the time is up.
    *
@@ -81,17 +102,16 @@ public final class Nemesis {
     } finally {
       Span span = new Span(start, scene.history().now());
       for (Strike strike : strikes) {
-        record(strike, span, leader, strikes.size() > 1);
+        record(strike, span, leader, strikes);
       }
     }
     scene.supervisor().auditHistory(roomForHistory(strikes));
   }
 
   private Supervisor.Room roomForHistory(List<Strike> strikes) {
+    boolean losesDisk = strikes.stream().anyMatch(strike -> strike.kind.mayLoseDisk());
     if (strikes.stream()
-        .anyMatch(
-            strike ->
-                strike.kind.fillsDisks() && (strikes.size() > 1 || strike.crowdsOutHistory))) {
+        .anyMatch(strike -> strike.kind.fillsDisks() && (losesDisk || strike.crowdsOutHistory))) {
       return Supervisor.Room.NONE;
     }
     return rig.isHistoryNearItsShare() ? Supervisor.Room.SHORT : Supervisor.Room.AMPLE;
@@ -150,7 +170,7 @@ public final class Nemesis {
     if (kind.target != Target.MEMBERSHIP) {
       return kind;
     }
-    return rig.members.size() > rig.founders ? FaultKind.DRAIN_NODE : FaultKind.ADD_NODE;
+    return rig.members.size() > rig.size ? FaultKind.DRAIN_NODE : FaultKind.ADD_NODE;
   }
 
   private void carryOut(List<Strike> strikes, List<Integer> bystanders) {
@@ -181,20 +201,20 @@ public final class Nemesis {
     scene.awaitCommits();
   }
 
-  private void record(Strike strike, Span span, int leader, boolean overlapped) {
+  private void record(Strike strike, Span span, int leader, List<Strike> all) {
     List<String> words = new ArrayList<>(strike.notes);
     boolean atClient = strike.kind.target == Target.CLIENT;
     words.addFirst(
         atClient ? strike.client : (strike.victim == leader ? "leader " : "node ") + strike.victim);
-    if (overlapped) {
+    if (all.size() > 1) {
       words.add("overlapping");
     }
     String detail = String.join(", ", words);
+    boolean tolerated =
+        strike.tolerated && all.stream().filter(each -> each.kind.hindersNodes()).count() <= 1;
     scene
         .history()
-        .add(
-            new Event.Fault(
-                strike.kind.label(), detail, span, strike.tolerated && !overlapped, strike.client));
+        .add(new Event.Fault(strike.kind.label(), detail, span, tolerated, strike.client));
     log.printf(
         "%s %5.1f s  %-13s %s%n",
         Clock.format(span.from()), span.micros() / 1e6, strike.kind.label(), detail);

@@ -4,6 +4,8 @@ import dev.keelson.cli.LocalCluster;
 import dev.keelson.client.Admin;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.server.node.health.Answer;
+import dev.keelson.server.node.health.Health;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +20,7 @@ import java.util.function.Supplier;
 /** The cluster under test with its network, as an operator sees and handles it. */
 public final class Rig implements AutoCloseable {
   static final long DISK_LIMIT_BYTES = 2L << 30;
+  static final long BALLAST_BYTES = DISK_LIMIT_BYTES * 3 / 10;
 
   /** Small, so that checkpoints and the collection of old versions happen all the time. */
   private static final int HEAP_MEGABYTES = 512;
@@ -36,23 +39,26 @@ public final class Rig implements AutoCloseable {
   final Clocks clocks;
   final Admin admin;
   final Path folder;
-  final int founders;
+
+  /** How many nodes it has between changes, once it has grown. */
+  final int size;
+
   final int replication;
 
   /** The nodes that should be running whenever no fault is in force. */
   final Set<Integer> members = new ConcurrentSkipListSet<>();
 
-  /** Makes a cluster in the folder, and starts nothing. */
-  public Rig(Path folder, int nodes, int replication) {
+  /** Makes a cluster of the founders in the folder, and starts nothing. */
+  public Rig(Path folder, int founders, int size, int replication) {
     this.folder = folder;
-    this.founders = nodes;
+    this.size = size;
     this.replication = replication;
     clocks = new Clocks(folder.resolve("clocks"));
+    LocalCluster.Spec spec = LocalCluster.Spec.of(founders);
     cluster =
         LocalCluster.create(
             folder.resolve("cluster"),
-            LocalCluster.Spec.of(nodes)
-                .withReplication(replication)
+            (founders < replication ? spec : spec.withReplication(replication))
                 .withHeapMegabytes(HEAP_MEGABYTES)
                 .withDiskLimitBytes(DISK_LIMIT_BYTES)
                 .withJvmOptions(
@@ -120,27 +126,43 @@ public final class Rig implements AutoCloseable {
     return status(any).map(NodeStatus::leader).filter(members::contains).orElse(any);
   }
 
-  /** Why the cluster is not whole. Empty once every node counts and no shard is moving. */
+  /** Starts a new node and makes it a member, without waiting for its shards. */
+  int addNode() throws InterruptedException {
+    int added = cluster.prepareNode();
+    cluster.start(added);
+    await("a new node to start", () -> status(added).isPresent() ? List.of() : List.of("silent"));
+    insist(() -> admin.addNode(added, cluster.address(added), ""));
+    members.add(added);
+    return added;
+  }
+
+  /** What {@code status} would complain of, or say is under way. */
   List<String> complaints() {
-    List<String> complaints = new ArrayList<>();
+    List<Answer> answers = new ArrayList<>();
     for (int node : members) {
       if (!cluster.isRunning(node)) {
         throw new StuckException("Node " + node + " died unasked; see " + cluster.logFile(node));
       }
-      NodeStatus status = status(node).orElse(null);
-      if (status == null) {
-        complaints.add("node " + node + " does not answer");
-      } else if (!status.waiting().isEmpty()) {
-        complaints.add("node " + node + " waits: " + status.waiting());
-      } else if (gauge(status, "history_fetching") != 0) {
-        complaints.add("node " + node + " may lack history");
-      } else if (status.leader() == 0) {
-        complaints.add("node " + node + " knows no leader");
-      } else if (status.shards().stream().anyMatch(shard -> shard.moving() != 0)) {
-        complaints.add("node " + node + " sees shards move: " + status.shards());
-      }
+      status(node).ifPresent(given -> answers.add(new Answer.Given(cluster.address(node), given)));
     }
-    return complaints;
+    Health health = Health.of(answers);
+    boolean isWhole =
+        health.settled() && health.activity().isEmpty() && health.nodes().size() == members.size();
+    return isWhole ? List.of() : List.of(health.headline(), health.summary());
+  }
+
+  /** Repeats a command, as an operator would while another fault holds the cluster up. */
+  static void insist(Runnable command) throws InterruptedException {
+    await(
+        "an operator's command",
+        () -> {
+          try {
+            command.run();
+            return List.of();
+          } catch (KeelsonException e) {
+            return List.of(e.toString());
+          }
+        });
   }
 
   /** Waits until there is nothing to complain of. */

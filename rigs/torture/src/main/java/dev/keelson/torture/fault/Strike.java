@@ -1,7 +1,6 @@
 package dev.keelson.torture.fault;
 
 import dev.keelson.cli.LocalCluster;
-import dev.keelson.client.KeelsonException;
 import dev.keelson.torture.fault.Network.Effect;
 import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.Event.Span;
@@ -396,19 +395,14 @@ final class Strike {
   // Operations
 
   private void addNode() throws InterruptedException {
-    int added = cluster.prepareNode();
+    int added = rig.addNode();
     notes.add("adding node " + added);
-    cluster.start(added);
-    Rig.await(
-        "a new node to start", () -> rig.status(added).isPresent() ? List.of() : List.of("silent"));
-    insist(() -> rig.admin.addNode(added, cluster.address(added), ""));
-    rig.members.add(added);
     Thread.sleep(random.nextLong(1000));
     crash(choose("killing the new one") ? added : victim);
   }
 
   private void drainNode() throws InterruptedException {
-    insist(() -> rig.admin.drainNode(victim));
+    Rig.insist(() -> rig.admin.drainNode(victim));
     Thread.sleep(random.nextLong(300));
     if (mayKillForGood && (bystanders.isEmpty() || choose("killing it"))) {
       cluster.kill(victim);
@@ -443,20 +437,6 @@ final class Strike {
 
   private static Executor after(long millis) {
     return CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS);
-  }
-
-  /** Repeats a command, as an operator would while another fault holds the cluster up. */
-  private static void insist(Runnable command) throws InterruptedException {
-    Rig.await(
-        "an operator's command",
-        () -> {
-          try {
-            command.run();
-            return List.of();
-          } catch (KeelsonException e) {
-            return List.of(e.toString());
-          }
-        });
   }
 
   private List<Integer> everyNodeLeft() {

@@ -109,6 +109,14 @@ public sealed interface Event {
   @Tag(36)
   record PastMissing(String description) implements Event {}
 
+  /** A read that needed the history from this commit on was told that it is too old. */
+  @Tag(37)
+  record TooOld(long commit) implements Event {}
+
+  /** What {@code oldest} gave on a whole cluster. The last is asked for when the work is over. */
+  @Tag(38)
+  record HistoryBegins(long commit) implements Event {}
+
   /** The moments before and after the calls that end a claim. */
   enum ClaimStep {
     RELEASING,

@@ -7,6 +7,7 @@ import dev.keelson.client.Database;
 import dev.keelson.client.History;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.torture.history.Event;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Follows the log, reads commits of any age, lists versions, and undoes its own. What it learns of
- * the past goes to the checker. History may be gone, since a full disk drops it.
+ * the past goes to the checker. So does each read that is too old.
  */
 final class Historian {
   private static final long PAUSE_MILLIS = 200;
@@ -41,20 +42,27 @@ final class Historian {
   void round() throws InterruptedException {
     Thread.sleep(PAUSE_MILLIS);
     History history = database.history();
+    position = position < 0 ? history.newest() : position;
+    long needed = position;
     try {
       follow(history);
       past.findCommitAt(recorder.history.now());
-      listVersions(history, data.hot()[random.nextInt(data.hot().length)]);
       undo(history);
-      past.readCommit(random.nextLong(past.birth, position + 1));
+      needed = 0;
+      listVersions(history, data.hot()[random.nextInt(data.hot().length)]);
+      long number = random.nextLong(past.birth, position + 1);
+      needed = number - 1;
+      past.readCommit(number);
+      needed = 0;
       past.findCommitAt(random.nextLong(started, recorder.history.now()));
+      past.askAgain(random);
     } catch (SnapshotTooOldException e) {
+      recorder.history.add(new Event.TooOld(needed));
       position = -1;
     }
   }
 
   private void follow(History history) {
-    position = position < 0 ? history.newest() : position;
     History.Follower follower = history.follow(position);
     for (int i = 0;
         i < FOLLOWED_COMMITS && follower.next(Duration.ZERO).orElse(null) instanceof Commit commit;

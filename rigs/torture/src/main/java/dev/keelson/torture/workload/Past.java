@@ -7,8 +7,11 @@ import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.Event.Span;
 import dev.keelson.torture.history.HistoryFile;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -20,6 +23,7 @@ final class Past {
   private final History history;
   private final Dataset data;
   private final Set<Long> known;
+  private final List<Long> answered = new ArrayList<>();
 
   /** The commit that created the dataset. */
   final long birth;
@@ -72,8 +76,17 @@ final class Past {
     long asked = record.now();
     try {
       record.add(new Event.TimeFound(millis, history.commitAt(Instant.ofEpochMilli(millis))));
+      answered.add(millis);
     } catch (IllegalArgumentException e) {
       record.add(new Event.TimeRefused(millis, new Span(asked, record.now()), e.toString()));
+    }
+  }
+
+  /** Asks for a time that was answered before, which therefore must not be refused. */
+  void askAgain(RandomGenerator random) {
+    if (!answered.isEmpty()) {
+      long millis = answered.get(random.nextInt(answered.size()));
+      record.add(new Event.TimeFound(millis, history.commitAt(Instant.ofEpochMilli(millis))));
     }
   }
 }

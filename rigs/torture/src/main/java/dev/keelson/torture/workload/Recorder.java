@@ -1,11 +1,13 @@
 package dev.keelson.torture.workload;
 
+import dev.keelson.client.ConflictException;
 import dev.keelson.client.Database;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LockedException;
 import dev.keelson.client.OpenTransaction;
+import dev.keelson.client.OverloadedException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.UnavailableException;
@@ -166,6 +168,18 @@ final class Recorder {
   void failed(long called, KeelsonException error) {
     history.add(
         new Event.Ended(0, Result.FAILED, called, called, history.now(), 0, error.toString()));
+    checkKind(error);
+  }
+
+  /** An outage may turn a caller away. No fault explains any other error. */
+  private void checkKind(KeelsonException error) {
+    if (!(error instanceof UnavailableException
+        || error instanceof InDoubtException
+        || error instanceof OverloadedException
+        || error instanceof ConflictException
+        || error instanceof LockedException)) {
+      incident(error);
+    }
   }
 
   void incident(Throwable unexpected) {
@@ -227,8 +241,10 @@ final class Recorder {
       } catch (LockedException e) {
         end(Result.ABORTED, 0, "");
       } catch (KeelsonException e) {
-        // An explicit transaction is not retried, so its caller expects to be turned away.
-        end(mode == Mode.EXPLICIT ? Result.ABORTED : Result.FAILED, 0, e.toString());
+        // An explicit transaction is not retried, so its caller expects conflicts.
+        boolean expected = mode == Mode.EXPLICIT && e instanceof ConflictException;
+        end(expected ? Result.ABORTED : Result.FAILED, 0, e.toString());
+        checkKind(e);
       } catch (RuntimeException e) {
         incident(e);
       }

@@ -34,7 +34,7 @@ public final class Supervisor implements AutoCloseable {
     AMPLE,
     /** It has reached its share, so its older half may go. */
     SHORT,
-    /** Most of a shard's disks were too small, or one was full amid other faults, so all may go. */
+    /** Most of a shard's disks were too small, or one was full and another lost, so all may go. */
     NONE
   }
 
@@ -88,7 +88,7 @@ public final class Supervisor implements AutoCloseable {
           case Outcome.Committed(long number) ->
               new Event.Resolved(run, Result.COMMITTED, number, now);
           case Outcome.Aborted _ -> new Event.Resolved(run, Result.ABORTED, 0, now);
-          case Outcome.Unknown _ -> new Event.Resolved(run, Result.IN_DOUBT, 0, now);
+          case Outcome.Unknown _ -> new Event.Incident("Run " + run + " resolves to unknown");
         });
   }
 
@@ -127,6 +127,7 @@ public final class Supervisor implements AutoCloseable {
     try {
       long oldest = kept.oldest();
       long newest = kept.newest();
+      history.add(new Event.HistoryBegins(oldest));
       long allowed =
           switch (room) {
             case AMPLE -> keptFrom;
@@ -168,6 +169,7 @@ public final class Supervisor implements AutoCloseable {
     try (Database fresh = Database.connect(optionsFor("auditor", addresses))) {
       transactions(fresh).audit();
       transactions(fresh).scan();
+      history.add(new Event.HistoryBegins(fresh.history().oldest()));
       Keelson.of(fresh)
           .read(
               view -> {

@@ -8,6 +8,7 @@ import dev.keelson.torture.history.Event.Result;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -74,6 +75,10 @@ final class Transactions {
       recorder.read((attempt, view) -> attempt.readMany(view, many));
     } else if (dice < 480) {
       change(reads[0], "");
+    } else if (dice < 490) {
+      long key = pick(data.hot());
+      long[] others = pick(data.cold(), 4);
+      recorder.update((attempt, tx) -> buildOnNestedRead(attempt, tx, key, others));
     } else if (dice < 540) {
       recorder.read((attempt, view) -> readFamily(attempt, view, parent));
     } else {
@@ -175,6 +180,20 @@ final class Transactions {
             attempt.append(tx, other, read);
           }
         });
+  }
+
+  /** Extends the list that a nested read saw, whose body also reads through the transaction. */
+  private void buildOnNestedRead(Attempt attempt, Transaction tx, long key, long[] others) {
+    Value list =
+        recorder.database.read(
+            view -> {
+              Value seen = new Value(Objects.requireNonNull(view.get(key)));
+              view.commitNumber();
+              var _ = tx.getMany(others);
+              return seen;
+            });
+    attempt.saw(key, list, 0);
+    attempt.append(tx, key, list);
   }
 
   private static void update(Attempt attempt, Transaction tx, long[] reads, long... appends) {

@@ -100,6 +100,7 @@ public final class Workstation {
     Claimer claimer = new Claimer(recorder, admin, data, mix.get(), settings.name);
     repeat("claimer", claimer::round);
     repeat("editor", new Editor(recorder, data, mix.get())::round);
+    repeat("namer", new Namer(recorder.database, seeds.split())::round);
     long birth = persist(() -> Dataset.birth(recorder.database, settings.dataset));
     repeat("historian", new Historian(recorder, data, birth, seeds.split())::round);
     repeat("reporter", this::report);

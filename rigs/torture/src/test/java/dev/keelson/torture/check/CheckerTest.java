@@ -371,6 +371,18 @@ class CheckerTest {
     add("bob", new Event.ClocksWrong(new Span(9 * SECOND, 20 * SECOND), 300 * SECOND));
     add("ann", new Event.TimeRefused(310_000, new Span(400 * SECOND, 401 * SECOND), "twice"));
     assertThat(check(Duration.ZERO).violations()).isZero();
+    add("ann", new Event.TimeRefused(100_000, new Span(400 * SECOND, 401 * SECOND), "once"));
+    assertThat(check(Duration.ZERO).anomalies()).isEqualTo(Map.of(Anomaly.WRONG_TIME, 1L));
+  }
+
+  @Test
+  void findsACommitThatWasCalledTooOldButIsKept() {
+    add("bob", new Event.Supervised());
+    add("bob", new Event.HistoryBegins(5));
+    add("ann", new Event.TooOld(4));
+    assertThat(audit(SETUP, SETUP).violations()).isZero();
+    add("ann", new Event.TooOld(5));
+    assertThat(check(Duration.ZERO).anomalies()).isEqualTo(Map.of(Anomaly.HISTORY_LOST, 1L));
   }
 
   @Test
