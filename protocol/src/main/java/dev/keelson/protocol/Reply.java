@@ -146,7 +146,8 @@ public sealed interface Reply {
    * @param epochMillis when the present epoch began
    * @param doubtfulFromMillis if the clock has just been set forward, from when; else {@link
    *     Long#MAX_VALUE}
-   * @param setBackFromMillis the latest time from which the clock has ever been set back, or 0
+   * @param dates of the past epochs that have commits, unless a release before 0.4.0 began them
+   * @param setBackAt the last commit when the clock was last set back, or 0
    * @param presentMillis differs from {@code millis} if an earlier answer is repeated
    */
   @Tag(81)
@@ -156,9 +157,13 @@ public sealed interface Reply {
       long[] epochStarts,
       long epochMillis,
       long doubtfulFromMillis,
-      long setBackFromMillis,
+      List<Dates> dates,
+      long setBackAt,
       long presentMillis)
-      implements Reply {}
+      implements Reply {
+    /** The times of the first and the last commit of the epoch that began after a commit. */
+    public record Dates(long epochStart, long firstMillis, long lastMillis) {}
+  }
 
   /** Sent unasked: the nodes' addresses, which have changed since the {@link Welcome}. */
   @Tag(29)

@@ -299,11 +299,10 @@ public sealed interface Request {
   /**
    * Asks for the time of day that commits now get. Answered {@link Reply.Now}.
    *
-   * @param after the number from which on the epochs' starts are wanted
    * @param millis the time that is looked for. Once it has passed, the first answer is repeated
    */
   @Tag(85)
-  record Now(long after, long millis) implements Sequenced {}
+  record Now(long millis) implements Sequenced {}
 
   /** Asks for a client incarnation. Answered {@link Reply.Registered}. */
   @Tag(10)

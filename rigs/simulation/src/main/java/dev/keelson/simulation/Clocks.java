@@ -1,16 +1,21 @@
 package dev.keelson.simulation;
 
+import dev.keelson.protocol.NodeStatus;
+import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.world.Cluster;
 import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Program;
+import dev.keelson.simulation.world.Tap;
 import dev.keelson.simulation.world.World;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes' times of day, which may always be a little apart, and for a while far wrong. */
-final class Clocks {
+final class Clocks implements Tap {
   /** How far a clock that counts as right may be from the truth. */
   static final long SKEW_MILLIS = 200;
 
@@ -19,15 +24,34 @@ final class Clocks {
   /** The leader's clock, and those of four peers. */
   private static final int MOST_VOTES = 5;
 
-  /** A new cluster commits before its first leader has heard the others' clocks. */
-  private static final long FOUNDING_MICROS = 500 * World.MILLIS;
+  /** A peer's clock has a vote if its word came this quickly, and this lately. */
+  private static final long QUICK_MICROS = 250 * World.MILLIS;
 
   private static final long WATCH_MICROS = 10 * World.MILLIS;
+
+  /** The pulses that one node sends another. */
+  private final class Way {
+    @Nullable Program run;
+    long sentMicros;
+    long lastMicros;
+    long quickSinceMicros;
+    long wrongMicros;
+
+    boolean isRecent() {
+      return world.nowMicros() - lastMicros <= QUICK_MICROS;
+    }
+
+    boolean isSound() {
+      return isRecent() && lastMicros - quickSinceMicros >= QUICK_MICROS;
+    }
+  }
 
   private final World world;
   private final Cluster cluster;
   private final boolean skewed;
   private final Map<Machine, Long> errors = new HashMap<>();
+
+  private final Map<List<Integer>, Way> ways = new HashMap<>();
   private long worstErrorMillis;
   private boolean wereStepped;
 
@@ -36,6 +60,7 @@ final class Clocks {
     this.world = cluster.world();
     skewed = world.chance(0.5);
     worstErrorMillis = skewed ? SKEW_MILLIS : 0;
+    cluster.addTap(this);
   }
 
   Instant trueTime() {
@@ -65,6 +90,26 @@ final class Clocks {
     set(machine, skewed ? world.random().nextLong(-SKEW_MILLIS, SKEW_MILLIS) : 0);
   }
 
+  /** A pulse echoes the last that its sender heard, which shows how quick the way back is. */
+  @Override
+  public boolean passes(int from, int to, PeerMessage message) {
+    if (message instanceof PeerMessage.Pulse pulse) {
+      Machine sender = cluster.machine(from);
+      Way back = ways.getOrDefault(List.of(to, from), new Way());
+      Way way = ways.computeIfAbsent(List.of(from, to), _ -> new Way());
+      boolean isQuick =
+          pulse.echoMicros() >= 0 && Math.abs(back.sentMicros - pulse.echoMicros()) <= QUICK_MICROS;
+      if (!isQuick || !sender.program().equals(way.run) || !way.isRecent()) {
+        way.quickSinceMicros = world.nowMicros();
+      }
+      way.wrongMicros = isWrong(sender) ? world.nowMicros() : way.wrongMicros;
+      way.run = sender.program();
+      way.sentMicros = pulse.sentMicros();
+      way.lastMicros = world.nowMicros();
+    }
+    return true;
+  }
+
   private void set(Machine machine, long errorMillis) {
     world.trace().note(machine, "clock is set", errorMillis);
     machine.setClockError(errorMillis);
@@ -84,14 +129,20 @@ final class Clocks {
     }
   }
 
+  /** Whether it has just heard the right time from most of those who have a vote. */
   private boolean isOutvoted(Machine machine) {
-    List<Machine> running =
-        machine.status().members().stream()
-            .map(member -> cluster.machine(member.node()))
-            .filter(Machine::isUp)
-            .toList();
-    long wrong = running.stream().filter(this::isWrong).count();
-    return world.nowMicros() > FOUNDING_MICROS && 2 * wrong < Math.min(running.size(), MOST_VOTES);
+    List<NodeStatus.Member> members = machine.status().members();
+    long right = members.stream().filter(one -> hearsRightTime(machine, one.node())).count();
+    return 2 * right > Math.min(members.size(), MOST_VOTES);
+  }
+
+  private boolean hearsRightTime(Machine machine, int peer) {
+    return ways.get(List.of(peer, machine.id())) instanceof Way in
+        && ways.get(List.of(machine.id(), peer)) instanceof Way out
+        && machine.program().equals(out.run)
+        && in.isSound()
+        && out.isSound()
+        && world.nowMicros() - in.wrongMicros > 2 * QUICK_MICROS;
   }
 
   private boolean isWrong(Machine machine) {

@@ -179,6 +179,31 @@ class ClocksTest {
     assertGives(time, second);
   }
 
+  @Test
+  void aTimeInAnOutageKeepsItsCommitWhenTheHistoryIsCutAfterClocksWereSetBack() {
+    scene.cluster.limitHistory(40_000, 1 << 24);
+    work();
+    setAllClocks(10 * DAY);
+    work();
+    setAllClocks(0);
+    for (int i = 0; i < 6; i++) {
+      work();
+    }
+    long last = user.increment(counter);
+    scene.cluster.machines().forEach(Machine::crash);
+    scene.world.run(5 * SECONDS);
+    Instant during = now();
+    scene.world.run(120 * SECONDS);
+    scene.cluster.machines().forEach(Machine::start);
+    user.increment(counter);
+    assertGives(during, last);
+
+    cutHistory();
+
+    assertThat(user.<Long>call(db -> db.history().oldest())).isLessThan(last);
+    assertGives(during, last);
+  }
+
   /** Works until the oldest commits have been dropped. */
   private void cutHistory() {
     scene.cluster.limitHistory(40_000, 1 << 24);

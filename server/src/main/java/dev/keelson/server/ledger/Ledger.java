@@ -367,7 +367,7 @@ public final class Ledger {
       }
       case Command.Defer defer -> deferred.put(defer.commit().stageKey(), defer);
       case Command.Writes _, Command.Message _ -> {}
-      case Command.Timestamp stamp -> times.onLogged(stamp.millis());
+      case Command.Timestamp stamp -> times.onLogged(stamp.millis(), commitNumber);
       case Command.TimeAsked first -> times.onAsked(first);
       case Command.Silent note -> silent.put(note.node(), note);
       case Command.Heard heard -> silent.remove(heard.node());
@@ -375,6 +375,7 @@ public final class Ledger {
       case Command.Register register -> clients.register(register.client(), register.name());
       case Command.Epoch opened -> {
         epochs.add(new Epoch(opened.epoch(), commitNumber));
+        times.onEpoch(commitNumber);
         if (epochs.size() > SequencerLimits.MAX_EPOCHS) {
           epochs.removeFirst();
         }

@@ -1,29 +1,44 @@
 package dev.keelson.server.ledger;
 
+import dev.keelson.protocol.Reply;
 import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.wire.Command;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the ledger keeps about the time of day. A time is always looked up in the history as it
- * stood when that time was first asked for, so nothing that the clocks do later changes its commit.
+ * What the ledger keeps about the time of day. A time is always looked up in the epochs as they
+ * stood when that time was first asked for. Their dates outlast their commits' records. So nothing
+ * that the clocks do later, and no dropping of history, changes its commit.
  */
 public final class Times {
   /** The times as an immutable value. */
-  public record Image(long lastMillis, long setBackFromMillis, List<Command.TimeAsked> asked) {
-    public static final Image NONE = new Image(0, 0, List.of());
+  public record Image(
+      long lastMillis, long setBackAt, List<Dated> epochs, List<Command.TimeAsked> asked) {
+    public static final Image NONE = new Image(0, 0, List.of(), List.of());
   }
+
+  /** The commits of one epoch so far, after one number and through another, and their times. */
+  public record Dated(long after, long through, long firstMillis, long lastMillis) {
+    boolean isEmpty() {
+      return after == through;
+    }
+  }
+
+  /** Oldest first. The last is the present epoch, and no other is empty. */
+  private final ArrayDeque<Dated> epochs;
 
   private final SequencedMap<Long, Command.TimeAsked> asked = new LinkedHashMap<>();
   private long lastMillis;
-  private long setBackFromMillis;
+  private long setBackAt;
 
   Times(Image image) {
     lastMillis = image.lastMillis;
-    setBackFromMillis = image.setBackFromMillis;
+    setBackAt = image.setBackAt;
+    epochs = new ArrayDeque<>(image.epochs);
     image.asked.forEach(this::onAsked);
   }
 
@@ -32,20 +47,44 @@ public final class Times {
     return lastMillis;
   }
 
-  /** The latest time from which the log's times have ever gone back, or 0. */
-  public long setBackFromMillis() {
-    return setBackFromMillis;
+  /** The last commit when the log's times last went back, or 0. */
+  public long setBackAt() {
+    return setBackAt;
+  }
+
+  /** Of the epochs that began before this commit. */
+  public List<Reply.Now.Dates> datesBefore(long number) {
+    return epochs.stream()
+        .filter(epoch -> epoch.after < number && !epoch.isEmpty())
+        .map(epoch -> new Reply.Now.Dates(epoch.after, epoch.firstMillis, epoch.lastMillis))
+        .toList();
   }
 
   public Command.@Nullable TimeAsked firstAsked(long millis) {
     return asked.get(millis);
   }
 
-  void onLogged(long millis) {
+  void onEpoch(long commitNumber) {
+    if (!epochs.isEmpty() && epochs.getLast().isEmpty()) {
+      epochs.removeLast();
+    }
+    epochs.add(new Dated(commitNumber, commitNumber, 0, 0));
+    if (epochs.size() > SequencerLimits.MAX_EPOCHS) {
+      epochs.removeFirst();
+    }
+  }
+
+  /** The commits that have no time yet, through this one, get this time. */
+  void onLogged(long millis, long commitNumber) {
     if (millis < lastMillis) {
-      setBackFromMillis = Math.max(setBackFromMillis, lastMillis);
+      setBackAt = commitNumber;
     }
     lastMillis = millis;
+    if (epochs.peekLast() instanceof Dated epoch && commitNumber > epoch.through) {
+      epochs.removeLast();
+      long firstMillis = epoch.isEmpty() ? millis : epoch.firstMillis;
+      epochs.add(new Dated(epoch.after, commitNumber, firstMillis, millis));
+    }
   }
 
   void onAsked(Command.TimeAsked first) {
@@ -56,6 +95,6 @@ public final class Times {
   }
 
   Image image() {
-    return new Image(lastMillis, setBackFromMillis, List.copyOf(asked.values()));
+    return new Image(lastMillis, setBackAt, List.copyOf(epochs), List.copyOf(asked.values()));
   }
 }

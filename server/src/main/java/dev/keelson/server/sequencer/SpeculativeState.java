@@ -121,15 +121,14 @@ final class SpeculativeState {
                 stamps.millis(),
                 ledger.commitNumber(),
                 ledger.epochs().getLast().startNumber(),
-                stamps.epochMillis(),
-                ledger.times().setBackFromMillis());
+                stamps.epochMillis());
     if (first == null && request.millis() < stamps.millis() && request.millis() <= doubtfulFrom) {
       log(then);
     }
     long[] epochStarts =
         ledger.epochs().stream()
             .mapToLong(Ledger.Epoch::startNumber)
-            .filter(start -> start >= request.after() && start <= then.epochStart())
+            .filter(start -> start <= then.epochStart())
             .distinct()
             .toArray();
     return new Reply.Now(
@@ -138,7 +137,8 @@ final class SpeculativeState {
         epochStarts,
         then.epochMillis(),
         doubtfulFrom,
-        then.setBackFromMillis(),
+        ledger.times().datesBefore(then.epochStart()),
+        ledger.times().setBackAt(),
         stamps.millis());
   }
 
@@ -260,7 +260,7 @@ final class SpeculativeState {
   private void propose() {
     check(open || commands.isEmpty(), "every command that was applied here is proposed (I2)");
     if (commands.stream().anyMatch(Command.Commit.class::isInstance)) {
-      commands.add(new Command.Timestamp(stamps.millis()));
+      log(new Command.Timestamp(stamps.millis()));
     }
     if (open) {
       raft.propose(term, Batch.CODEC.encode(new Batch(ledger.timeMillis(), commands), scratch));

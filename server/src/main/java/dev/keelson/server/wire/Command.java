@@ -115,8 +115,7 @@ public sealed interface Command {
       long millis,
       long number,
       long epochStart,
-      long epochMillis,
-      long setBackFromMillis)
+      long epochMillis)
       implements Command {}
 
   /** No leader has heard from this node since this time on the log's clock. */

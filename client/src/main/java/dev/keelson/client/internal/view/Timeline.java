@@ -18,12 +18,13 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Finds the commit of a time. Commits' times rise within an epoch, but may jump either way between
  * two, where the servers' clocks were set. So each epoch is searched apart, and an answer is given
  * only if there is exactly one. The servers show the epochs as they stood when the time was first
- * asked for, so the answer never changes.
+ * asked for, and with the dates of those whose commits are gone, so the answer never changes.
  */
 public record Timeline(PastReads reads) {
   /** A workstation's clock may be this far ahead of the servers', and still ask about its now. */
@@ -32,8 +33,8 @@ public record Timeline(PastReads reads) {
   /** Two leaders' clocks may differ by this much, and neither be outvoted. */
   private static final Duration SKEW = Duration.ofSeconds(1);
 
-  /** Commits whose times rise. At any time from one to the other, one of them was the last. */
-  private record Run(long first, long last, Instant from, Instant to) {}
+  /** The commits of an epoch, after one number and through another. Their times rise. */
+  private record Run(long after, long last, Instant from, Instant to) {}
 
   public long commitAt(Instant asked) {
     Instant time = asked.truncatedTo(ChronoUnit.MILLIS);
@@ -54,13 +55,7 @@ public record Timeline(PastReads reads) {
 
   private long commitAt(Instant time, Reply.Earliest earliest) {
     Reply.Now now = awaitEndOf(time, earliest.number());
-    List<Run> runs = now.number() < earliest.number() ? List.of() : runs(earliest, now);
-    // Clocks that were behind leave a gap which may hold the times of commits that were dropped.
-    boolean mayBeDropped =
-        earliest.number() > 0
-            && time.plus(SKEW)
-                .isBefore(Instant.ofEpochMilli(now.presentMillis() - earliest.ageMillis()));
-    Instant setBackFrom = Instant.ofEpochMilli(now.setBackFromMillis());
+    List<Run> runs = runs(earliest.number(), now);
     TreeSet<Long> found = new TreeSet<>();
     int foundIn = 0;
     for (int i = 0; i < runs.size(); i++) {
@@ -70,26 +65,26 @@ public record Timeline(PastReads reads) {
       boolean goesOn =
           i + 1 < runs.size() && time.equals(run.to) && time.equals(runs.get(i + 1).from);
       if (hasBegun && !time.isAfter(run.to) && !goesOn) {
-        found.add(search(run, time));
+        found.add(search(run, time, earliest, now));
         foundIn = i;
-      } else if (hasBegun
-          && time.isBefore(runs.get(i + 1).from)
-          && !isSkipped(runs, i)
-          && !(mayBeDropped && run.from.isBefore(setBackFrom) && time.isAfter(run.to.plus(SKEW)))) {
+      } else if (hasBegun && time.isBefore(runs.get(i + 1).from) && !isSkipped(runs, i)) {
         found.add(run.last);
         foundIn = i;
       }
     }
-    boolean isKept = !runs.isEmpty() && !time.isBefore(runs.getFirst().from);
-    if (isKept && found.size() == 1 && !beginsBefore(runs, foundIn + 1, time)) {
-      return found.first();
-    } else if (!isKept && found.isEmpty()) {
+    Run oldest = runs.getFirst();
+    if (found.isEmpty() && time.isBefore(oldest.from) && !beginsBefore(runs, 1, oldest.to)) {
+      found.add(confirmed(oldest.after, time, earliest, now));
+    }
+    if (!found.isEmpty() && found.last() < earliest.number()) {
       if (new CommitLog(reads).oldest() < earliest.number()) {
         return commitAt(time); // A node that has more has only now answered.
       }
       throw new SnapshotTooOldException(
           "The history does not reach back to %s. It begins after commit %d."
               .formatted(time, earliest.number()));
+    } else if (found.size() == 1 && !beginsBefore(runs, foundIn + 1, time)) {
+      return found.first();
     }
     throw new IllegalArgumentException(
         "The servers' clocks were set back, so %s %s. Give a commit's number instead."
@@ -105,7 +100,7 @@ public record Timeline(PastReads reads) {
         Math.clamp(time.getEpochSecond(), -1, Long.MAX_VALUE / 1000 - 1) * 1000
             + time.getNano() / 1_000_000;
     while (true) {
-      Reply.Now now = reads.call(earliest, new Request.Now(earliest, millis), Reply.Now.class);
+      Reply.Now now = reads.call(earliest, new Request.Now(millis), Reply.Now.class);
       Instant present = Instant.ofEpochMilli(now.millis());
       if (present.plus(LONGEST_WAIT).isBefore(time)) {
         throw new IllegalArgumentException(
@@ -122,44 +117,47 @@ public record Timeline(PastReads reads) {
     }
   }
 
-  /** In order: the history's beginning, each past epoch that has commits, and the present one. */
-  private List<Run> runs(Reply.Earliest earliest, Reply.Now now) {
-    long low = earliest.number();
-    long[] ends =
-        LongStream.concat(LongStream.of(low), Arrays.stream(now.epochStarts()))
+  /** In order: each past epoch that has commits and can be dated, and the present one. */
+  private List<Run> runs(long earliest, Reply.Now now) {
+    Map<Long, Reply.Now.Dates> dated = new HashMap<>();
+    now.dates().forEach(dates -> dated.put(dates.epochStart(), dates));
+    long[] starts =
+        Stream.of(
+                LongStream.of(0),
+                Arrays.stream(now.epochStarts()),
+                now.dates().stream().mapToLong(Reply.Now.Dates::epochStart))
+            .flatMapToLong(each -> each)
+            .sorted()
             .distinct()
             .toArray();
+    // Other epochs are dated by their commits' records, as far as those are kept.
     Map<Long, Instant> times =
         timesOf(
-            Arrays.stream(ends)
-                .flatMap(end -> LongStream.of(end, end + 1))
-                .filter(number -> number > low && number <= now.number())
+            IntStream.range(1, starts.length)
+                .filter(i -> !dated.containsKey(starts[i - 1]) && starts[i] > earliest)
+                .mapToObj(i -> LongStream.of(Math.max(starts[i - 1], earliest) + 1, starts[i]))
+                .flatMapToLong(ends -> ends)
                 .distinct()
                 .toArray());
-    Instant present = Instant.ofEpochMilli(now.millis());
     List<Run> runs = new ArrayList<>();
-    for (int i = 1; i < ends.length; i++) {
-      long first = ends[i - 1] + 1;
-      runs.add(
-          new Run(
-              first,
-              ends[i],
-              requireNonNull(times.get(first)),
-              requireNonNull(times.get(ends[i]))));
+    for (int i = 1; i < starts.length; i++) {
+      long after = starts[i - 1];
+      long last = starts[i];
+      if (dated.get(after) instanceof Reply.Now.Dates(long start, long from, long to)) {
+        runs.add(new Run(start, last, Instant.ofEpochMilli(from), Instant.ofEpochMilli(to)));
+      } else if (last > earliest) {
+        after = Math.max(after, earliest);
+        runs.add(
+            new Run(
+                after, last, requireNonNull(times.get(after + 1)), requireNonNull(times.get(last))));
+      }
     }
     runs.add(
-        now.epochStarts().length > 0
-            ? new Run(
-                ends[ends.length - 1],
-                now.number(),
-                Instant.ofEpochMilli(now.epochMillis()),
-                present)
-            : new Run(low, now.number(), times.getOrDefault(low + 1, present), present));
-    long beginMillis = Math.min(earliest.millis(), now.presentMillis() - earliest.ageMillis());
-    Instant begin =
-        Instant.ofEpochMilli(Math.min(beginMillis, runs.getFirst().from.toEpochMilli()));
-    // It ends before it begins, since a commit may have the very same time.
-    runs.addFirst(new Run(low, low, begin, begin.minusMillis(1)));
+        new Run(
+            starts[starts.length - 1],
+            now.number(),
+            Instant.ofEpochMilli(now.epochMillis()),
+            Instant.ofEpochMilli(now.millis())));
     return runs;
   }
 
@@ -204,8 +202,14 @@ public record Timeline(PastReads reads) {
         .anyMatch(end -> end.isAfter(after) && !end.isAfter(next.from) && !end.isAfter(reach));
   }
 
-  private long search(Run run, Instant time) {
-    long low = run.first;
+  /** The last commit by a time within a run, or any number below the earliest if that is gone. */
+  private long search(Run run, Instant time, Reply.Earliest earliest, Reply.Now now) {
+    if (time.equals(run.to)) {
+      return run.last;
+    } else if (run.last < earliest.number()) {
+      return run.after;
+    }
+    long low = Math.max(run.after, earliest.number());
     long high = run.last;
     while (low < high) {
       long middle = (low + high + 1) >>> 1;
@@ -215,7 +219,20 @@ public record Timeline(PastReads reads) {
         low = middle;
       }
     }
-    return low;
+    return low == run.after ? low : confirmed(low, time, earliest, now);
+  }
+
+  /**
+   * The earliest commit may have no record. Unless it is known to have been made by this time, the
+   * one before it is given in its place.
+   */
+  private static long confirmed(long number, Instant time, Reply.Earliest earliest, Reply.Now now) {
+    long byAge =
+        number == 0 || now.setBackAt() < number
+            ? now.presentMillis() - earliest.ageMillis()
+            : Long.MAX_VALUE;
+    boolean mayBeLater = time.isBefore(Instant.ofEpochMilli(Math.min(earliest.millis(), byAge)));
+    return number == earliest.number() && mayBeLater ? number - 1 : number;
   }
 
   private Map<Long, Instant> timesOf(long[] numbers) {
