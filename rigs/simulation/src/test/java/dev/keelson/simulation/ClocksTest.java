@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.Snapshot;
+import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Cluster;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Network;
+import dev.keelson.simulation.world.Tap;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -42,6 +44,24 @@ class ClocksTest {
     truth.putAll(work());
     truth.forEach(this::assertGives);
     assertGives(now(), user.call(db -> db.history().newest()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {60 * MINUTE, -60 * MINUTE})
+  void oneWrongClockMisdatesNothingWhileItsPeersPulsesStayAway(long error) {
+    scene.world.run(SECONDS);
+    scene.leader().setClockError(error);
+    Map<Instant, Long> truth = work();
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            return !(message instanceof PeerMessage.Pulse);
+          }
+        });
+    truth.putAll(work());
+    truth.putAll(work());
+    truth.forEach(this::assertGives);
   }
 
   @Test

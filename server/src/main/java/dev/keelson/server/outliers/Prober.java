@@ -140,7 +140,11 @@ final class Prober {
     peer.heardMicros = now;
     long roundTrip = now - pulse.echoMicros();
     boolean isTimed = pulse.echoMicros() != NO_ECHO && roundTrip >= 0;
-    context.clock.onReading(from, pulse.wallMillis(), isTimed ? roundTrip : Long.MAX_VALUE);
+    // A peer whose clock runs fast can make a quick round trip come out below zero.
+    context.clock.onReading(
+        from,
+        pulse.wallMillis(),
+        pulse.echoMicros() == NO_ECHO ? Long.MAX_VALUE : Math.abs(roundTrip));
     if (isTimed) {
       context.time(Latency.PEER_ROUND_TRIP, roundTrip);
       peer.quickestMicros = Math.min(peer.quickestMicros, roundTrip);

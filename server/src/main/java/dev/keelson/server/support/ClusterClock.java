@@ -40,6 +40,9 @@ public final class ClusterClock {
   /** Whether most readings were fresh at the last tick. */
   private boolean wasInTouch;
 
+  /** Whether they outvoted this node's own clock when most were last fresh. */
+  private boolean wasOutvoted;
+
   // The last reading that was believed, and the steady time of it.
   private long believedMillis;
   private long believedAtMillis;
@@ -92,6 +95,9 @@ public final class ClusterClock {
     readings.keySet().retainAll(peers);
     boolean regainsTouch = !wasInTouch && isInTouch();
     wasInTouch = isInTouch();
+    if (wasInTouch) {
+      wasOutvoted = Math.abs(millis() - host.wallMillis()) > TOLERANCE_MILLIS;
+    }
     if (regainsTouch
         || Math.abs(jumpMillis()) <= STEP_MILLIS
         || steadyMillis() - believedAtMillis > SETTLING_MILLIS) {
@@ -102,7 +108,7 @@ public final class ClusterClock {
   /** This node's own time, which is the most exact, unless it is outvoted. Then the median. */
   public long millis() {
     long own = host.wallMillis();
-    if (!isInTouch()) {
+    if (!wasOutvoted && !isInTouch()) {
       return own;
     }
     long steady = steadyMillis();
@@ -125,7 +131,10 @@ public final class ClusterClock {
     return jumpMillis() > STEP_MILLIS ? believedMillis : Long.MAX_VALUE;
   }
 
-  /** A silent peer's last reading still breaks a tie. But old readings alone outvote nobody. */
+  /**
+   * A silent peer's last reading still breaks a tie. But old readings alone outvote only a clock
+   * that fresh ones had outvoted.
+   */
   private boolean isInTouch() {
     long since = steadyMillis() - STEP_MILLIS;
     int fresh = 1;
