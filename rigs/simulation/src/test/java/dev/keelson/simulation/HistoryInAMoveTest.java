@@ -16,6 +16,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * While a shard moves, a replica that is away keeps the use of its staged writes, even if its own
@@ -118,6 +120,42 @@ class HistoryInAMoveTest implements Tap {
     scene.cluster.machines().forEach(machine -> machine.setSpareForHistory(1 << 30));
 
     assertWholeOnceDrained(scene, counter, 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void liveHoldersStayUntilTheirHistoryIsFetchedThoughAThirdIsDead(boolean isCut) {
+    Scene scene = new Scene(cluster -> cluster.found(3, 1, 3), 1000);
+    List<Machine> old = scene.cluster.machines();
+    User user = scene.connect(old.getFirst());
+    long counter = user.create(1)[0];
+    if (isCut) {
+      scene.cluster.limitHistory(1000, Long.MAX_VALUE);
+      scene.world.run(30 * SECONDS);
+      scene.cluster.limitHistory(Long.MAX_VALUE, Long.MAX_VALUE);
+    }
+    overwrite(user, counter, 9);
+    long oldest = user.call(db -> db.history().oldest());
+    scene.cluster.addTap(this);
+    fetches = false;
+    old.getLast().crash();
+    for (int i = 0; i < 3; i++) {
+      Machine added = scene.cluster.addMachine();
+      added.start();
+      scene.order(old.getFirst(), new Request.Admin.AddNode(added.id(), added.address(), ""));
+    }
+    Machine gateway = scene.cluster.machines().getLast();
+    old.forEach(each -> scene.order(gateway, new Request.Admin.DrainNode(each.id())));
+    scene.world.run(30 * SECONDS);
+    fetches = true;
+
+    scene.await(
+        "drain",
+        () -> scene.cluster.leader().stream().anyMatch(l -> l.status().members().size() == 3));
+    old.forEach(Machine::crash);
+    assertThat(oldest).isEqualTo(isCut ? 1 : 0);
+    assertThat(scene.connect(scene.leader()).<Long>call(db -> db.history().oldest()))
+        .isEqualTo(oldest);
   }
 
   private static void assertWholeOnceDrained(Scene scene, long counter, int versions) {

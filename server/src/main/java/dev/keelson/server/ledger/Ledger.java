@@ -263,6 +263,16 @@ public final class Ledger {
         : OptionalLong.empty();
   }
 
+  /**
+   * Whether a holder of this shard is not expected back. A silent one that is being drained counts
+   * as dead, unless the shard has no second copy.
+   */
+  public boolean isGone(int node, Topology.Placement shard, long deadNodeMicros) {
+    boolean isDraining = topology.node(node).map(Topology.Node::draining).orElse(true);
+    long patienceMicros = isDraining && shard.replicas().size() > 1 ? 0 : deadNodeMicros;
+    return isRevoked(node) || 1000 * silenceMillis(node).orElse(0) > patienceMicros;
+  }
+
   public boolean isRevoked(String name) {
     return revoked.contains(name);
   }

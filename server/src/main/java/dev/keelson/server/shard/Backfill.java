@@ -92,11 +92,18 @@ final class Backfill {
    * @param sinceMicros since when it has been in that state
    * @param bytes how much it had fetched when it ran out of room
    * @param withdrawn whether a peer offered what it could not give. Another offer is not believed.
+   * @param unasked peers that were gone. What it says holds only while they are.
    */
   private record Attempt(
-      State state, long sinceMicros, long retryMicros, long bytes, boolean withdrawn) {}
+      State state,
+      long sinceMicros,
+      long retryMicros,
+      long bytes,
+      boolean withdrawn,
+      List<Integer> unasked) {}
 
-  private static final Attempt UNTRIED = new Attempt(State.NEEDED, 0, Long.MIN_VALUE, 0, false);
+  private static final Attempt UNTRIED =
+      new Attempt(State.NEEDED, 0, Long.MIN_VALUE, 0, false, List.of());
 
   private final CoreContext context;
   private final History history;
@@ -248,7 +255,10 @@ final class Backfill {
   }
 
   private Attempt attempt(Want want) {
-    return attempts.getOrDefault(want, UNTRIED);
+    Attempt last = attempts.getOrDefault(want, UNTRIED);
+    return last.unasked.isEmpty() || peers.goneInAMove(want.shard().shard).containsAll(last.unasked)
+        ? last
+        : UNTRIED;
   }
 
   /** The holes, newest first, and then the pins. */
@@ -312,6 +322,7 @@ final class Backfill {
     Attempt last = attempt(want);
     State before = stateOf(want);
     long bytes = Math.max(last.bytes, Objects.requireNonNull(fetch).bytes());
+    List<Integer> unasked = fetch.unasked();
     fetchedVersions = fetchedVersions();
     fetch = null;
     // Asking again for what was gone is no catching up, and must not start the wait for pins anew.
@@ -341,7 +352,8 @@ final class Backfill {
               state == last.state ? last.sinceMicros : context.now(),
               context.now() + (state.isOpen() ? Fetch.RETRY_MICROS : RECHECK_MICROS),
               state == State.NO_ROOM ? bytes : 0,
-              end == Fetch.End.WITHDRAWN));
+              end == Fetch.End.WITHDRAWN,
+              unasked));
     }
     tick();
   }

@@ -56,6 +56,10 @@ final class Fetch {
   private final long neededBytes;
 
   private final ShardHistory shard;
+
+  /** Peers that are gone. */
+  private final List<Integer> unasked;
+
   private final Consumer<End> then;
   private final List<HistoryFile> files = new ArrayList<>();
 
@@ -92,12 +96,17 @@ final class Fetch {
     this.neededBytes = neededBytes;
     this.then = then;
     shard = want.shard();
+    unasked = peers.goneInAMove(shard.shard);
     nextId = Ids.firstOf(shard.shard);
     base = want instanceof Pinned pinned ? pinned.base(pins) : null;
   }
 
   Want want() {
     return want;
+  }
+
+  List<Integer> unasked() {
+    return unasked;
   }
 
   boolean wasOffered() {
@@ -164,7 +173,8 @@ final class Fetch {
   }
 
   private void ask(PeerMessage.Query query, Consumer<ReadResult> onAnswer) {
-    peers.readFromOthers(
+    peers.readFromOthersBut(
+        unasked,
         shard.shard,
         query,
         result -> {

@@ -1,6 +1,7 @@
 package dev.keelson.server.shard;
 
 import dev.keelson.protocol.Limits;
+import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.limits.ShardLimits;
 import dev.keelson.server.support.AgentContext;
@@ -66,7 +67,7 @@ public final class ShardReader {
    * @param creditBytes the most that it may hold in values
    */
   public void read(int shard, Query query, long creditBytes, Consumer<ReadResult> then) {
-    start(shard, query, creditBytes, likelyBytes(query, creditBytes), true, then);
+    start(shard, query, creditBytes, likelyBytes(query, creditBytes), List.of(), then);
   }
 
   /** Reads exact versions, up to the first that is too large to come without credit. */
@@ -83,10 +84,31 @@ public final class ShardReader {
     readFromOthers(shard, query, 0, then);
   }
 
+  /** The same without some of them. */
+  void readFromOthersBut(List<Integer> left, int shard, Query query, Consumer<ReadResult> then) {
+    List<Integer> unasked = new ArrayList<>(left);
+    unasked.add(context.node());
+    start(shard, query, PeerMessage.Read.ANY_SIZE, likelyBytes(query, 0), unasked, then);
+  }
+
+  /** While a shard's move waits only to let the leaver go, its replicas that will not return. */
+  List<Integer> goneInAMove(int shard) {
+    Ledger ledger = feed.ledger();
+    if (!ledger.topology().hasShard(shard)) {
+      return List.of();
+    }
+    Topology.Placement now = ledger.topology().shards().get(shard);
+    return now.leaving() == 0 || now.joining() != 0
+        ? List.of()
+        : now.replicas().stream()
+            .filter(node -> ledger.isGone(node, now, context.tuning().deadNodeMicros()))
+            .toList();
+  }
+
   /** The same for an answer that is known to have about so many bytes at least. */
   void readFromOthers(int shard, Query query, long bytes, Consumer<ReadResult> then) {
     long likely = Math.max(likelyBytes(query, 0), Math.min(bytes, UNCREDITED_VALUE_BYTES));
-    start(shard, query, PeerMessage.Read.ANY_SIZE, likely, false, then);
+    start(shard, query, PeerMessage.Read.ANY_SIZE, likely, List.of(context.node()), then);
   }
 
   public void onLinkDown(int node) {
@@ -113,10 +135,10 @@ public final class ShardReader {
       Query query,
       long creditBytes,
       long likelyBytes,
-      boolean includingSelf,
+      List<Integer> unasked,
       Consumer<ReadResult> then) {
     List<Integer> nodes = holders(shard);
-    nodes.removeIf(node -> !includingSelf && node == context.node());
+    nodes.removeAll(unasked);
     long now = context.now();
     nodes.sort(Comparator.comparingInt(node -> rank(node, now)));
     Operation operation = new Operation(shard, query, creditBytes, likelyBytes, nodes, then);

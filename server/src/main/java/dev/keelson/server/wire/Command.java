@@ -110,12 +110,7 @@ public sealed interface Command {
    * @param epochStart the commit after which the epoch had begun, at {@code epochMillis}
    */
   @Tag(43)
-  record TimeAsked(
-      long askedMillis,
-      long millis,
-      long number,
-      long epochStart,
-      long epochMillis)
+  record TimeAsked(long askedMillis, long millis, long number, long epochStart, long epochMillis)
       implements Command {}
 
   /** No leader has heard from this node since this time on the log's clock. */

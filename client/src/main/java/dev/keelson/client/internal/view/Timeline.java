@@ -149,7 +149,10 @@ public record Timeline(PastReads reads) {
         after = Math.max(after, earliest);
         runs.add(
             new Run(
-                after, last, requireNonNull(times.get(after + 1)), requireNonNull(times.get(last))));
+                after,
+                last,
+                requireNonNull(times.get(after + 1)),
+                requireNonNull(times.get(last))));
       }
     }
     runs.add(
