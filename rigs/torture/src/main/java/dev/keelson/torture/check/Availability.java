@@ -29,10 +29,14 @@ final class Availability {
     if (history.events(Event.Supervised.class).isEmpty()) {
       return;
     }
+    boolean wasCut =
+        history.events(Event.HistoryBegins.class).stream().anyMatch(begins -> begins.commit() > 0);
     for (History.Recorded<Event.Ended> error : history.recorded(Event.Ended.class)) {
       Span call = new Span(error.event().called(), error.event().to());
       List<Fault> during = during(call);
-      if (during.stream().noneMatch(fault -> excuses(fault, error.client()))) {
+      // Once history has been dropped, a node that is down may have the last copy of a commit.
+      boolean mayBeOnOneNode = wasCut && error.event().detail().matches(".* that has .* answered.*");
+      if (during.stream().noneMatch(fault -> mayBeOnOneNode || excuses(fault, error.client()))) {
         findings.add(
             Anomaly.CALLER_ERROR,
             () -> error.client() + " in " + call + ": " + error.event().detail() + " " + during);

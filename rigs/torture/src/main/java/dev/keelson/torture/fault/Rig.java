@@ -20,7 +20,8 @@ import java.util.function.Supplier;
 /** The cluster under test with its network, as an operator sees and handles it. */
 public final class Rig implements AutoCloseable {
   static final long DISK_LIMIT_BYTES = 2L << 30;
-  static final long BALLAST_BYTES = DISK_LIMIT_BYTES * 3 / 10;
+  static final long SHARE_BYTES = DISK_LIMIT_BYTES / 4;
+  static final long BALLAST_BYTES = SHARE_BYTES * 6 / 5;
 
   /** Small, so that checkpoints and the collection of old versions happen all the time. */
   private static final int HEAP_MEGABYTES = 512;
@@ -100,10 +101,10 @@ public final class Rig implements AutoCloseable {
         .sum();
   }
 
-  /** The share is a quarter of the limit, and a node that has just dropped some keeps over half. */
+  /** A node that has just dropped some keeps over half. */
   boolean isHistoryNearItsShare() {
     return members.stream()
-        .anyMatch(node -> gauge(node, "history_disk_bytes") > DISK_LIMIT_BYTES / 8);
+        .anyMatch(node -> gauge(node, "history_disk_bytes") > SHARE_BYTES / 2);
   }
 
   /** Restarts a node with a disk of this size, and waits until the cluster is whole. */

@@ -20,6 +20,7 @@ final class SmallDisks {
   private final Strike.Scene scene;
   private final Rig rig;
   private final List<Integer> nodes;
+  private long written;
   private long peakBytes;
   private boolean wasFull;
 
@@ -48,7 +49,6 @@ final class SmallDisks {
   /** Offers each node twice what a small disk holds, and says what came of it. */
   String overfill(Cargo cargo) throws InterruptedException {
     long wanted = 2 * LIMIT_BYTES * rig.members.size() / rig.replication;
-    long written = 0;
     for (long offered = 0; offered < wanted; offered += Cargo.LOAD_BYTES) {
       written += cargo.load();
       look();
@@ -65,6 +65,12 @@ final class SmallDisks {
       scene.history().add(new Event.Incident("A node went far past its disk's limit: " + outcome));
     }
     return outcome;
+  }
+
+  /** Whether what was written can have filled the history's share on the other nodes. */
+  boolean hasFilledShares() {
+    int others = rig.members.size() - nodes.size();
+    return written * Math.min(rig.replication, others) / others > Rig.SHARE_BYTES * 9 / 10;
   }
 
   List<String> full() {

@@ -294,12 +294,12 @@ final class Strike {
     List<Integer> nodes = everyNodeLeft();
     List<Integer> small = nodes.subList(0, random.nextInt((nodes.size() - 1) / 2) + 1);
     tolerated = small.size() <= (rig.replication - 1) / 2;
-    crowdsOutHistory = !tolerated;
     notes.add("on " + small);
     SmallDisks disks = new SmallDisks(scene, small);
     disks.install();
     Cargo cargo = scene.supervisor.cargo(rig.addresses(), random);
     notes.add(disks.overfill(cargo));
+    crowdsOutHistory = !tolerated || disks.hasFilledShares();
     Rig.await("deletions to pass", cargo::delete);
     Rig.await("the small disks to have room", disks::full);
     rig.awaitWhole();

@@ -1,0 +1,16 @@
+# One wrong clock dated commits after a stall
+
+**Found by** an independent model tester. The simulation found a sibling once it stopped excusing a single wrong clock.
+
+**How it showed.** The leader's clock was an hour ahead, and all three nodes were paused for three seconds. The next commits were dated an hour ahead, and true times around them were refused.
+
+**Cause.** A node used its own clock whenever most of its peers' readings were over 2 s old, and the first pulses after a stall take too long to count.
+The sibling: where a peer's clock ran fast, a quick round trip came out below zero, and no reading counted.
+
+**Fix.** A clock that fresh readings had outvoted stays outvoted by the old ones. A round trip below zero counts.
+
+**What stays.** A leader that has yet to hear its peers' clocks, as in a new cluster's first 0.2 s, has only its own. Commits do not wait for clocks.
+
+**Test.** `ClocksTest.oneWrongClockMisdatesNothingWhileItsPeersPulsesStayAway`.
+
+**Cost.** None.
