@@ -35,7 +35,8 @@ final class Availability {
       Span call = new Span(error.event().called(), error.event().to());
       List<Fault> during = during(call);
       // Once history has been dropped, a node that is down may have the last copy of a commit.
-      boolean mayBeOnOneNode = wasCut && error.event().detail().matches(".* that has .* answered.*");
+      boolean mayBeOnOneNode =
+          wasCut && error.event().detail().matches(".* that has .* answered.*");
       if (during.stream().noneMatch(fault -> mayBeOnOneNode || excuses(fault, error.client()))) {
         findings.add(
             Anomaly.CALLER_ERROR,

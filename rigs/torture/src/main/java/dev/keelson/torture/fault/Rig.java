@@ -103,8 +103,7 @@ public final class Rig implements AutoCloseable {
 
   /** A node that has just dropped some keeps over half. */
   boolean isHistoryNearItsShare() {
-    return members.stream()
-        .anyMatch(node -> gauge(node, "history_disk_bytes") > SHARE_BYTES / 2);
+    return members.stream().anyMatch(node -> gauge(node, "history_disk_bytes") > SHARE_BYTES / 2);
   }
 
   /** Restarts a node with a disk of this size, and waits until the cluster is whole. */
