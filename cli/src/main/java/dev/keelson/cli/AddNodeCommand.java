@@ -28,11 +28,12 @@ final class AddNodeCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     Membership membership = new Membership(connection, folder, this);
-    int node = membership.enrol(site);
+    int node = membership.enrol(site, null);
     if (!noWait) {
       membership.awaitUp(node);
       membership.awaitBalance();
     }
+    membership.finish(0);
     return 0;
   }
 }

@@ -1,5 +1,7 @@
 package dev.keelson.cli;
 
+import static dev.keelson.cli.Printable.printable;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.keelson.client.Admin;
 import dev.keelson.client.Claim;
@@ -134,10 +136,5 @@ final class ClaimsCommand extends Subcommand {
         .put("remaining_seconds", claim.remaining().toSeconds())
         .put("broken_by", claim.brokenBy().orElse(null))
         .toString();
-  }
-
-  /** Users choose names, which must not add lines or drive the terminal. */
-  private static String printable(String name) {
-    return name.replaceAll("[\\p{Cc}\\p{Zl}\\p{Zp}]", "?");
   }
 }

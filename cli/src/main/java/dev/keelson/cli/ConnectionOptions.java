@@ -2,6 +2,7 @@ package dev.keelson.cli;
 
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
+import dev.keelson.client.internal.AdminClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -52,8 +53,10 @@ public final class ConnectionOptions {
         .withRehearsal(rehearsal);
   }
 
+  /** An admin's command for a rehearsal is served even while the restore is unfinished. */
   public Database connect() {
-    return Database.connect(clientOptions());
+    ClientOptions options = clientOptions();
+    return rehearsal ? AdminClient.connect(options).database() : Database.connect(options);
   }
 
   static LocalCluster runningLocalCluster() {

@@ -3,15 +3,17 @@ package dev.keelson.cli;
 import dev.keelson.cli.deploy.CertificateAuthority;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.PrivateFiles;
-import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
+import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.Reply;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,13 +29,22 @@ final class CredentialsCommand {
 
   /** Revokes a name, and notes that in the folder if it is this cluster's. */
   static void revoke(String name, ClientOptions cluster, ClusterFolder folder) throws IOException {
-    try (Admin admin = Admin.connect(cluster)) {
+    try (AdminClient admin = AdminClient.connect(cluster)) {
+      Reply.Described database = admin.describe();
       admin.revoke(name);
+      if (takesNotes(folder, cluster, database)) {
+        folder.noteRevoked(Stream.concat(database.revoked().stream(), Stream.of(name)).toList());
+      }
     }
+  }
+
+  /** A rehearsal shares the live cluster's authority, but must leave that one's folder alone. */
+  private static boolean takesNotes(
+      ClusterFolder folder, ClientOptions cluster, Reply.Described database) throws IOException {
     Path own = cluster.credentials();
-    if (own != null && folder.hasIssued(own)) {
-      folder.noteRevoked(name);
-    }
+    return own != null
+        && folder.hasIssued(own)
+        && (!database.rehearsal() || folder.isFor(database.identity()));
   }
 
   @Command(name = "issue", description = "Make a folder of credentials. Needs no running cluster.")

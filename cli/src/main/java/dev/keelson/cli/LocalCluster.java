@@ -274,11 +274,16 @@ public final class LocalCluster implements AutoCloseable {
   /** Starts one more node and makes it a member, without waiting for shards. Returns its number. */
   public int addNode() {
     int node = prepareNode();
+    addNode(node);
+    return node;
+  }
+
+  /** The same for a node whose files exist. It may be repeated. */
+  void addNode(int node) {
     start(node);
     try (Admin admin = Admin.connect(clientOptions())) {
       admin.addNode(node, address(node), "");
     }
-    return node;
   }
 
   /** Writes the files of one more node, with the next number. It is not yet a member. */

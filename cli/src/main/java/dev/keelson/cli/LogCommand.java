@@ -1,5 +1,7 @@
 package dev.keelson.cli;
 
+import static dev.keelson.cli.Printable.printable;
+
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.Commit;
@@ -171,7 +173,7 @@ final class LogCommand extends Subcommand {
               Moment.print(commit.time()),
               printable(commit.author()),
               what,
-              commit.message().isEmpty() ? "" : "  \"" + printable(commit.message()) + '"');
+              commit.message().isEmpty() ? "" : "  \"" + printable(commit.message(), " ") + '"');
     }
   }
 
@@ -193,10 +195,5 @@ final class LogCommand extends Subcommand {
     return ids.size() > SHOWN_IDS
         ? String.format(Locale.ROOT, "%,d objects", ids.size())
         : ids.stream().map(String::valueOf).collect(Collectors.joining(", "));
-  }
-
-  /** One user's text must not fake a line, or steer another's terminal. */
-  private static String printable(String text) {
-    return text.replaceAll("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]", " ");
   }
 }

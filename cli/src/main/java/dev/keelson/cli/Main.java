@@ -1,5 +1,7 @@
 package dev.keelson.cli;
 
+import static dev.keelson.cli.Printable.printable;
+
 import dev.keelson.client.KeelsonException;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.node.Node;
@@ -85,7 +87,12 @@ public final class Main {
   }
 
   private static int execute(ParseResult parsed, StandardOutput out) {
-    int exitCode = new CommandLine.RunLast().execute(parsed);
+    int exitCode;
+    try {
+      exitCode = new CommandLine.RunLast().execute(parsed);
+    } catch (Error e) {
+      return failed(e, parsed.commandSpec().commandLine());
+    }
     IOException cause = out.failure();
     if (cause != null) {
       String message =
@@ -107,21 +114,24 @@ public final class Main {
     return CommandLine.ExitCode.USAGE;
   }
 
-  private static int failed(Exception e, CommandLine command) {
-    command.getErr().println("keelson: " + describe(e).replaceAll("\\s*\\R\\s*", " "));
+  private static int failed(Throwable e, CommandLine command) {
+    command.getErr().println("keelson: " + printable(describe(e).replaceAll("\\s*\\R\\s*", " ")));
     if (System.getenv("KEELSON_TRACE") != null) {
       e.printStackTrace(command.getErr());
     }
     return CommandLine.ExitCode.SOFTWARE;
   }
 
-  private static String describe(Exception failure) {
+  private static String describe(Throwable failure) {
     return switch (failure) {
       case UncheckedIOException e when e.getCause() != null -> describe(e.getCause());
       case DamagedBlockException e when e.getCause() instanceof Exception cause -> describe(cause);
       case NoSuchFileException e -> e.getFile() + ": no such file or folder";
       case FileAlreadyExistsException e -> e.getFile() + " already exists";
       case AccessDeniedException e -> e.getFile() + ": permission denied";
+      case OutOfMemoryError e ->
+          "Out of memory (%s). Give it more, as with KEELSON_JAVA_OPTS=-Xmx8g."
+              .formatted(e.getMessage());
       case CommandException _,
           KeelsonException _,
           StartupException _,

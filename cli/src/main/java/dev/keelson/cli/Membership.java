@@ -4,6 +4,7 @@ import dev.keelson.cli.deploy.CertificateAuthority;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
+import dev.keelson.client.internal.AdminClient;
 import dev.keelson.server.node.disk.HistoryLimits;
 import dev.keelson.server.node.health.Health;
 import java.io.IOException;
@@ -12,8 +13,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +27,11 @@ final class Membership {
   /** Where zones keep the nodes uneven, this long without a move shows that no more will come. */
   private static final Duration QUIET = Duration.ofSeconds(3);
 
-  private final ClientOptions cluster;
+  private ClientOptions cluster;
+
+  /** The addresses that were members' at the last look. */
+  private List<String> members = List.of();
+
   private final @Nullable LocalCluster local;
   private final ClusterFolder folder;
   private final PrintWriter out;
@@ -39,6 +46,12 @@ final class Membership {
     this.progress = command.progress();
   }
 
+  boolean isRevoked(int node) {
+    try (AdminClient admin = AdminClient.connect(cluster)) {
+      return admin.describe().revoked().contains(CertificateAuthority.nodeName(node));
+    }
+  }
+
   Health.Member member(int node) {
     return health()
         .node(node)
@@ -47,12 +60,15 @@ final class Membership {
 
   /**
    * Makes a member at this site, or else a process of the local cluster, and returns its number.
+   *
+   * @param outgoing the node that it replaces, whose zone a new member gets by default
    */
-  int enrol(@Nullable Site site) throws IOException {
+  int enrol(@Nullable Site site, Health.@Nullable Member outgoing) throws IOException {
     if (site != null && local == null) {
-      return enrolAt(site);
+      return enrolAt(site, outgoing == null ? "" : outgoing.zone());
     } else if (site == null && local != null) {
-      int node = local.addNode();
+      int node = UnfinishedChange.resume(local, outgoing == null ? 0 : outgoing.node());
+      local.addNode(node);
       out.printf("Started node %d at %s.%n", node, local.address(node));
       return node;
     }
@@ -60,12 +76,13 @@ final class Membership {
         "Give both --cluster and the new node's address, or neither for the local cluster.");
   }
 
-  private int enrolAt(Site site) throws IOException {
+  private int enrolAt(Site site, String usualZone) throws IOException {
     Health health = health();
     Optional<Health.Member> already =
         health.nodes().stream().filter(one -> site.isAt(one.address())).findFirst();
     int node = already.isPresent() ? already.get().node() : writeFolder(site, health);
-    String zone = site.zone().isEmpty() ? already.map(Health.Member::zone).orElse("") : site.zone();
+    String zone =
+        site.zone().isEmpty() ? already.map(Health.Member::zone).orElse(usualZone) : site.zone();
     try (Admin admin = Admin.connect(cluster)) {
       admin.addNode(node, already.map(Health.Member::address).orElse(site.address()), zone);
     }
@@ -78,7 +95,9 @@ final class Membership {
 
   private int writeFolder(Site site, Health health) throws IOException {
     Path own = cluster.credentials();
-    if (own != null && !folder.hasIssued(own)) {
+    long database = HexFormat.fromHexDigitsToLong(health.database());
+    if (own != null
+        && (!folder.hasIssued(own) || (cluster.rehearsal() && !folder.isFor(database)))) {
       throw new CommandException(
           folder.path()
               + " is not the folder that `keelson init` made for this cluster. Give --folder.");
@@ -89,8 +108,7 @@ final class Membership {
                 .map(Health.Member::node)
                 .reduce(folder.highestNode(), Math::max);
     folder.addNode(
-        site.config(node, folder.dataSetting(), HexFormat.fromHexDigitsToLong(health.database()))
-            .withHistory(historyOf(health)));
+        site.config(node, folder.dataSetting(), database).withHistory(historyOf(health)));
     return node;
   }
 
@@ -145,16 +163,29 @@ final class Membership {
   /** Shuts out a node that left while no command waited for it. False if there is no such node. */
   boolean finishLeaving(int node) throws IOException {
     Path own = cluster.credentials();
-    boolean left =
-        own != null
-            && folder.nodes().contains(node)
-            && folder.hasIssued(own)
-            && !folder.revoked().contains(CertificateAuthority.nodeName(node))
-            && health().node(node).isEmpty();
+    boolean isCertified = own != null && folder.nodes().contains(node) && folder.hasIssued(own);
+    if (isCertified
+        && cluster.addresses().stream()
+            .allMatch(new Site(folder.config(node).advertise(), "")::isAt)) {
+      // If it has left, it is no way into the cluster.
+      follow(folder.addresses());
+    }
+    boolean isUnfinished =
+        local != null
+            ? local.nodes().contains(node) || UnfinishedChange.exists(local, node)
+            : isCertified && !folder.revoked().contains(CertificateAuthority.nodeName(node));
+    boolean left = isUnfinished && health().node(node).isEmpty();
     if (left) {
       awaitGone(node);
     }
     return left;
+  }
+
+  /** Ends a change that replaced this node, or with 0 one that only added a node. */
+  void finish(int outgoing) throws IOException {
+    if (local != null) {
+      UnfinishedChange.finish(local, outgoing);
+    }
   }
 
   /** Waits until the replicas have found their places, and shows where. */
@@ -182,10 +213,30 @@ final class Membership {
     if (health.leader() == 0) {
       throw new CommandException(health.summary());
     }
-    return health;
+    return follow(health);
   }
 
   private Health await(Predicate<Health> goal) {
-    return progress.await(cluster, Waiting.FOR_EVER, goal);
+    return follow(progress.await(cluster, Waiting.FOR_EVER, goal));
+  }
+
+  private Health follow(Health health) {
+    follow(health.nodes().stream().map(Health.Member::address).toList());
+    return health;
+  }
+
+  /** Calls these members from now on, since the nodes that the operator named may leave. */
+  private void follow(List<String> addresses) {
+    Stream<String> others = cluster.addresses().stream().filter(one -> !members.contains(one));
+    cluster =
+        new ClientOptions(
+            Stream.concat(addresses.stream(), others).distinct().toList(),
+            cluster.name(),
+            cluster.cacheBytes(),
+            cluster.cacheFile(),
+            cluster.timeout(),
+            cluster.credentials(),
+            cluster.rehearsal());
+    members = addresses;
   }
 }

@@ -1,9 +1,18 @@
 package dev.keelson.cli;
 
+import dev.keelson.cli.backup.Original;
+import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Reply;
+import dev.keelson.server.node.health.StatusPoll;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Gatherers;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -13,9 +22,12 @@ import picocli.CommandLine.Option;
     description = "Let workstations use a restored database.",
     footer =
         "%nYou declare that it replaces the original, whose nodes are stopped for good."
-            + " This cannot be undone.")
+            + " It is refused while one of them answers, and cannot be undone.")
 final class PromoteCommand extends Subcommand {
+  private static final int ASKED_AT_ONCE = 64;
+
   @Mixin ConnectionOptions connection;
+  @Mixin FolderOption folder;
 
   @Option(
       names = "--keep-changes",
@@ -24,22 +36,60 @@ final class PromoteCommand extends Subcommand {
 
   @Override
   public Integer call() {
-    out().println(promote(connection.clientOptions(), keepChanges));
+    out().println(promote(connection.clientOptions(), folder.get(), keepChanges));
     return 0;
   }
 
   /** Returns what to tell the operator. It may be repeated. */
-  static String promote(ClientOptions cluster, boolean keepChanges) {
+  static String promote(ClientOptions cluster, ClusterFolder folder, boolean keepChanges) {
     try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind().inOneDatabase()) {
       Reply.Described target = admin.describe();
       if (!target.rehearsal() && target.source().isEmpty()) {
         throw new CommandException(
             "Database %016x is no rehearsal. Give the addresses of the restored cluster."
                 .formatted(target.identity()));
+      } else if (target.rehearsal()) {
+        Original.in(target.source()).ifPresent(one -> requireStopped(one, cluster, folder));
       }
       admin.promote(keepChanges ? admin.database().read(View::commitNumber) : target.restoredAt());
       return "Database %016x now serves workstations, in place of %s."
           .formatted(target.identity(), target.source());
+    }
+  }
+
+  /** Even a node without a majority counts, since the rest may return to it. */
+  private static void requireStopped(
+      Original original, ClientOptions cluster, ClusterFolder folder) {
+    List<String> addresses = new ArrayList<>(original.addresses());
+    if (folder.isFor(original.database())) {
+      addresses.addAll(folder.addresses());
+    }
+    try (Admin admin = Admin.connect(cluster.withTimeout(StatusPoll.PATIENCE))) {
+      List<String> running =
+          addresses.stream()
+              .distinct()
+              .gather(
+                  Gatherers.mapConcurrent(
+                      ASKED_AT_ONCE,
+                      address ->
+                          Optional.of(address)
+                              .filter(_ -> identityAt(admin, address) == original.database())))
+              .flatMap(Optional::stream)
+              .toList();
+      if (!running.isEmpty()) {
+        throw new CommandException(
+            "The original still runs at %s. Stop its nodes for good, and then run `keelson promote`."
+                .formatted(String.join(", ", running)));
+      }
+    }
+  }
+
+  /** The database of the node at this address, or 0 if none of this authority answers. */
+  private static long identityAt(Admin admin, String address) {
+    try {
+      return admin.status(address).identity();
+    } catch (KeelsonException e) {
+      return 0;
     }
   }
 }

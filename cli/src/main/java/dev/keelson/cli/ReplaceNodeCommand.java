@@ -30,11 +30,22 @@ final class ReplaceNodeCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     Membership membership = new Membership(connection, folder, this);
-    if (membership.finishLeaving(old)) {
-      return 0;
+    if (!membership.finishLeaving(old)) {
+      replace(membership);
     }
+    membership.awaitBalance();
+    membership.finish(old);
+    return 0;
+  }
+
+  private void replace(Membership membership) throws IOException {
     Health.Member outgoing = membership.member(old);
     if (site != null && site.isAt(outgoing.address())) {
+      if (membership.isRevoked(old)) {
+        throw new CommandException(
+            "Node %d is revoked, so its successor needs another address. Another port will do."
+                .formatted(old));
+      }
       out()
           .printf(
               "At the same address it stays node %d, keeps its certificate, and refills an empty disk by itself.%n",
@@ -42,13 +53,9 @@ final class ReplaceNodeCommand extends Subcommand {
       membership.sayHowToStart(old);
       membership.awaitUp(old);
     } else {
-      Site place =
-          site != null && site.zone().isEmpty() ? new Site(site.address(), outgoing.zone()) : site;
-      membership.awaitUp(membership.enrol(place));
+      membership.awaitUp(membership.enrol(site, outgoing));
       membership.drain(old);
       membership.awaitGone(old);
     }
-    membership.awaitBalance();
-    return 0;
   }
 }

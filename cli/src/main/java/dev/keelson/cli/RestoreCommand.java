@@ -1,7 +1,10 @@
 package dev.keelson.cli;
 
 import dev.keelson.cli.backup.Restore;
+import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.client.ClientOptions;
+import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Reply;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,6 +20,7 @@ import picocli.CommandLine.Parameters;
         "%nIf it is interrupted, run it again. The result is a rehearsal until it is promoted.")
 final class RestoreCommand extends Subcommand {
   @Mixin ConnectionOptions connection;
+  @Mixin FolderOption folder;
 
   @Parameters(
       arity = "1..*",
@@ -33,8 +37,9 @@ final class RestoreCommand extends Subcommand {
     Restore restore = Restore.of(files, progress().meter("Checked"));
     boolean rehearsal = restore.into(cluster, progress().meter("Restored"));
     restore.chain().forEach(each -> out().println("Restored " + BackupCommand.describe(each)));
+    noteRevoked(cluster);
     if (promote) {
-      out().println(PromoteCommand.promote(cluster, false));
+      out().println(PromoteCommand.promote(cluster, folder.get(), false));
     } else if (rehearsal) {
       out()
           .println(
@@ -42,5 +47,20 @@ final class RestoreCommand extends Subcommand {
                   + " If it replaces the original, run `keelson promote`.");
     }
     return 0;
+  }
+
+  /** Keeps the new cluster's folder from issuing a name that only the backup has revoked. */
+  private void noteRevoked(ClientOptions cluster) throws IOException {
+    Path own = cluster.credentials();
+    if (own != null) {
+      try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind()) {
+        Reply.Described database = admin.describe();
+        for (ClusterFolder one : List.of(folder.get(), new ClusterFolder(own.resolve("..")))) {
+          if (one.hasIssued(own) && one.isFor(database.identity())) {
+            one.noteRevoked(database.revoked());
+          }
+        }
+      }
+    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.keelson.cli;
 
+import static dev.keelson.cli.Printable.printable;
+
 import dev.keelson.cli.transfer.LineWriter;
 import dev.keelson.client.Database;
 import dev.keelson.client.View;
@@ -47,7 +49,8 @@ final class RootsCommand extends Subcommand {
     String row = "%-" + width + "s  %16s  %s";
     List<String> lines = new ArrayList<>();
     lines.add(row.formatted("root", "id", "type"));
-    roots.forEach((name, id) -> lines.add(row.formatted(name, id, describe(view.get(id)))));
+    roots.forEach(
+        (name, id) -> lines.add(printable(row.formatted(name, id, describe(view.get(id))))));
     return lines;
   }
 

@@ -8,6 +8,7 @@ import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.core.Salvage;
 import dev.keelson.server.node.disk.StoppedDisk;
+import dev.keelson.server.wire.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -108,8 +109,12 @@ final class SalvageCommand extends Subcommand {
             salvage.commitNumber(),
             System.currentTimeMillis(),
             salvage.nextPages());
+    Section.Members members =
+        new Section.Members(
+            salvage.nodes().stream().map(Topology.Node::id).toList(),
+            salvage.nodes().stream().map(Topology.Node::address).toList());
     try (BackupWriter writer =
-        new BackupWriter(file, header, salvage.revoked(), progress().meter("Salvaged"))) {
+        new BackupWriter(file, header, salvage.revoked(), members, progress().meter("Salvaged"))) {
       salvage.forEach(
           new Salvage.Visitor() {
             @Override

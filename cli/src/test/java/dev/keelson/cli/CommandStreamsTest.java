@@ -9,6 +9,8 @@ import dev.keelson.testkit.TestDatabase;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.Writer;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine.Command;
 
 /** Commands whose input is damaged or huge, or whose output has nowhere to go. */
 @Timeout(300)
@@ -48,6 +51,28 @@ class CommandStreamsTest {
     }
     assertThat(export()).doesNotContain("\"type\"");
     assertThat(importJoined(first, second).succeeds()).contains("Imported 2 objects");
+  }
+
+  @Test
+  void aRootsNameSteersNoTerminal() {
+    String name = "deck\u001b[2J\nhull";
+    database.connect().write(tx -> tx.setRoot(name, tx.create(new byte[1])));
+    assertThat(Run.keelson("roots", at).succeeds()).contains("deck?[2J?hull");
+    Run.keelson("get", name + "s", at).failsWith("deck?[2J hulls");
+  }
+
+  @Test
+  void anErrorIsOneLineLikeAnyFailure() {
+    @Command(name = "failing")
+    class Failing implements Runnable {
+      @Override
+      public void run() {
+        throw new OutOfMemoryError("Java heap space");
+      }
+    }
+    StringWriter err = new StringWriter();
+    assertThat(Main.commandLine(new Failing()).setErr(new PrintWriter(err)).execute()).isOne();
+    assertThat(err.toString()).startsWith("keelson: Out of memory").hasLineCount(1);
   }
 
   @Test

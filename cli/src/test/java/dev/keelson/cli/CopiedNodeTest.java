@@ -4,6 +4,7 @@ import static dev.keelson.cli.Clusters.at;
 import static dev.keelson.cli.Clusters.small;
 import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
@@ -52,6 +53,27 @@ class CopiedNodeTest {
       cluster.start(3);
       assertThat(copy.awaitStop().orElseThrow()).hasMessageContaining("copy");
       keelson("status", "--wait", at(cluster)).succeeds();
+    }
+  }
+
+  @Test
+  void aCopyOfTheOnlyNodeIsRefusedElsewhereThoughTheNodeDoesNotAnswer() throws IOException {
+    try (LocalCluster cluster = Clusters.started(scratch.resolve("cluster"), small(1))) {
+      NodeConfig copy = stopAndCopy(cluster, 1);
+      assertThatThrownBy(() -> start(copy).close()).hasMessageContaining("may be a copy");
+    }
+  }
+
+  @Test
+  void theOnlyNodeStartsAtTheAddressThatItWasJustGiven() throws IOException {
+    try (LocalCluster cluster = Clusters.started(scratch.resolve("cluster"), small(1));
+        Admin admin = Admin.connect(cluster.clientOptions())) {
+      String address = LoopbackPorts.reserve();
+      admin.addNode(1, address, "");
+      cluster.kill(1);
+      try (var _ = start(NodeConfig.of(1, address, cluster.dataFolder(1)))) {
+        keelson("status", "--wait", "--cluster=" + address).succeeds();
+      }
     }
   }
 

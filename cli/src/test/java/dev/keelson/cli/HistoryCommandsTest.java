@@ -102,7 +102,9 @@ class HistoryCommandsTest {
           .failsWith("this database");
       keelson("restore", first, at(target)).failsWith("builds on");
       keelson("restore", full, second, at(target)).failsWith("does not build on");
+      source.stopNode(1);
       keelson("restore", "--promote", full, first, second, at(target)).succeeds();
+      source.startNode(1);
       Database restored = target.connect();
       assertThat(everything(restored)).isEqualTo(everything(database));
       assertThat(restored.<Map<String, Long>>read(view -> view.roots())).containsOnlyKeys("new");
@@ -147,6 +149,7 @@ class HistoryCommandsTest {
     assertThat(resumed.err()).contains("Resuming");
     assertThat(folder.toFile().list()).containsExactly("backup");
     try (TestDatabase target = TestDatabase.start()) {
+      source.stopNode(1);
       keelson("restore", "--promote", file, at(target)).succeeds();
       assertThat(everything(target.connect())).isEqualTo(before);
     }

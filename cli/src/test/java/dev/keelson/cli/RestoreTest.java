@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
+import dev.keelson.cli.backup.BackupWriter;
+import dev.keelson.cli.backup.Section;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.FoundingTicket;
 import dev.keelson.cli.transfer.Importer;
@@ -42,6 +44,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.LongStream;
@@ -103,7 +106,8 @@ class RestoreTest {
     Database before = connect(old.options());
     long home = before.update(tx -> tx.createApart(VALUE));
     Path file = backup(old);
-    assertLeadNowhere(connect(restored(old, file).options()), home, create(before, home));
+    long[] later = create(before, home);
+    assertLeadNowhere(connect(restored(old, file).options()), home, later);
   }
 
   @Test
@@ -272,6 +276,7 @@ class RestoreTest {
     trial.write(tx -> tx.put(id, new byte[] {2}));
     assertThat(cache).doesNotExist();
 
+    real.stop();
     keelson("promote", rehearsal.at()).failsWith("--keep-changes");
     keelson("promote", "--keep-changes", rehearsal.at()).succeeds();
     assertThrownWithin(BRIEF, () -> trial.write(tx -> tx.put(id, new byte[] {3})))
@@ -294,6 +299,7 @@ class RestoreTest {
       last = original.write(tx -> tx.put(kept, VALUE));
     }
 
+    old.stop();
     List<Long> numbers = new ArrayList<>();
     for (int i = 0; i < 2; i++) {
       Cluster target = successor(old, addresses(1));
@@ -317,6 +323,7 @@ class RestoreTest {
     original.write(tx -> tx.put(id, new byte[] {2}));
     Path later = scratch.resolve("later");
     keelson("backup", later, old.at()).succeeds();
+    old.stop();
 
     Cluster target = successor(old, addresses(1));
     keelson("restore", file, target.at()).succeeds();
@@ -459,9 +466,85 @@ class RestoreTest {
       admin.revoke("node-7");
     }
     Path file = backup(old);
+    old.stop();
     keelson("restore", file, successor(old, addresses(1)).at()).failsWith("--first-node 8");
     Cluster target = start(addresses(1), "--authority-from=" + old.folder.path(), "--first-node=8");
     keelson("restore", "--promote", file, target.at()).succeeds();
+  }
+
+  @Test
+  void aTargetThatRepeatsAMembersNumberIsRefused() throws IOException {
+    Cluster old = cluster(1);
+    try (Admin admin = Admin.connect(old.options())) {
+      admin.addNode(2, addresses(1).getFirst(), "");
+    }
+    keelson("restore", backup(old), successor(old, addresses(1)).at()).failsWith("--first-node 3");
+  }
+
+  @Test
+  void aRestoreIsNotPromotedWhileItsOriginalAnswers() throws IOException {
+    Cluster old = cluster(3);
+    Cluster target = successor(old, addresses(1));
+    keelson("restore", "--promote", backup(old), target.at()).failsWith("original still runs");
+    old.nodes.subList(0, 2).forEach(Node::close);
+    keelson("promote", target.at()).failsWith("still runs at " + old.addresses.getLast() + ".");
+    assertThat(keelson("status", target.at()).out()).contains("rehearsal");
+    old.stop();
+    keelson("promote", target.at()).succeeds();
+  }
+
+  @Test
+  void theFolderLeadsToTheOriginalOfABackupThatNamesNoNodes() throws IOException {
+    Cluster old = cluster(1);
+    Path file = scratch.resolve("backup");
+    var header = new Section.Header(old.folder.config(1).database(), 0, 0, List.of(2L));
+    try (BackupWriter writer = new BackupWriter(file, header, List.of(), (_, _) -> {})) {
+      writer.finish(Map.of());
+    }
+    Cluster target = successor(old, addresses(1));
+    keelson("restore", "--promote", file, "--folder", old.folder.path(), target.at())
+        .failsWith("original still runs");
+  }
+
+  @Test
+  void anAdminCanLookAtAClusterThatWaitsForItsRestore() throws IOException {
+    Cluster target = successor(cluster(1), addresses(1));
+    for (String command : List.of("roots", "claims")) {
+      keelson(command, "--rehearsal", target.at()).succeeds();
+    }
+  }
+
+  @Test
+  void aRehearsalLeavesTheLiveClustersFolderAlone() throws IOException {
+    Cluster live = cluster(1);
+    String folder = "--folder=" + live.folder.path();
+    Cluster rehearsal = successor(live, addresses(1));
+    keelson("restore", backup(live), rehearsal.at()).succeeds();
+    keelson("credentials", "revoke", "admin", "--rehearsal", folder, rehearsal.at()).succeeds();
+    assertThat(live.folder.revoked()).isEmpty();
+    keelson("add-node", addresses(1), "--no-wait", "--rehearsal", folder, rehearsal.at())
+        .failsWith("is not the folder");
+  }
+
+  @Test
+  void noNameThatOnlyTheBackupHasRevokedIsIssuedOrUsedForItsRestore() throws IOException {
+    Cluster old = cluster(1);
+    try (Admin admin = Admin.connect(old.options())) {
+      admin.revoke("bob");
+      admin.revoke("admin-2");
+    }
+    Path file = backup(old);
+    keelson("restore", file, successor(old, addresses(1)).at()).failsWith("has revoked admin-2");
+    String folder = "--folder=" + restored(old, file).folder.path();
+    keelson(
+            "credentials",
+            "issue",
+            folder,
+            "--name=bob",
+            "--role=reader",
+            "--out",
+            scratch.resolve("bob"))
+        .failsWith("was revoked");
   }
 
   /** Objects both near one and on pages of their own, which reach every shard. */
@@ -495,6 +578,7 @@ class RestoreTest {
   }
 
   private Cluster restored(Cluster earlier, Path file) throws IOException {
+    earlier.stop();
     Cluster target = successor(earlier, addresses(1));
     keelson("restore", "--promote", file, target.at()).succeeds();
     return target;

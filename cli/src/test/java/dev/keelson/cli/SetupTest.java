@@ -2,6 +2,7 @@ package dev.keelson.cli;
 
 import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.FoundingTicket;
@@ -16,6 +17,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -87,7 +90,7 @@ class SetupTest {
 
   @Test
   void aSuccessorKeepsTheAuthorityButNotTheIdentity() throws IOException {
-    cluster.noteRevoked("bob");
+    cluster.noteRevoked(List.of("bob"));
     ClusterFolder successor = new ClusterFolder(scratch.resolve("successor"));
     assertThat(
             keelson(
@@ -110,7 +113,7 @@ class SetupTest {
   @Test
   void mistakesGetOneLineAndLeaveNothingBehind() throws IOException {
     Path other = scratch.resolve("other");
-    cluster.noteRevoked("bob");
+    cluster.noteRevoked(List.of("bob"));
     keelson("init", "--folder", cluster.path(), "127.0.0.1:1").failsWith("already exists");
     keelson("init", "--folder", other, "127.0.0.1").failsWith("is not HOST:PORT");
     keelson("init", "--folder", other, "0.0.0.0:1").failsWith("no address that others can call");
@@ -138,6 +141,54 @@ class SetupTest {
     Files.move(config.data(), scratch.resolve("lost"));
     FoundingTicket.redeem(cluster.configFile(1), config, Instant.now());
     assertThat(config.data()).doesNotExist();
+  }
+
+  @Test
+  void aKeptTicketFoundsNothingAtAnotherAddress() {
+    NodeConfig elsewhere = cluster.config(1).withAdvertise("127.0.0.1:7500");
+    assertThatThrownBy(() -> FoundingTicket.redeem(cluster.configFile(1), elsewhere, Instant.now()))
+        .hasMessageContaining("may run already");
+    assertThat(elsewhere.data()).doesNotExist();
+  }
+
+  @Test
+  void aSuccessorsAdminHasANameThatWasNeverUsed() throws IOException {
+    cluster.noteRevoked(List.of("admin-4"));
+    issue("admin-4-2", "reader").succeeds();
+    ClusterFolder successor = new ClusterFolder(scratch.resolve("successor"));
+    keelson("init", "--folder", successor.path(), "--authority-from", cluster.path(), "127.0.0.1:1")
+        .succeeds();
+    assertThat(subject(successor.admin()).name()).isEqualTo("admin-4-3");
+  }
+
+  @Test
+  void aTornLineDoesNotSwallowTheNextRevocation() throws IOException {
+    Files.writeString(cluster.path().resolve("authority/revoked"), "an");
+    cluster.noteRevoked(List.of("bob"));
+    assertThat(cluster.revoked()).contains("bob");
+  }
+
+  /** What a power cut leaves cannot be seen here, but what was forced to the disk can. */
+  @Test
+  void theNameOfEveryNewFileIsSynced() throws IOException {
+    Path other = scratch.resolve("deep/other");
+    Path events = scratch.resolve("events.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      keelson("init", "--folder", other, "127.0.0.1:1").succeeds();
+      cluster.noteRevoked(List.of("bob"));
+      recording.dump(events);
+    }
+    assertThat(RecordingFile.readAllEvents(events))
+        .map(event -> Path.of(event.getString("path")))
+        .contains(
+            scratch,
+            other.getParent(),
+            other,
+            other.resolve("authority"),
+            other.resolve("node-1/credentials"),
+            cluster.path().resolve("authority"));
   }
 
   @Test

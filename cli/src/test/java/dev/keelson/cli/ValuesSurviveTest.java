@@ -155,9 +155,10 @@ class ValuesSurviveTest {
     try (TestDatabase imported = TestDatabase.start();
         TestDatabase restored = TestDatabase.start()) {
       keelson("import", export, at(imported)).succeeds();
-      keelson("restore", "--promote", backup, at(restored)).succeeds();
+      keelson("restore", backup, at(restored)).succeeds();
       for (TestDatabase copy : List.of(database, imported, restored)) {
-        try (var view = Keelson.of(copy.connect()).snapshot()) {
+        try (var view =
+            Keelson.of(copy.connect(copy.options().withRehearsal(copy == restored))).snapshot()) {
           List<T> expected = values.apply(view.root(TARGET));
           Predicate<Map.Entry<Integer, Ref<T>>> differs =
               entry ->

@@ -87,7 +87,12 @@ public final class Backup {
               System.currentTimeMillis(),
               ledger.nextPages());
       long epoch = ledger.epochs().getLast().epoch();
-      writer.begin(new Preamble(header, ledger.revoked(), new Section.Origin(epoch, since)));
+      writer.begin(
+          new Preamble(
+              header,
+              ledger.revoked(),
+              new Section.Origin(epoch, since),
+              new Section.Members(ledger.nodes(), ledger.gateways())));
       return copy(snapshot, header, ledger);
     }
   }

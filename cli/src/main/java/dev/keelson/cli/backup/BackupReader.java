@@ -62,7 +62,7 @@ public final class BackupReader implements AutoCloseable {
       throw Frame.endsEarly(file, magic.length);
     }
     int format = version.getInt();
-    if (format != Section.FORMAT && format != Section.RELEASED_FORMAT) {
+    if (format < Section.RELEASED_FORMAT || format > Section.FORMAT) {
       throw new IOException(
           "%s has backup format %d, and this version reads formats up to %d"
               .formatted(file, format, Section.FORMAT));
@@ -73,10 +73,12 @@ public final class BackupReader implements AutoCloseable {
       throw damaged("it has no header");
     }
     if (format == Section.RELEASED_FORMAT) {
-      preamble = new Preamble(first, List.of(), Section.Origin.UNKNOWN);
+      preamble = new Preamble(first, List.of(), Section.Origin.UNKNOWN, Section.Members.UNKNOWN);
     } else if (frames.next() instanceof Section.Revocations(List<String> names)
-        && frames.next() instanceof Section.Origin origin) {
-      preamble = new Preamble(first, names, origin);
+        && frames.next() instanceof Section.Origin origin
+        && (format == Section.FORMAT_2 ? Section.Members.UNKNOWN : frames.next())
+            instanceof Section.Members members) {
+      preamble = new Preamble(first, names, origin, members);
     } else {
       throw damaged("its header is incomplete");
     }

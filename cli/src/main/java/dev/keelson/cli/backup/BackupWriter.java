@@ -51,8 +51,15 @@ public final class BackupWriter implements AutoCloseable {
   /** Starts a full backup in a file that does not exist yet. Nothing is left if it fails. */
   public BackupWriter(Path file, Section.Header header, List<String> revoked, Meter meter)
       throws IOException {
+    this(file, header, revoked, Section.Members.UNKNOWN, meter);
+  }
+
+  /** The same, for a database whose nodes are known. */
+  public BackupWriter(
+      Path file, Section.Header header, List<String> revoked, Section.Members members, Meter meter)
+      throws IOException {
     this(file, meter, false);
-    begin(new Preamble(header, revoked, Section.Origin.UNKNOWN));
+    begin(new Preamble(header, revoked, Section.Origin.UNKNOWN, members));
   }
 
   private BackupWriter(Path file, Meter meter, boolean resumable) throws IOException {
@@ -100,6 +107,7 @@ public final class BackupWriter implements AutoCloseable {
     write(Frame.encode(first.header()));
     write(Frame.encode(new Section.Revocations(first.revoked())));
     write(Frame.encode(first.origin()));
+    write(Frame.encode(first.members()));
   }
 
   synchronized long nextId(int shard) {

@@ -4,7 +4,8 @@ import dev.keelson.protocol.Reply;
 import java.util.List;
 
 /** The sections of a backup that come before its objects. */
-public record Preamble(Section.Header header, List<String> revoked, Section.Origin origin) {
+public record Preamble(
+    Section.Header header, List<String> revoked, Section.Origin origin, Section.Members members) {
   /**
    * Whether the database, as this backup shows it, is in the past of the one described. The first
    * epoch bears the database's identity. Once that is forgotten, a backup from before those that

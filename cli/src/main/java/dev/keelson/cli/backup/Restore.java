@@ -7,21 +7,22 @@ import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.client.internal.view.Roots;
+import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a backup into a cluster in which nothing has been committed, keeping every id.
@@ -94,7 +95,7 @@ public final class Restore {
       Reply.Described target = admin.describe();
       if (!database.read(view -> isLoaded(view, target))) {
         RestoreMark start = RestoreMark.atStart(chain, SHARDS_PER_NODE * target.nodes().size());
-        List<String> revocations = revocationsFor(target);
+        List<String> revocations = revocationsFor(target, cluster.credentials());
         admin.beginRestore(database.read(view -> checkTarget(view, start)), source());
         revocations.forEach(admin::revoke);
         if (database.read(view -> view.root(UNFINISHED).isEmpty())) {
@@ -111,13 +112,7 @@ public final class Restore {
   }
 
   private String source() {
-    Section.Header header = contents().header();
-    return String.format(
-        Locale.ROOT,
-        "database %016x as of commit %d, backed up at %s",
-        header.database(),
-        header.commitNumber(),
-        Instant.ofEpochMilli(header.takenAtMillis()));
+    return Original.sourceOf(contents().preamble());
   }
 
   /**
@@ -150,18 +145,30 @@ public final class Restore {
   }
 
   /** Only a new authority starts with node 1, and the old one's revocations mean nothing to it. */
-  private List<String> revocationsFor(Reply.Described target) {
+  private List<String> revocationsFor(Reply.Described target, @Nullable Path credentials)
+      throws IOException {
     int firstNode = Collections.min(target.nodes());
     if (firstNode == 1) {
       return List.of();
     }
     List<String> names = new ArrayList<>(contents().revoked());
     names.removeAll(target.revoked());
-    int highest = ClusterFolder.nodeNumbers(names.stream()).reduce(0, Math::max);
+    List<Integer> certified =
+        credentials == null ? List.of() : contents().preamble().members().nodes();
+    int highest =
+        Stream.concat(certified.stream(), ClusterFolder.nodeNumbers(names.stream()))
+            .reduce(0, Math::max);
     if (highest >= firstNode) {
       throw new IllegalArgumentException(
-          "The backup has revoked node %d, and this cluster numbers its nodes from %d. Make it again with `keelson init --first-node %d`."
+          "The backup's cluster has had a node %d, and this cluster numbers its nodes from %d. Make it again with `keelson init --first-node %d`."
               .formatted(highest, firstNode, highest + 1));
+    } else if (credentials != null) {
+      String own = Credentials.subjectOf(Credentials.load(credentials).certificate()).name();
+      if (names.contains(own)) {
+        throw new IllegalArgumentException(
+            "The backup has revoked %s. Issue an admin's credentials under another name, and restore with those."
+                .formatted(own));
+      }
     }
     return names;
   }

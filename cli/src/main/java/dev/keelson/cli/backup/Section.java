@@ -8,13 +8,16 @@ import java.util.stream.LongStream;
 
 /**
  * A part of a backup file. The file is {@link #MAGIC}, four bytes of {@link #FORMAT}, one {@link
- * Header}, one {@link Revocations}, one {@link Origin}, any number of {@link Changes} and one
- * {@link End}. Each section is its length, the CRC-32C of its bytes, and those bytes. Numbers
- * outside sections are big-endian.
+ * Header}, one {@link Revocations}, one {@link Origin}, one {@link Members}, any number of {@link
+ * Changes} and one {@link End}. Each section is its length, the CRC-32C of its bytes, and those
+ * bytes. Numbers outside sections are big-endian.
  */
 public sealed interface Section {
   String MAGIC = "Keelson backup\n";
-  int FORMAT = 2;
+  int FORMAT = 3;
+
+  /** The format of 0.2.0 and 0.3.0, which has no members. */
+  int FORMAT_2 = 2;
 
   /** The first release's format, which has {@link Batch} sections, and no revocations or origin. */
   int RELEASED_FORMAT = 1;
@@ -48,6 +51,12 @@ public sealed interface Section {
     public boolean isIncremental() {
       return since >= 0;
     }
+  }
+
+  /** The database's nodes: their numbers, and the addresses at which they served. */
+  @Tag(7)
+  record Members(List<Integer> nodes, List<String> addresses) implements Section {
+    public static final Members UNKNOWN = new Members(List.of(), List.of());
   }
 
   /** Objects and, in an incremental backup, deletions. Each shard's ids ascend through the file. */

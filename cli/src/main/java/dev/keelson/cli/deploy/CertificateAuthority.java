@@ -156,12 +156,17 @@ public final class CertificateAuthority {
     return "node-" + node;
   }
 
+  /** Whether a certificate can have this name. */
+  static boolean isValidName(String name) {
+    return !name.isBlank()
+        && name.length() <= Limits.NAME_CHARS
+        && name.equals(name.strip())
+        && name.chars().noneMatch(Character::isISOControl);
+  }
+
   /** Certifies a workstation or a person. */
   public Issued issue(String name, Role role, Duration life) throws IOException {
-    if (name.isBlank()
-        || name.length() > Limits.NAME_CHARS
-        || !name.equals(name.strip())
-        || name.chars().anyMatch(Character::isISOControl)) {
+    if (!isValidName(name)) {
       throw new IllegalArgumentException(
           "A name has 1 to %d printable characters, and no space at either end"
               .formatted(Limits.NAME_CHARS));

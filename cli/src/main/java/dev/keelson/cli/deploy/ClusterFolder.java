@@ -7,10 +7,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -45,29 +46,26 @@ public record ClusterFolder(Path path) {
 
   /**
    * Takes over an earlier cluster's authority, so that workstations keep their credentials. The
-   * first operator gets a new name, since "admin" may have been revoked.
+   * first operator gets a new name, since any earlier one may have been revoked.
    */
   public void secureLike(ClusterFolder earlier, int firstNode) throws IOException {
     earlier.authority().writeTo(authorityFolder());
-    for (String name : earlier.revoked()) {
-      noteRevoked(name);
-    }
+    noteRevoked(earlier.revoked());
     if (Files.exists(earlier.issuedFile())) {
       PrivateFiles.write(issuedFile(), Files.readString(earlier.issuedFile()));
     }
-    issueAdmin("admin-" + firstNode);
+    String name = "admin-" + firstNode;
+    for (int suffix = 2; knows(name) || revoked().contains(name); suffix++) {
+      name = "admin-" + firstNode + "-" + suffix;
+    }
+    issueAdmin(name);
   }
 
   /** Keeps this folder from giving out node numbers up to one that a successor has taken. */
   public void noteNodesTaken(int lastNode) throws IOException {
     // A copy on read-only media gives out no numbers.
     if (Files.isWritable(authorityFolder())) {
-      Files.write(
-          takenFile(),
-          List.of(CertificateAuthority.nodeName(lastNode)),
-          StandardOpenOption.CREATE,
-          StandardOpenOption.APPEND,
-          StandardOpenOption.SYNC);
+      PrivateFiles.append(takenFile(), List.of(CertificateAuthority.nodeName(lastNode)));
     }
   }
 
@@ -80,7 +78,7 @@ public record ClusterFolder(Path path) {
       String name, CertificateAuthority.Role role, Duration life) throws IOException {
     CertificateAuthority.Issued issued = authority().issue(name, role, life);
     if (Files.isWritable(issuedFile())) {
-      Files.write(issuedFile(), List.of(name), StandardOpenOption.APPEND);
+      PrivateFiles.append(issuedFile(), List.of(name));
     }
     return issued;
   }
@@ -200,13 +198,25 @@ public record ClusterFolder(Path path) {
     return Files.exists(file) ? Files.readAllLines(file) : List.of();
   }
 
-  public void noteRevoked(String name) throws IOException {
-    if (!Files.exists(revokedFile())) {
-      PrivateFiles.newFile(revokedFile()).close();
+  public void noteRevoked(List<String> names) throws IOException {
+    Set<String> news = new LinkedHashSet<>(names);
+    revoked().forEach(news::remove);
+    news.removeIf(name -> !CertificateAuthority.isValidName(name));
+    if (!news.isEmpty()) {
+      PrivateFiles.append(revokedFile(), List.copyOf(news));
     }
-    if (!revoked().contains(name)) {
-      Files.write(revokedFile(), List.of(name), StandardOpenOption.APPEND);
-    }
+  }
+
+  /**
+   * Whether it was made for this database, as far as the nodes' folders that are still here say.
+   */
+  public boolean isFor(long database) {
+    return nodes().stream().limit(1).anyMatch(node -> config(node).database() == database);
+  }
+
+  /** The addresses of the nodes that have a folder here. */
+  public List<String> addresses() {
+    return nodes().stream().map(node -> config(node).advertise()).toList();
   }
 
   /** Deletes a node's folder, with any data in it. */

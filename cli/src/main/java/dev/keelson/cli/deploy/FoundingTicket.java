@@ -128,6 +128,11 @@ public record FoundingTicket(
     }
     if (Disk.isUsed(config.data())) {
       LOG.warn("Deleting {} unused, since {} already holds a node's data", file, config.data());
+    } else if (ticket.nodes.stream().noneMatch(node -> isSetUpAs(node, config))) {
+      throw new StartupException(
+          ("%s founds a database that has no node %d at %s, and that may run already. For a new"
+                  + " one, run `keelson init` again")
+              .formatted(file, config.node(), config.advertise()));
     } else {
       long identity =
           Node.found(config, ticket.nodes, ticket.shards, ticket.replication, ticket.opening());
@@ -135,6 +140,11 @@ public record FoundingTicket(
     }
     Files.delete(file);
     PrivateFiles.syncFolderOf(file);
+  }
+
+  private static boolean isSetUpAs(Topology.Node node, NodeConfig config) {
+    return node.id() == config.node()
+        && Addresses.canonical(node.address()).equals(Addresses.canonical(config.advertise()));
   }
 
   private static FoundingTicket read(Path file) throws IOException {

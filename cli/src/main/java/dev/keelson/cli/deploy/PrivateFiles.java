@@ -20,23 +20,32 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * Creates files and folders that only their owner can read, before anything is put in them: by
- * POSIX modes, or else by an access control list. A file system with neither protects nothing.
+ * POSIX modes, or else by an access control list. A file system with neither protects nothing. What
+ * is written or made here is on the disk when the call returns.
  */
 public final class PrivateFiles {
   private PrivateFiles() {}
 
   /** Creates a folder that does not exist yet, and any missing parents. */
   public static Path newFolder(Path folder) throws IOException {
-    Path parent = folder.toAbsolutePath().getParent();
-    if (parent != null) {
-      Files.createDirectories(parent);
-    }
+    createParents(folder.toAbsolutePath());
     Files.createDirectory(folder, modes(folder, "rwx------"));
     restrictAcl(folder, EnumSet.of(AclEntryFlag.DIRECTORY_INHERIT, AclEntryFlag.FILE_INHERIT));
+    syncFolderOf(folder);
     return folder;
+  }
+
+  private static void createParents(Path path) throws IOException {
+    Path parent = path.getParent();
+    if (parent != null && !Files.isDirectory(parent)) {
+      createParents(parent);
+      Files.createDirectories(parent);
+      syncFolderOf(parent);
+    }
   }
 
   /** Opens a file that does not exist yet. */
@@ -109,6 +118,20 @@ public final class PrivateFiles {
   static void write(Path file, byte[] bytes) throws IOException {
     newFile(file).close();
     Files.write(file, bytes, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    syncFolderOf(file);
+  }
+
+  /** Adds lines to a file, which it creates if need be. A torn last line does not swallow them. */
+  static void append(Path file, List<String> lines) throws IOException {
+    if (!Files.exists(file)) {
+      newFile(file).close();
+    }
+    byte[] before = Files.readAllBytes(file);
+    String start = before.length == 0 || before[before.length - 1] == '\n' ? "" : "\n";
+    String text =
+        lines.stream().map(line -> line + "\n").collect(Collectors.joining("", start, ""));
+    Files.writeString(file, text, StandardOpenOption.APPEND, StandardOpenOption.SYNC);
+    syncFolderOf(file);
   }
 
   public static void write(Path file, String text) throws IOException {

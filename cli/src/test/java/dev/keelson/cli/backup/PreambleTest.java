@@ -25,7 +25,8 @@ class PreambleTest {
     return new Preamble(
         new Section.Header(database, number, 0, List.of()),
         List.of(),
-        new Section.Origin(epoch, 0));
+        new Section.Origin(epoch, 0),
+        Section.Members.UNKNOWN);
   }
 
   private static Described withEpochs(Epoch... epochs) {

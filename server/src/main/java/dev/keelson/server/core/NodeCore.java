@@ -32,6 +32,7 @@ import dev.keelson.server.wire.WalRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -296,6 +297,16 @@ public final class NodeCore implements NodeLogic {
         outliers.status(),
         AgentContext.latencies(agents),
         standing());
+  }
+
+  @Override
+  public Optional<String> addressIfAlone() {
+    return raft.unapplied()
+        .flatMap(Feed::topologiesIn)
+        .reduce(feed.ledger().topology(), (_, later) -> later)
+        .node(context.node())
+        .filter(node -> raft.voters().equals(List.of(node.id())))
+        .map(Topology.Node::address);
   }
 
   private NodeStatus.Standing standing() {

@@ -8,6 +8,7 @@ import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.shard.StoppedShards;
 import dev.keelson.server.shard.past.Ranges;
 import dev.keelson.server.wire.Staged;
+import dev.keelson.server.wire.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -118,6 +119,11 @@ public final class Salvage {
 
   public List<String> revoked() {
     return List.copyOf(history.revoked());
+  }
+
+  /** The cluster's nodes, as far as the survivors knew. */
+  public List<Topology.Node> nodes() {
+    return history.topology().nodes();
   }
 
   /** Visits every live object in order of id, those of the root page included. */

@@ -3,6 +3,7 @@ package dev.keelson.server.host;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.wire.PeerMessage;
 import java.util.List;
+import java.util.Optional;
 
 /** A node's core agent, which has the log, the replicas and the links to other nodes. */
 public interface NodeLogic extends Agent {
@@ -21,6 +22,11 @@ public interface NodeLogic extends Agent {
   void onDurable(long ticket);
 
   NodeStatus status();
+
+  /** If this node is the only voter, its address by the newest entry of its log. */
+  default Optional<String> addressIfAlone() {
+    return Optional.empty();
+  }
 
   /**
    * Hands the node's work to others, because it is about to stop. Call it until it returns true, or

@@ -96,5 +96,8 @@ public final class SequencerLimits {
    */
   public static final long ABANDON_MOVE_MICROS = 30_000_000;
 
+  /** The words that name a restore's backup, with the addresses of its cluster. */
+  public static final int MAX_SOURCE_CHARS = 1 << 16;
+
   private SequencerLimits() {}
 }

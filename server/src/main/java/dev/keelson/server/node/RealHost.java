@@ -15,9 +15,11 @@ import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.host.VoterNote;
 import dev.keelson.server.node.disk.Disk;
+import dev.keelson.server.node.disk.UnusableFolderException;
 import dev.keelson.server.node.disk.VoterNoteFile;
 import dev.keelson.server.node.loop.AgentRunner;
 import dev.keelson.server.node.loop.Scheduler;
+import dev.keelson.server.node.net.Addresses;
 import dev.keelson.server.node.net.Network;
 import dev.keelson.server.node.web.ClusterHealth;
 import dev.keelson.server.node.web.Site;
@@ -100,7 +102,18 @@ final class RealHost implements Host, Closeable {
     if (database != 0) {
       network.refuseIfCopy(database, addressIn(status));
     }
+    refuseIfElsewhere(logic.addressIfAlone().orElse(advertised));
     network.listen(this::serveWeb);
+  }
+
+  /** With no other voter to ignore it, a copy would serve whenever its original did not answer. */
+  private void refuseIfElsewhere(String known) throws UnusableFolderException {
+    if (!Addresses.canonical(known).equals(Addresses.canonical(advertised))) {
+      throw new UnusableFolderException(
+          ("its database has it at %s and not at %s, so this may be a copy."
+                  + " If it is the only one, and has moved, set `advertise` to the former")
+              .formatted(known, advertised));
+    }
   }
 
   @Override

@@ -303,7 +303,7 @@ public final class Sequencer {
 
   private Reply beginRestore(Admin.BeginRestore begin) {
     Ledger ledger = speculative.ledger();
-    if (begin.source().isEmpty() || begin.source().length() > Limits.NAME_CHARS) {
+    if (begin.source().isEmpty() || begin.source().length() > SequencerLimits.MAX_SOURCE_CHARS) {
       return new Refused(Reason.INVALID, "A restore must name its backup, and briefly");
     } else if (!ledger.source().isEmpty() && !ledger.source().equals(begin.source())) {
       return new Refused(

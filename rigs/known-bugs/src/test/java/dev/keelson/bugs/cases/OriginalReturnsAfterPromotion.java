@@ -1,0 +1,24 @@
+package dev.keelson.bugs.cases;
+
+import dev.keelson.bugs.Cluster;
+import dev.keelson.bugs.Rig;
+import dev.keelson.objects.Keelson;
+import java.util.List;
+
+/** A database and the restore that has replaced it do not both take commits. */
+final class OriginalReturnsAfterPromotion {
+  public static void main(String[] args) {
+    Rig.run(
+        () -> {
+          Cluster original = Cluster.init("a", List.of("127.0.0.1:" + Rig.freePort())).start();
+          original.must("$K backup a.backup && $K local stop");
+          Cluster restored =
+              Cluster.init("b", List.of("127.0.0.1:" + Rig.freePort()), "--authority-from", "a");
+          restored.start().cli("restore", "--promote", "a.backup");
+          Rig.cell(Keelson.connect(restored.via(2)), "in the restore");
+
+          Object got = Rig.outcome(() -> Rig.cell(original.start().connect(), "in the original"));
+          Rig.expect(got instanceof Exception, "the original takes no commit", got);
+        });
+  }
+}
