@@ -84,11 +84,11 @@ public final class Client implements Database {
     timeoutNanos = (timeout.compareTo(LONGEST_TIMEOUT) < 0 ? timeout : LONGEST_TIMEOUT).toNanos();
     session = new Session(platform, options, new Cache(options.cacheBytes()));
     fetcher = new Fetcher(session, timeoutNanos);
-    transactions = new Transactions(session, fetcher, timeoutNanos);
+    revalidator = new Revalidator(session, fetcher);
+    refiller = new Refiller(session, revalidator);
+    transactions = new Transactions(session, fetcher, refiller, timeoutNanos);
     locks = transactions.locks;
     watches = new Watches(session, fetcher);
-    revalidator = new Revalidator(session, fetcher);
-    refiller = new Refiller(session, fetcher);
     bodies = transactions.bodies;
     runner = new Runner(transactions);
     session.addTenant(locks);
@@ -130,7 +130,7 @@ public final class Client implements Database {
       if (cacheFile.wasLoadedAtOnce()) {
         long deadlineNanos = session.platform.nanoTime() + patienceNanos;
         revalidator.await(patienceNanos);
-        refiller.await(deadlineNanos);
+        refiller.awaitPresent(deadlineNanos);
       }
     } catch (UnavailableException | OverloadedException e) {
       LOG.log(Level.DEBUG, "Starting offline, from the cache file", e);
@@ -195,7 +195,7 @@ public final class Client implements Database {
 
   @Override
   public View offline() {
-    return new OfflineView(session, session.cache());
+    return new OfflineView(session, session.cache(), 0);
   }
 
   @Override
@@ -280,7 +280,8 @@ public final class Client implements Database {
   public void close() {
     watches.close();
     locks.close(Math.min(timeoutNanos, CLOSE_PATIENCE_NANOS));
-    refiller.await(session.platform.nanoTime() + Math.min(timeoutNanos, CLOSE_PATIENCE_NANOS));
+    refiller.awaitPresent(
+        session.platform.nanoTime() + Math.min(timeoutNanos, CLOSE_PATIENCE_NANOS));
     session.close();
     if (cacheFile != null) {
       cacheFile.close();

@@ -24,7 +24,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +76,8 @@ public final class Cache {
 
   public final OfflinePins offlinePins = new OfflinePins();
 
+  public final OfflinePicture picture = new OfflinePicture(this);
+
   public final Unloaded unloaded = new Unloaded();
 
   public final Granularity granularity;
@@ -88,7 +89,7 @@ public final class Cache {
   private final long budgetBytes;
   private final PageTable pages = new PageTable();
   private Eviction eviction = new Eviction();
-  private OldCopies oldCopies = new OldCopies();
+  private OldCopies oldCopies = newOldCopies();
   private final ArrayPool pool;
 
   /** The open views, the oldest first. */
@@ -103,9 +104,6 @@ public final class Cache {
   /** Tracked pages with changes that came without their values, the latest last. */
   private final LinkedHashSet<Long> toRefresh = new LinkedHashSet<>();
 
-  /** Pages that may have {@link Page#lostSlots}, if the cache is kept whole. */
-  private final LinkedHashSet<Long> toRefill = new LinkedHashSet<>();
-
   /** Pages that changed under an open view, and are best packed when there is none. */
   private final ArrayDeque<Long> toTidy = new ArrayDeque<>();
 
@@ -116,7 +114,6 @@ public final class Cache {
   private final Map<Long, Long> watched = new HashMap<>();
 
   private @Nullable PageMasks watchedChanges;
-  private boolean followsAllPages;
   private volatile long arrivedBytes;
   private volatile long lastLargeBytes = Limits.SMALL_OBJECT_BYTES;
   private long lastHotRead;
@@ -186,7 +183,8 @@ public final class Cache {
 
   /** The room that can be filled without evicting. Needs no lock, and may then be stale. */
   public long freeBytes() {
-    return budget.room() - budgetBytes / POOL_SHARE - bytes();
+    long yielding = picture.isKept() ? eviction.decodedBytes() : 0;
+    return budget.room() - budgetBytes / POOL_SHARE - bytes() + yielding;
   }
 
   /** About how much fetching has brought, ever. Needs no lock. */
@@ -244,7 +242,7 @@ public final class Cache {
     readers.remove(reader);
     pool.free(readers.values());
     if (!keepsOldCopies()) {
-      oldCopies.trim(0, 0);
+      oldCopies.dropUnneeded();
     }
   }
 
@@ -290,10 +288,7 @@ public final class Cache {
   }
 
   public void dropUnneededCopies() {
-    if (oldCopies.bytes() > 0) {
-      LongStream snapshots = readers.keySet().stream().mapToLong(Reader::snapshot);
-      oldCopies.trim(Long.MAX_VALUE, snapshots.reduce(offlinePins.lowest(), Math::min));
-    }
+    oldCopies.dropUnneeded();
   }
 
   /** The object's version at the snapshot, if the cache knows it. */
@@ -307,11 +302,24 @@ public final class Cache {
     return old == null || (head != null && old.isWithheld()) ? head : old;
   }
 
+  /** Those of these slots that the page knows, but whose values at the snapshot are not cached. */
+  public long withoutValues(Page page, long snapshot, long slots) {
+    long lacking = 0;
+    for (long rest = slots & page.doubtfulSlots(snapshot); rest != 0; rest &= rest - 1) {
+      int slot = Long.numberOfTrailingZeros(rest);
+      if (page.number(slot) > snapshot || page.length(slot) == Cursor.WITHHELD) {
+        Copy copy = find(Ids.of(page.id, slot), snapshot);
+        lacking |= copy == null || copy.isWithheld() ? 1L << slot : 0;
+      }
+    }
+    return lacking;
+  }
+
   public void keepDecoded(long id, long number, Object decoder, Object value, long bytes) {
     if (decodedShare.renew()) {
       eviction.onNewPeriod();
       // What is kept whole for offline work is worth more than any decoded value.
-      decodedShare.hasColdPages = eviction.hasOverflowed() || !followsAllPages;
+      decodedShare.hasColdPages = eviction.hasOverflowed() || !picture.isKept();
     }
     Page page = pages.get(Ids.page(id));
     int slot = Ids.slot(id);
@@ -322,7 +330,7 @@ public final class Cache {
       return;
     }
     page.keepDecoded(slot, decoder, value, (int) bytes);
-    eviction.charge(page);
+    account(page);
     while (isOverfull() && eviction.dropColdDecoded(decodedShare::isCold)) {}
     decodedShare.hasRoom = !isOverfull();
     while (isOverfull() && decodedShare.mayDisplacePages(page)) {
@@ -344,17 +352,13 @@ public final class Cache {
     this.through = number;
   }
 
-  /** Lets no page go cold, so that the whole cache can be read offline at one commit number. */
-  public void followAllPages() {
-    followsAllPages = true;
-  }
-
   /** Freezes every page, because the session that tracked them has ended. */
   public void onGap() {
     for (Page page : byRecency().reversed()) {
       if (page.isTracked()) {
         page.setVerified(through);
         toVerify.addFirst(page.id);
+        picture.onChanged(page.id);
       }
     }
     toVerify.removeIf(id -> pages.get(id) == null);
@@ -367,13 +371,13 @@ public final class Cache {
    * The books are made anew.
    */
   public void mend() {
-    oldCopies = new OldCopies();
+    oldCopies = newOldCopies();
     pool.clear();
     pages.recount();
     eviction = new Eviction();
     for (Page page : byRecency().reversed()) {
       page.mend();
-      eviction.charge(page);
+      account(page);
       toVerify.addFirst(page.id);
     }
     onGap();
@@ -385,10 +389,12 @@ public final class Cache {
     isVoid = true;
     unloaded.end();
     while (evict()) {}
-    oldCopies.trim(0, 0);
+    oldCopies.shrinkTo(0);
     Cache next = new Cache(budget);
     next.watched.putAll(watched);
-    next.followsAllPages = followsAllPages;
+    if (picture.isKept()) {
+      next.picture.keepFrom(0);
+    }
     return next;
   }
 
@@ -436,25 +442,6 @@ public final class Cache {
     return taken;
   }
 
-  public boolean hasLostValues() {
-    while (!toRefill.isEmpty() && lostSlots(toRefill.getFirst()) == 0) {
-      toRefill.removeFirst();
-    }
-    return !toRefill.isEmpty();
-  }
-
-  /** The objects whose values were cached until changes came without them. */
-  public PageMasks lostValues() {
-    toRefill.removeIf(id -> lostSlots(id) == 0);
-    PageMasks lost = new PageMasks();
-    toRefill.forEach(id -> lost.addAt(lost.indexOf(id), lostSlots(id)));
-    return lost;
-  }
-
-  private long lostSlots(long id) {
-    return pages.get(id) instanceof Page page ? page.lostSlots : 0;
-  }
-
   // Watches. A watched page stays tracked: it never goes cold, and eviction takes only its values.
 
   public long watchedSlots(long page) {
@@ -465,7 +452,7 @@ public final class Cache {
     if (slots != 0) {
       watched.put(pageId, slots);
     } else if (watched.remove(pageId) != null && pages.get(pageId) instanceof Page page) {
-      eviction.charge(page);
+      account(page);
     }
   }
 
@@ -505,7 +492,7 @@ public final class Cache {
       settle(page);
       page.changedBytes += page.getsDifferences ? 0 : Math.ceilDiv(page.weight(), COLD_CHANGES);
       if (page.changedBytes >= page.weight()
-          && !followsAllPages
+          && !picture.isKept()
           && isLongUnread(page)
           && watchedSlots(page.id) == 0) {
         untrack(page);
@@ -537,6 +524,12 @@ public final class Cache {
     }
     long admitted = adds ? admit(page, query.mask() & ~page.known(), snapshot, image) : 0;
     offerAll(snapshot, ask, image, query.mask() & ~admitted);
+    if (adds || !query.track()) {
+      page.want(withValues(image) & (adds || query.wantsOneSlot() ? query.mask() : page.known()));
+    }
+    if (adds && !image.tracked() && !page.isTracked()) {
+      toVerify.add(page.id); // The snapshot may have been too old to track from.
+    }
     if (image.tracked()) {
       if (covers && page.verified() >= snapshot) {
         verify(page, Page.TRACKED, image.later());
@@ -559,10 +552,11 @@ public final class Cache {
     boolean isHead = page != null && page.number(slot) == copy.number();
     if (page != null && isHead && value != null && page.length(slot) == Cursor.WITHHELD) {
       page.setHead(slot, page.head(slot).filled(value));
-      eviction.charge(page);
+      account(page);
     }
     if (page == null || !isHead || page.verified() < currentAt) {
-      keepOld(id, copy, currentAt);
+      oldCopies.offer(id, copy, currentAt);
+      picture.onChanged(Ids.page(id));
     }
   }
 
@@ -573,18 +567,21 @@ public final class Cache {
    * @param wasEmpty tells the pages that held nothing before this commit
    */
   public void committed(long number, List<Write> writes, LongPredicate wasEmpty) {
+    picture.onOwnWork(number);
     for (int from = 0, to = 0; from < writes.size() && number <= through; from = to) {
       long pageId = Ids.page(writes.get(from).id());
-      while (to < writes.size() && Ids.page(writes.get(to).id()) == pageId) {
-        to++;
+      long slots = 0;
+      for (; to < writes.size() && Ids.page(writes.get(to).id()) == pageId; to++) {
+        slots |= Ids.bit(writes.get(to).id());
       }
       Page page = pages.get(pageId);
       if (page != null) {
+        page.want(slots);
         fillOwn(page, number, writes.subList(from, to));
-      } else if (wasEmpty.test(pageId) && !unloaded.contains(pageId)) {
+      } else if ((wasEmpty.test(pageId) || picture.isKept()) && !unloaded.contains(pageId)) {
         List<Version> versions =
             writes.subList(from, to).stream().map(write -> versionOf(write, number)).toList();
-        add(pageId, number, versions).uses = 1;
+        add(pageId, number, wasEmpty.test(pageId) ? Ids.ALL_SLOTS : slots, versions).uses = 1;
       }
     }
   }
@@ -602,7 +599,7 @@ public final class Cache {
   /** Adds some slots of a page from the cache file. Pages come most recently used first. */
   public void restore(long id, long verified, long known, long lost, List<Version> versions) {
     Page page = add(id, verified, known, versions);
-    page.lostSlots = lost;
+    page.want(lost);
     settle(page);
     page.lastUsed = -pages.size();
     page.saved = true;
@@ -611,7 +608,8 @@ public final class Cache {
 
   /** Gets back within the budget. */
   public void trim() {
-    oldCopies.trim(budgetBytes / OLD_COPIES_SHARE, 0);
+    picture.review();
+    oldCopies.shrinkTo(budgetBytes / OLD_COPIES_SHARE);
     if (bytes() - eviction.decodedBytes() > budget.room() - budgetBytes / LAST_ROOM_SHARE) {
       granularity.onShortOfRoom();
     }
@@ -648,9 +646,11 @@ public final class Cache {
       thin(page, keep | watchedSlots(page.id));
     } else if (watchedSlots(page.id) != 0) {
       page.strip();
+      picture.onChanged(page.id);
     } else {
       untrack(page);
       pages.remove(page);
+      picture.onChanged(page.id);
       page.dropDecoded();
       if (page.holder == null || !page.holder.offer(page)) {
         pool.retire(page);
@@ -662,13 +662,13 @@ public final class Cache {
   private void thin(Page page, long keep) {
     forget(page.id, page.isTracked() ? page.known() & ~keep : 0);
     page.retain(keep);
-    eviction.charge(page);
+    account(page);
   }
 
   private Page add(long id, long verified, long known, List<Version> versions) {
     Page page = addEmpty(id, verified);
     page.admit(known, heads(known, versions));
-    eviction.charge(page);
+    account(page);
     return page;
   }
 
@@ -694,6 +694,14 @@ public final class Cache {
     page.admit(slots, heads);
     granularity.onArrival(page);
     return slots & ~replaced;
+  }
+
+  private static long withValues(PageImage image) {
+    long slots = 0;
+    for (Version version : image.versions()) {
+      slots |= version.kind() == Version.Kind.WITHHELD ? 0 : Ids.bit(version.id());
+    }
+    return slots;
   }
 
   /** The heads of these slots in order. One that has no version was never used. */
@@ -770,11 +778,12 @@ public final class Cache {
               || (version.kind() == Version.Kind.WITHHELD
                   && page.length(slot) >= Copy.SMALLEST_BASE_BYTES);
       Copy old = page.head(slot, mayBeBase || keepsOldCopies());
-      keepOld(id, old, oldUntil);
+      oldCopies.offer(id, old, oldUntil);
       page.setHead(slot, Copy.of(version, old.withValue()).after(old, clock, isDifference));
       if ((watchedSlots(page.id) & Ids.bit(id)) != 0) {
         watchedChanges = watchedChanges == null ? new PageMasks() : watchedChanges;
         watchedChanges.add(id);
+        picture.onWatchedChange(version.number());
       }
     }
   }
@@ -796,21 +805,26 @@ public final class Cache {
   }
 
   private boolean keepsOldCopies() {
-    return !readers.isEmpty() || !offlinePins.isEmpty();
+    return !readers.isEmpty() || !offlinePins.isEmpty() || picture.isKept();
   }
 
-  private void keepOld(long id, Copy copy, long until) {
-    if (offlinePins.anyIn(copy.number(), until)) {
-      oldCopies.add(id, copy, until);
-      return;
+  private OldCopies newOldCopies() {
+    return new OldCopies(this::needIn, id -> picture.onOutOfRoom(Ids.page(id)));
+  }
+
+  private OldCopies.Need needIn(long from, long to) {
+    if (offlinePins.anyIn(from, to)) {
+      return OldCopies.Need.OFFLINE_VIEW;
+    } else if (picture.anyIn(from, to)) {
+      return OldCopies.Need.PICTURE;
     }
     for (Reader reader : readers.keySet()) {
       long snapshot = reader.snapshot();
-      if (copy.number() <= snapshot && snapshot <= until) {
-        oldCopies.add(id, copy, until);
-        return;
+      if (from <= snapshot && snapshot <= to) {
+        return OldCopies.Need.OPEN_VIEW;
       }
     }
+    return OldCopies.Need.NOBODY;
   }
 
   private boolean isLongUnread(Page page) {
@@ -822,10 +836,13 @@ public final class Cache {
     if (!readers.isEmpty() && page.hasPatches() && toTidy.size() < MAX_TO_TIDY) {
       toTidy.add(page.id);
     }
-    if (followsAllPages && page.lostSlots != 0) {
-      toRefill.add(page.id);
-    }
+    account(page);
+  }
+
+  /** Follows every change of a page. */
+  private void account(Page page) {
     eviction.charge(page);
+    picture.onChanged(page.id);
   }
 
   private void untrack(Page page) {

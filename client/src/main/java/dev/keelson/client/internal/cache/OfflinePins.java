@@ -47,9 +47,4 @@ public final class OfflinePins {
   boolean anyIn(long from, long to) {
     return usedAt.ceilingKey(from) instanceof Long pin && pin <= to;
   }
-
-  /** The lowest pin, or {@link Long#MAX_VALUE}. */
-  long lowest() {
-    return isEmpty() ? Long.MAX_VALUE : usedAt.firstKey();
-  }
 }

@@ -2,13 +2,34 @@ package dev.keelson.client.internal.cache;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Versions that are not heads, kept for open views, each with the range in which it is current. */
+/**
+ * Versions that are not heads, each with the range in which it is current. They are kept for those
+ * who read at a number in that range.
+ */
 final class OldCopies {
+  /** Who needs a version, the easiest to disappoint first. An open view can fetch it again. */
+  enum Need {
+    NOBODY,
+    OPEN_VIEW,
+    PICTURE,
+    OFFLINE_VIEW
+  }
+
+  interface Needs {
+    /** The most pressing need of any number in this range, both ends included. */
+    Need in(long from, long to);
+  }
+
   private static final int OVERHEAD_BYTES = 160;
+
+  /** Shrinking looks at every entry, so it frees this share of the limit too. */
+  private static final int SLACK_SHARE = 16;
 
   private record Entry(long id, Copy copy, long until) {
     long weight() {
@@ -17,11 +38,25 @@ final class OldCopies {
   }
 
   private final Map<Long, ArrayDeque<Entry>> byId = new HashMap<>();
-  private final ArrayDeque<Entry> oldestFirst = new ArrayDeque<>();
+  private final Needs needs;
+  private final LongConsumer onLost;
+  private ArrayDeque<Entry> oldestFirst = new ArrayDeque<>();
   private long bytes;
+  private long sweptBytes;
 
-  /** Keeps a copy that is current from its own number up to and including {@code until}. */
-  void add(long id, Copy copy, long until) {
+  /**
+   * @param onLost is told of each object of which a version had to go although it was needed
+   */
+  OldCopies(Needs needs, LongConsumer onLost) {
+    this.needs = needs;
+    this.onLost = onLost;
+  }
+
+  /** Keeps a copy that is current from its own number through {@code until}, if it is needed. */
+  void offer(long id, Copy copy, long until) {
+    if (needs.in(copy.number(), until) == Need.NOBODY) {
+      return;
+    }
     Entry entry = new Entry(id, Copy.of(copy.number(), copy.exists(), copy.value()), until);
     byId.computeIfAbsent(id, key -> new ArrayDeque<>(1)).add(entry);
     oldestFirst.add(entry);
@@ -45,17 +80,58 @@ final class OldCopies {
     return found;
   }
 
-  /** Drops the oldest entries while they are past the limit or of no use to any snapshot. */
-  void trim(long limitBytes, long oldestSnapshot) {
-    while (!oldestFirst.isEmpty()
-        && (bytes > limitBytes || oldestFirst.getFirst().until < oldestSnapshot)) {
-      Entry entry = oldestFirst.removeFirst();
-      bytes -= entry.weight();
-      ArrayDeque<Entry> entries = Objects.requireNonNull(byId.get(entry.id));
-      entries.removeFirst();
-      if (entries.isEmpty()) {
-        byId.remove(entry.id);
+  /** Drops the oldest entries while nobody needs them, and looks at all each time they double. */
+  void dropUnneeded() {
+    while (!oldestFirst.isEmpty() && needOf(oldestFirst.getFirst()) == Need.NOBODY) {
+      unlist(oldestFirst.removeFirst());
+    }
+    if (bytes > 2 * sweptBytes) {
+      drop(Need.NOBODY, 0);
+      sweptBytes = bytes;
+    }
+    sweptBytes = Math.min(sweptBytes, bytes);
+  }
+
+  /** Gets within the limit. A version goes only after all those that are needed less. */
+  void shrinkTo(long limitBytes) {
+    if (bytes <= limitBytes) {
+      return;
+    }
+    long targetBytes = limitBytes - limitBytes / SLACK_SHARE;
+    drop(Need.NOBODY, 0);
+    drop(Need.OPEN_VIEW, targetBytes);
+    for (Need need : List.of(Need.PICTURE, Need.OFFLINE_VIEW)) {
+      if (bytes > limitBytes) {
+        drop(need, targetBytes);
       }
+    }
+  }
+
+  private void drop(Need need, long targetBytes) {
+    ArrayDeque<Entry> kept = new ArrayDeque<>();
+    for (Entry entry : oldestFirst) {
+      if (bytes <= targetBytes || needOf(entry) != need) {
+        kept.add(entry);
+        continue;
+      }
+      unlist(entry);
+      if (need != Need.NOBODY) {
+        onLost.accept(entry.id);
+      }
+    }
+    oldestFirst = kept;
+  }
+
+  private Need needOf(Entry entry) {
+    return needs.in(entry.copy.number(), entry.until);
+  }
+
+  private void unlist(Entry entry) {
+    bytes -= entry.weight();
+    ArrayDeque<Entry> entries = Objects.requireNonNull(byId.get(entry.id));
+    entries.remove(entry);
+    if (entries.isEmpty()) {
+      byId.remove(entry.id);
     }
   }
 

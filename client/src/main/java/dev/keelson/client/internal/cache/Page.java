@@ -54,9 +54,7 @@ public final class Page {
   private long patchedSlots;
   private long withheldSlots;
 
-  /** The withheld slots of which an earlier value was cached. */
-  long lostSlots;
-
+  private long wantedSlots;
   private long looseBytes;
   private long decodedBytes;
 
@@ -229,8 +227,23 @@ public final class Page {
     return newest > snapshot ? known() : withheldSlots;
   }
 
-  public long lostSlots() {
-    return lostSlots;
+  /**
+   * The objects that belong in an offline view, whether or not their versions are known: those
+   * whose values were fetched, and those that were read, prefetched or written. So a large object
+   * is not among them just because its neighbour was read.
+   */
+  public long wantedSlots() {
+    return wantedSlots | (readSlots & known() & ~withheldSlots);
+  }
+
+  /** The objects that are here, or known to be absent, and would become wanted by being read. */
+  long unwantedValues() {
+    return known() & ~withheldSlots & ~wantedSlots;
+  }
+
+  void want(long slots) {
+    saved &= (slots & ~wantedSlots) == 0;
+    wantedSlots |= slots;
   }
 
   long readSlots() {
@@ -260,13 +273,13 @@ public final class Page {
       }
     }
     withheldSlots &= slots;
-    lostSlots &= slots;
-
+    wantedSlots &= slots;
     saved = false;
   }
 
   /** Ends a period, and returns the known slots that are worth keeping for the next. */
   long age() {
+    wantedSlots = wantedSlots();
     long hot = (readSlots | sparedSlots) & known();
     sparedSlots = readSlots & ~arrivedSlots & known();
     readSlots = 0;
@@ -275,7 +288,7 @@ public final class Page {
   }
 
   void setHead(int slot, Copy head) {
-    lostSlots |= head.isWithheld() && length(slot) >= 0 ? 1L << slot : 0;
+    wantedSlots = wantedSlots();
     newest = Math.max(newest, head.number());
     decodedBytes -= DecodedSlots.clear(decoded, slot);
     setPatch(slot, head);
@@ -339,7 +352,7 @@ public final class Page {
       heads[index++] = Copy.of(number(slot), length(slot) != Cursor.ABSENT, null);
     }
     dropDecoded();
-    lostSlots = 0;
+    wantedSlots = 0;
     replace(pack(Packed.EMPTY, known(), heads));
     patches = null;
     patchedSlots = 0;
@@ -407,7 +420,6 @@ public final class Page {
   }
 
   private void noteWithheld(int slot, Copy head) {
-    lostSlots &= head.isWithheld() ? Ids.ALL_SLOTS : ~(1L << slot);
     withheldSlots = head.isWithheld() ? withheldSlots | 1L << slot : withheldSlots & ~(1L << slot);
   }
 
@@ -430,6 +442,8 @@ public final class Page {
       int slot = Long.numberOfTrailingZeros(slots);
       slots &= slots - 1;
       noteWithheld(slot, head);
+      boolean isUsed = head.number() != 0 || id == Ids.ROOT_PAGE;
+      wantedSlots |= isUsed && !head.isWithheld() ? 1L << slot : 0;
       if (head.isPackable()) {
         fresh.append(slot, head);
       } else {

@@ -35,6 +35,10 @@ public final class Unloaded {
     }
   }
 
+  public boolean isLoading() {
+    return loader != null;
+  }
+
   // The rest needs the client's lock.
 
   public boolean contains(long page) {

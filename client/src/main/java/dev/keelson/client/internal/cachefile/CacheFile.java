@@ -2,28 +2,22 @@ package dev.keelson.client.internal.cachefile;
 
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.cache.Cache;
-import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.session.ClientLock;
 import dev.keelson.client.internal.session.Session;
-import dev.keelson.protocol.Ids;
-import dev.keelson.protocol.Limits;
-import dev.keelson.protocol.Version;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the cache between runs. Changed pages are appended every few seconds, and the file is
+ * Keeps the cache between runs. Every few seconds a {@link Save} is appended, and the file is
  * compacted when it is mostly garbage, and emptied when its history is void. Each page carries its
  * own verified number, so any subset of the records is a valid cache and damage only costs a
  * refetch (I6). The last record names the history, which the next session checks (I10).
@@ -34,15 +28,13 @@ import org.jspecify.annotations.Nullable;
 public final class CacheFile {
   private static final System.Logger LOG = System.getLogger(CacheFile.class.getName());
   private static final long PERIOD_NANOS = 2_000_000_000;
-  private static final int ROUNDS_AN_INDEX = 15;
+  private static final int ROUNDS_A_FORCED_SAVE = 15;
 
-  /** Up to this many pages, an index is cheap enough to follow every change. */
-  private static final int SMALL_INDEX_PAGES = 4096;
+  /** Each save lists every page, so a cache of very many is saved less often. */
+  private static final long NANOS_A_PAGE = 50_000;
 
   /** Loading this much takes about as long as connecting. */
   private static final long AT_ONCE_BYTES = 32 << 20;
-
-  private static final long RECORD_BYTES = 2L * Limits.OBJECT_BYTES;
 
   /** Closing a second channel on a lock file would release this process's lock on it. */
   private static final Set<Path> IN_USE = ConcurrentHashMap.newKeySet();
@@ -60,6 +52,8 @@ public final class CacheFile {
 
   private boolean hadPages;
   private boolean loadedAtOnce;
+  private volatile boolean holdsWholePicture;
+  private volatile long periodNanos = PERIOD_NANOS;
   private int rounds;
   private boolean closed;
 
@@ -87,7 +81,7 @@ public final class CacheFile {
       }
       try {
         return lockAndLoad(path, session);
-      } catch (IOException | RuntimeException e) {
+      } catch (IOException | RuntimeException | Error e) {
         IN_USE.remove(path);
         throw e;
       }
@@ -134,11 +128,23 @@ public final class CacheFile {
         throw inUse(path);
       }
       CacheFile opened = new CacheFile(path, session, lock);
-      opened.load();
+      try {
+        opened.load();
+      } catch (RuntimeException | Error e) {
+        opened.abandon();
+        throw e;
+      }
       return opened;
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       lock.close();
       throw e;
+    }
+  }
+
+  private void abandon() throws IOException {
+    try (var held = fileLock.acquire()) {
+      closed = true;
+      log.close();
     }
   }
 
@@ -159,8 +165,8 @@ public final class CacheFile {
     return path.resolveSibling(path.getFileName() + suffix);
   }
 
-  private void load() throws IOException {
-    saving.followAllPages();
+  private void load() {
+    saving.picture.keepFrom(log.picture());
     PageLog.Stamp stamp = log.stamp();
     saving.moveTo(stamp.identity(), stamp.epoch(), stamp.through());
     long[] ids = log.pageIds();
@@ -180,6 +186,7 @@ public final class CacheFile {
     try {
       for (int i = 0; i < ids.length && loadPage(cache, ids[i]); i++) {}
     } finally {
+      holdsWholePicture = session.callInOrder(() -> cache.picture.reaches(0));
       session.runInOrder(cache.unloaded::end);
       schedule(this::round);
     }
@@ -191,41 +198,39 @@ public final class CacheFile {
       return !cache.isVoid();
     }
     SavedPages.Heads saved = null;
+    boolean fits = true;
     try (var held = fileLock.acquire()) {
       if (closed) {
         return false;
       }
-      saved = log.read(id);
+      long bytes = log.bytesOf(id);
+      fits = session.callInOrder(() -> cache.hasRoomForSaved(bytes));
+      saved = fits ? log.read(id) : null;
     } catch (IOException e) {
       LOG.log(Level.WARNING, "Cannot read the cache file " + path, e);
     }
     SavedPages.Heads read = saved;
-    return session.callInOrder(() -> restore(cache, id, read));
+    session.runInOrder(() -> restore(cache, id, read));
+    return fits;
   }
 
-  private static boolean restore(Cache cache, long id, SavedPages.@Nullable Heads saved) {
-    if (!cache.unloaded.take(id) || saved == null) {
-      return true;
+  private static void restore(Cache cache, long id, SavedPages.@Nullable Heads saved) {
+    if (cache.unloaded.take(id) && saved != null) {
+      cache.restore(id, saved.verified(), saved.known(), saved.lost(), saved.versions());
+      cache.trim();
     }
-    long bytes = saved.versions().stream().mapToLong(version -> version.bytes().length).sum();
-    if (!cache.hasRoomForSaved(bytes)) {
-      return false;
-    }
-    cache.restore(id, saved.verified(), saved.known(), saved.lost(), saved.versions());
-    cache.trim();
-    return true;
   }
 
   private void schedule(Runnable task) {
     session.platform.schedule(
-        PERIOD_NANOS, () -> session.platform.startPreemptible("keelson-cache-file", task));
+        periodNanos, () -> session.platform.startPreemptible("keelson-cache-file", task));
   }
 
   private void round() {
     try (var held = fileLock.acquire()) {
       if (!closed) {
         try {
-          save(++rounds % ROUNDS_AN_INDEX == 0);
+          save(++rounds % ROUNDS_A_FORCED_SAVE == 0);
         } finally {
           schedule(this::round);
         }
@@ -234,24 +239,20 @@ public final class CacheFile {
   }
 
   /** A cache that cannot be saved is no reason to stop working. */
-  private void save(boolean indexDue) {
+  private void save(boolean forced) {
     Cache cache = session.cache();
-    List<Page> pages = session.callInOrder(cache::pages);
-    boolean small = pages.size() <= SMALL_INDEX_PAGES;
-    session.runInOrder(() -> pages.removeIf(page -> page.saved));
-    boolean withIndex = indexDue || (small && !pages.isEmpty());
     try {
       if (cache != saving) {
         log.clear();
         saving = cache;
+        holdsWholePicture = false;
       }
-      for (Page page : pages) {
-        append(cache, page);
-      }
-      if (cache.through() > 0 && (withIndex || log.isMostlyGarbage())) {
-        log.appendIndex(index(cache));
-        if (log.isMostlyGarbage()) {
-          log.compact();
+      if (session.<@Nullable Save>callInOrder(() -> beginSave(cache, forced))
+          instanceof Save save) {
+        try {
+          write(save);
+        } finally {
+          session.runInOrder(save::end);
         }
       }
     } catch (IOException e) {
@@ -259,63 +260,48 @@ public final class CacheFile {
     }
   }
 
-  private void append(Cache cache, Page page) throws IOException {
+  private @Nullable Save beginSave(Cache cache, boolean forced) {
+    Save save = new Save(cache, log.picture());
+    // A whole picture stays in the file for a while, if all that could replace it has gaps.
+    boolean isDue =
+        forced || (save.isWhole == holdsWholePicture ? !save.changed.isEmpty() : save.isWhole);
+    if (cache.through() == 0 || !isDue) {
+      return null;
+    }
+    save.begin();
+    return save;
+  }
+
+  private void write(Save save) throws IOException {
+    holdsWholePicture = false;
+    for (Page page : save.changed) {
+      append(save, page);
+    }
+    SavedPages.Index index = save.index();
+    log.appendCheckpoint(index, save.picture);
+    holdsWholePicture = save.isWhole;
+    periodNanos =
+        Math.clamp(
+            index.pages().length * NANOS_A_PAGE, PERIOD_NANOS, ROUNDS_A_FORCED_SAVE * PERIOD_NANOS);
+    if (log.isMostlyGarbage()) {
+      log.compact();
+    }
+  }
+
+  private void append(Save save, Page page) throws IOException {
     SavedPages.Heads record =
         session.callInOrder(
             () -> {
               page.saved = true;
-              return capture(cache, page);
+              return save.capture(page);
             });
     try {
-      if (record.known() != 0) { // Or else it has been evicted meanwhile.
+      if (record.known() != 0) {
         log.append(record);
       }
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException | Error e) {
       session.runInOrder(() -> page.saved = false);
       throw e;
     }
-  }
-
-  private static SavedPages.Heads capture(Cache cache, Page page) {
-    List<Version> versions = new ArrayList<>();
-    long bytes = 0;
-    for (long rest = page.known(); rest != 0; rest &= rest - 1) {
-      int slot = Long.numberOfTrailingZeros(rest);
-      Copy head = page.head(slot);
-      long id = Ids.of(page.id, slot);
-      if (head.isLarge() && bytes + head.weight() > RECORD_BYTES) {
-        versions.add(Version.withheld(id, head.number()));
-      } else if (head.number() != 0) {
-        versions.add(head.toVersion(id));
-        bytes += head.weight();
-      }
-    }
-    long verified = Math.min(page.verified(), cache.through());
-    var stamp = new PageLog.Stamp(cache.identity(), cache.epoch(), cache.through());
-    return SavedPages.of(stamp, page.id, verified, page.known(), page.lostSlots(), versions);
-  }
-
-  private static long fingerprint(Page page) {
-    long newest = page.known() == Ids.ALL_SLOTS ? page.newest() : 0;
-    for (long rest = newest == 0 ? page.known() : 0; rest != 0; rest &= rest - 1) {
-      newest = Math.max(newest, page.number(Long.numberOfTrailingZeros(rest)));
-    }
-    return SavedPages.fingerprint(page.known(), newest);
-  }
-
-  private SavedPages.Index index(Cache cache) {
-    return session.callInOrder(
-        () -> {
-          List<Page> pages = cache.byRecency();
-          return new SavedPages.Index(
-              cache.identity(),
-              cache.epoch(),
-              cache.through(),
-              pages.stream().mapToLong(page -> page.id).toArray(),
-              pages.stream().mapToLong(CacheFile::fingerprint).toArray(),
-              pages.stream()
-                  .mapToLong(page -> Math.min(page.verified(), cache.through()))
-                  .toArray());
-        });
   }
 }

@@ -3,30 +3,35 @@ package dev.keelson.client.internal.cachefile;
 import dev.keelson.client.internal.heap.Account;
 import dev.keelson.client.internal.heap.Budget;
 import dev.keelson.protocol.Codec;
-import dev.keelson.protocol.Version;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The contents of a cache file: a log of {@link SavedPages}, and where each page's last record
  * lies. It may hold more pages than memory does, so a run with a small cache loses none.
  *
- * <p>Opening a file that was closed reads only its directory. After a crash the records are
- * skimmed. A record is checked when its page is read.
+ * <p>Each save ends in a checkpoint, and the file opens as its last intact checkpoint left it, so a
+ * crash leaves no mix of two saves. In a file that has none the pages' last records count. A record
+ * is checked when its page is read.
  */
 final class PageLog implements AutoCloseable {
   static final Codec<SavedPages> CODEC = Codec.of(SavedPages.class);
 
   private static final long SLACK_BYTES = 16 << 20;
+
+  /** A larger cache's file is rounded up to this, so that a few more bytes cost it no page. */
+  private static final long CAPACITY_STEP_BYTES = 1 << 20;
 
   /** The heap that a page takes here, with its share of a directory that is being encoded. */
   private static final int ENTRY_BYTES = 320;
@@ -53,6 +58,14 @@ final class PageLog implements AutoCloseable {
 
   private Stamp stamp = new Stamp(0, 0, 0);
 
+  /** The commit as of which the pages were last saved. */
+  private long picture;
+
+  /** Values that could not be read, and must be written again when they have been fetched. */
+  private final Set<SavedPages.Place> damaged = new HashSet<>();
+
+  private final long cacheBytes;
+
   /** The most bytes of pages to keep: the cache's bound, or what a larger cache left. */
   private long capacityBytes;
 
@@ -61,20 +74,31 @@ final class PageLog implements AutoCloseable {
 
   PageLog(Path path, Budget budget) throws IOException {
     this.path = path;
-    this.file = new RecordFile(path);
     this.account = budget.fileIndex;
-    if (file.readLast() instanceof byte[] last
-        && last[0] == SavedPages.DIRECTORY_TAG
-        && CODEC.decode(last) instanceof SavedPages.Directory directory) {
-      adopt(directory);
-    } else {
-      recover();
+    this.cacheBytes = budget.cacheBytes();
+    this.file = new RecordFile(path);
+    try {
+      if (!(file.readLast() instanceof byte[] last
+          && (last[0] == SavedPages.CHECKPOINT_TAG || last[0] == SavedPages.DIRECTORY_TAG)
+          && adopt(CODEC.decode(last)))) {
+        recover();
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      file.close();
+      throw e;
     }
-    capacityBytes = Math.max(capacityBytes, budget.cacheBytes());
+    capacityBytes =
+        capacityBytes <= cacheBytes
+            ? cacheBytes
+            : Math.ceilDiv(capacityBytes, CAPACITY_STEP_BYTES) * CAPACITY_STEP_BYTES;
   }
 
   Stamp stamp() {
     return stamp;
+  }
+
+  long picture() {
+    return picture;
   }
 
   /** The pages' ids, the most recently used first. */
@@ -91,29 +115,35 @@ final class PageLog implements AutoCloseable {
     return bytes;
   }
 
-  /** A page as of the file's last record, or null if it is damaged or not there. */
+  /** The size of a page's records, or 0. */
+  long bytesOf(long id) {
+    return pages.get(id) instanceof Located located ? located.bytes : 0;
+  }
+
+  /** A page with its values as of the file's last record, or null if it is damaged or not there. */
   SavedPages.@Nullable Heads read(long id) throws IOException {
-    if (pages.get(id) instanceof Located located
-        && readAt(located.position) instanceof SavedPages.Heads one
-        && one.page() == id
-        && one.identity() == stamp.identity) {
-      long indexed = located.fingerprint == fingerprintOf(one) ? located.verified : 0;
-      return SavedPages.of(
-          stamp, id, Math.max(one.verified(), indexed), one.known(), one.lost(), one.versions());
+    if (!(find(id) instanceof PageRecords page)) {
+      return null;
     }
-    return null;
+    damaged.addAll(page.readValues(file));
+    return page.toHeads();
   }
 
-  void append(SavedPages.Heads page) throws IOException {
-    byte[] record = CODEC.encode(page);
-    long position = file.size();
-    file.append(record);
-    stamp = stampOf(page);
-    add(page.page(), new Located(position, record.length));
+  /** A cache that is smaller than the file holds only parts of pages, which take nothing away. */
+  void append(SavedPages.Heads heads) throws IOException {
+    stamp = stampOf(heads);
+    PageRecords page = new PageRecords(stamp, heads);
+    boolean merges = capacityBytes > cacheBytes;
+    if ((merges || page.hasLargeValues()) && find(heads.page()) instanceof PageRecords earlier) {
+      page.shareValuesOf(earlier, damaged);
+      page = merges ? page.mergedWith(earlier) : page;
+    }
+    add(heads.page(), write(page, file));
   }
 
-  /** Appends an index of the pages in memory and then of as many others as the capacity allows. */
-  void appendIndex(SavedPages.Index inMemory) throws IOException {
+  /** Ends a save. The file keeps the pages in memory, and as many others as its capacity allows. */
+  void appendCheckpoint(SavedPages.Index inMemory, long picture) throws IOException {
+    this.picture = picture;
     stamp = stampOf(inMemory);
     promote(inMemory, file.size());
     long bytes = pageBytes();
@@ -121,12 +151,13 @@ final class PageLog implements AutoCloseable {
       bytes -= pages.pollLastEntry().getValue().bytes;
     }
     charge();
-    file.appendFindable(CODEC.encode(directory(pages)));
+    file.appendFindable(checkpoint(pages));
   }
 
   /** Empties the file, whose history has become void. */
   void clear() throws IOException {
     pages.clear();
+    damaged.clear();
     charge();
     file.clear();
   }
@@ -148,6 +179,7 @@ final class PageLog implements AutoCloseable {
       try {
         Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
         pages = copied;
+        damaged.clear();
         failedAtBytes = 0;
       } finally {
         file = new RecordFile(path);
@@ -165,19 +197,53 @@ final class PageLog implements AutoCloseable {
   private SequencedMap<Long, Located> copyTo(Path draft) throws IOException {
     SequencedMap<Long, Located> copied = new LinkedHashMap<>();
     try (RecordFile to = new RecordFile(draft)) {
-      for (Map.Entry<Long, Located> entry : pages.entrySet()) {
-        if (read(entry.getKey()) instanceof SavedPages.Heads page) {
-          byte[] record = CODEC.encode(page);
-          copied.put(page.page(), new Located(to.size(), record.length));
-          to.append(record);
+      for (long id : pages.keySet()) {
+        if (find(id) instanceof PageRecords page) {
+          page.moveValues(file, to);
+          copied.put(id, write(page, to));
         }
       }
-      to.appendFindable(CODEC.encode(directory(copied)));
+      to.appendFindable(checkpoint(copied));
+      to.sync(); // Or a power cut could leave an empty file under the old one's name.
     }
     return copied;
   }
 
-  private void adopt(SavedPages.Directory directory) {
+  private @Nullable PageRecords find(long id) throws IOException {
+    if (pages.get(id) instanceof Located located
+        && readAt(located.position) instanceof SavedPages.Heads heads
+        && heads.page() == id
+        && heads.identity() == stamp.identity) {
+      PageRecords page = new PageRecords(stamp, heads);
+      page.vouch(located.fingerprint, located.verified);
+      return page;
+    }
+    return null;
+  }
+
+  private static Located write(PageRecords page, RecordFile to) throws IOException {
+    SavedPages.Heads heads = page.appendValues(to);
+    byte[] record = CODEC.encode(heads);
+    long position = to.size();
+    to.append(record);
+    return new Located(
+        position, record.length + heads.large().stream().mapToInt(SavedPages.Place::bytes).sum());
+  }
+
+  /** Takes the pages from a record that says where they all lie, if this is one. */
+  private boolean adopt(SavedPages record) {
+    if (record instanceof SavedPages.Checkpoint checkpoint) {
+      adopt(checkpoint.directory(), checkpoint.picture());
+      return true;
+    } else if (record instanceof SavedPages.Directory directory) {
+      adopt(directory, directory.through());
+      return true;
+    }
+    return false;
+  }
+
+  private void adopt(SavedPages.Directory directory, long picture) {
+    this.picture = picture;
     stamp = stampOf(directory);
     int count = (int) Math.min(directory.pages().length, account.limit() / ENTRY_BYTES);
     pages = LinkedHashMap.newLinkedHashMap(count);
@@ -212,13 +278,20 @@ final class PageLog implements AutoCloseable {
     ArrayDeque<Long> indexes = new ArrayDeque<>();
     file.skim(
         SavedPages.START_BYTES,
-        record ->
-            SavedPages.pageOf(record.start())
-                .ifPresentOrElse(
-                    page -> add(page, new Located(record.position(), record.length())),
-                    () -> indexes.addFirst(record.position())));
+        record -> {
+          OptionalLong page = SavedPages.pageOf(record.start());
+          if (page.isPresent()) {
+            add(page.getAsLong(), new Located(record.position(), record.length()));
+          } else if (record.length() > 0 && record.start()[0] != SavedPages.VALUE_TAG) {
+            indexes.addFirst(record.position());
+          }
+        });
     for (long position : indexes) {
-      if (asIndex(readAt(position)) instanceof SavedPages.Index index) {
+      SavedPages record = readAt(position);
+      if (record instanceof SavedPages.Checkpoint && adopt(record)) {
+        file.cutAfter(position);
+        return;
+      } else if (asIndex(record) instanceof SavedPages.Index index) {
         List<Long> later =
             pages.keySet().stream().takeWhile(id -> locate(id).position > position).toList();
         capacityBytes = promote(index, position);
@@ -235,9 +308,10 @@ final class PageLog implements AutoCloseable {
     for (long id : latestFirst) {
       if (readAt(locate(id).position) instanceof SavedPages record) {
         stamp = stampOf(record);
-        return;
+        break;
       }
     }
+    picture = stamp.through;
   }
 
   private Located locate(long id) {
@@ -257,7 +331,9 @@ final class PageLog implements AutoCloseable {
   }
 
   private @Nullable SavedPages readAt(long position) throws IOException {
-    return file.read(position) instanceof byte[] record ? CODEC.decode(record) : null;
+    return file.read(position) instanceof byte[] record && record[0] != SavedPages.VALUE_TAG
+        ? CODEC.decode(record)
+        : null;
   }
 
   /** Puts the pages that an index found first, with its verified numbers. Returns their size. */
@@ -275,6 +351,10 @@ final class PageLog implements AutoCloseable {
     return bytes;
   }
 
+  private byte[] checkpoint(SequencedMap<Long, Located> of) {
+    return CODEC.encode(new SavedPages.Checkpoint(picture, directory(of)));
+  }
+
   private SavedPages.Directory directory(SequencedMap<Long, Located> of) {
     return new SavedPages.Directory(
         stamp.identity,
@@ -286,11 +366,6 @@ final class PageLog implements AutoCloseable {
         of.values().stream().mapToLong(Located::position).toArray(),
         of.values().stream().mapToLong(Located::bytes).toArray(),
         new byte[RecordFile.TRAILER_BYTES]);
-  }
-
-  private static long fingerprintOf(SavedPages.Heads page) {
-    long newest = page.versions().stream().mapToLong(Version::number).max().orElse(0);
-    return SavedPages.fingerprint(page.known(), newest);
   }
 
   private static Stamp stampOf(SavedPages record) {

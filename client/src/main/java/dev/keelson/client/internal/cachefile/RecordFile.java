@@ -16,12 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A file of checksummed records that only grows. After the magic and the format's number, each
- * record is its length, that length's complement, its checksum and its bytes. Nothing is synced: a
- * record that did not reach the disk whole is skipped.
+ * record is its length, that length's complement, its checksum and its bytes. Appending does not
+ * sync: a record that did not reach the disk whole is skipped.
  */
 final class RecordFile implements AutoCloseable {
   private static final byte[] MAGIC = "KEELSON CACHE".getBytes(StandardCharsets.US_ASCII);
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
 
   /** Its records, and those of the formats between, are all valid in this format too. */
   private static final int OLDEST_FORMAT = 1;
@@ -30,6 +30,11 @@ final class RecordFile implements AutoCloseable {
 
   private static final int START = MAGIC.length + 1;
   private static final int HEAD_BYTES = 12;
+
+  /** Reading or writing an array takes as much native memory again, so large ones go in pieces. */
+  private static final int PIECE_BYTES = 1 << 20;
+
+  private static final byte[] NO_BYTES = {};
 
   /** A record whose first bytes have been read, and not checked. */
   record Skimmed(long position, int length, int checksum, byte[] start) {}
@@ -41,10 +46,19 @@ final class RecordFile implements AutoCloseable {
   RecordFile(Path path) throws IOException {
     createPrivate(path);
     file = new RandomAccessFile(path.toFile(), "rw");
-    if (!tryLock()) {
+    try {
+      if (!tryLock()) {
+        throw new IOException("another client is using it under another name");
+      }
+      writeStart();
+      size = file.length();
+    } catch (IOException | RuntimeException | Error e) {
       file.close();
-      throw new IOException("another client is using it under another name");
+      throw e;
     }
+  }
+
+  private void writeStart() throws IOException {
     byte[] start = Arrays.copyOf(MAGIC, START);
     start[MAGIC.length] = FORMAT;
     byte[] found = new byte[START];
@@ -59,7 +73,6 @@ final class RecordFile implements AutoCloseable {
     }
     file.seek(0);
     file.write(start);
-    size = file.length();
   }
 
   /** Whether a file holds something that is not, and never was, a file of records. */
@@ -107,21 +120,38 @@ final class RecordFile implements AutoCloseable {
 
   /** The record at a position, or null if it is damaged. */
   byte @Nullable [] read(long position) throws IOException {
-    Skimmed head = skimAt(position, 0);
-    if (head == null) {
+    return read(position, NO_BYTES);
+  }
+
+  /** The rest of the record at a position, or null if it is damaged or does not start so. */
+  byte @Nullable [] read(long position, byte[] start) throws IOException {
+    Skimmed head = skimAt(position, start.length);
+    if (head == null || head.length < start.length || !Arrays.equals(head.start, start)) {
       return null;
     }
-    byte[] record = new byte[head.length];
-    file.readFully(record);
-    return head.checksum == checksum(record) ? record : null;
+    byte[] rest = new byte[head.length - start.length];
+    for (int at = 0; at < rest.length; at += PIECE_BYTES) {
+      file.readFully(rest, at, Math.min(PIECE_BYTES, rest.length - at));
+    }
+    return head.checksum == checksum(start, rest) ? rest : null;
   }
 
   void append(byte[] record) throws IOException {
-    ByteBuffer whole = ByteBuffer.allocate(HEAD_BYTES + record.length);
-    whole.putInt(record.length).putInt(~record.length).putInt(checksum(record)).put(record);
+    append(NO_BYTES, record);
+  }
+
+  /** Appends one record that is given in two parts. It copies at most a piece of the second. */
+  void append(byte[] start, byte[] rest) throws IOException {
+    int length = start.length + rest.length;
+    int first = Math.min(PIECE_BYTES, rest.length);
+    ByteBuffer head = ByteBuffer.allocate(HEAD_BYTES + start.length + first);
+    head.putInt(length).putInt(~length).putInt(checksum(start, rest));
     file.seek(size);
-    file.write(whole.array());
-    size += whole.capacity();
+    file.write(head.put(start).put(rest, 0, first).array());
+    for (int at = first; at < rest.length; at += PIECE_BYTES) {
+      file.write(rest, at, Math.min(PIECE_BYTES, rest.length - at));
+    }
+    size += HEAD_BYTES + length;
   }
 
   /** Appends a record whose last bytes are spare, and puts its length there. */
@@ -141,6 +171,18 @@ final class RecordFile implements AutoCloseable {
             && record.length == length
         ? record
         : null;
+  }
+
+  /** Removes the records that follow the one at a position. */
+  void cutAfter(long position) throws IOException {
+    if (skimAt(position, 0) instanceof Skimmed last) {
+      size = position + HEAD_BYTES + last.length;
+      file.setLength(size);
+    }
+  }
+
+  void sync() throws IOException {
+    file.getFD().sync();
   }
 
   /** Removes every record. */
@@ -180,9 +222,10 @@ final class RecordFile implements AutoCloseable {
     return new Skimmed(position, length, head.getInt(), start);
   }
 
-  private static int checksum(byte[] record) {
+  private static int checksum(byte[] start, byte[] rest) {
     CRC32C crc = new CRC32C();
-    crc.update(record);
+    crc.update(start);
+    crc.update(rest);
     return (int) crc.getValue();
   }
 }

@@ -12,6 +12,10 @@ import java.util.OptionalLong;
 public sealed interface SavedPages {
   int INDEX_TAG = 2;
   int DIRECTORY_TAG = 4;
+  int CHECKPOINT_TAG = 7;
+
+  /** Begins a record that holds one large value. See {@link PageRecords}. */
+  int VALUE_TAG = 8;
 
   /** Enough of a record for {@link #pageOf}: a tag and four numbers. */
   int START_BYTES = 41;
@@ -28,12 +32,12 @@ public sealed interface SavedPages {
     return newest + (mixed ^ mixed >>> 32) * 0x9E3779B97F4A7C15L;
   }
 
-  /** The page of the record that starts so. Empty for an index. Damage may give any answer. */
+  /** The page of the record that starts so. Empty for other kinds. Damage may give any answer. */
   static OptionalLong pageOf(byte[] start) {
     try {
       Input in = new Input(start, 0, start.length);
       int tag = in.readByte();
-      if (tag == INDEX_TAG || tag == DIRECTORY_TAG) {
+      if (tag == INDEX_TAG || tag == DIRECTORY_TAG || tag == CHECKPOINT_TAG || tag == VALUE_TAG) {
         return OptionalLong.empty();
       }
       in.readVarLong(); // The identity, the epoch and the number come first.
@@ -67,11 +71,19 @@ public sealed interface SavedPages {
     /** Those of the known slots that were ever used. */
     List<Version> versions();
 
-    /** The slots whose values are withheld, and are to be fetched. */
+    /** The slots that are wanted offline and have no value here. They need not be known. */
     default long lost() {
       return 0;
     }
+
+    /** Where the values lie of those withheld versions that have records of their own. */
+    default List<Place> large() {
+      return List.of();
+    }
   }
+
+  /** Where the record with an object's value lies. */
+  record Place(long id, long position, int bytes) {}
 
   /** A whole page. Format 1 had no other kind. */
   @Tag(1)
@@ -109,6 +121,20 @@ public sealed interface SavedPages {
       List<Version> versions)
       implements Heads {}
 
+  /** Slots of a page, of which some have large values in earlier records. Since format 4. */
+  @Tag(6)
+  record Parted(
+      long identity,
+      long epoch,
+      long through,
+      long page,
+      long verified,
+      long known,
+      long lost,
+      List<Version> versions,
+      List<Place> large)
+      implements Heads {}
+
   /**
    * The pages that were cached, the most recently used first. One whose {@link #fingerprint} is
    * still the one given here is verified up to the number given here, without being written again.
@@ -119,7 +145,7 @@ public sealed interface SavedPages {
       implements SavedPages {}
 
   /**
-   * An index that also says where each page lies. The last record of a file that was closed is one.
+   * An index that also says where each page lies. Format 3 wrote it by itself.
    *
    * @param trailer the room for {@link RecordFile#appendFindable}
    */
@@ -135,4 +161,27 @@ public sealed interface SavedPages {
       long[] lengths,
       byte[] trailer)
       implements SavedPages {}
+
+  /**
+   * Ends each save, since format 4. Records after the last one are of a save that was cut short.
+   *
+   * @param picture the commit as of which the pages were saved
+   */
+  @Tag(CHECKPOINT_TAG)
+  record Checkpoint(long picture, Directory directory) implements SavedPages {
+    @Override
+    public long identity() {
+      return directory.identity();
+    }
+
+    @Override
+    public long epoch() {
+      return directory.epoch();
+    }
+
+    @Override
+    public long through() {
+      return directory.through();
+    }
+  }
 }

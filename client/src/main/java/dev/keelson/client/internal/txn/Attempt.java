@@ -168,6 +168,16 @@ class Attempt extends OnlineView {
     afterCall = session.lastCallId();
   }
 
+  /** Refreshes before the body runs, so the wait counts against the deadline of the whole call. */
+  final void refreshBy(Deadline deadline, PageMasks objects) {
+    this.deadline = deadline;
+    try {
+      refresh(objects);
+    } finally {
+      this.deadline = null;
+    }
+  }
+
   /** Fetches the stale values among these objects, as far as their pages are cached and few. */
   void refresh(PageMasks objects) {
     PageMasks cached = new PageMasks();
@@ -227,7 +237,8 @@ class Attempt extends OnlineView {
   }
 
   /** A body may make any number of calls, so until it has ended each gets a timeout of its own. */
-  final Deadline deadline() {
+  @Override
+  protected final Deadline deadline() {
     return deadline != null ? deadline : fetcher.newDeadline();
   }
 

@@ -49,6 +49,7 @@ final class EditLog {
   private long bytes;
   private long heapBytes;
   private boolean hasCreated;
+  private volatile long newestRead;
 
   EditLog(Cache cache) {
     this.cache = cache;
@@ -68,6 +69,11 @@ final class EditLog {
 
   boolean hasCreated() {
     return hasCreated;
+  }
+
+  /** See {@link RecordedEdit#newestRead}. It covers any overlay that was taken before. */
+  long newestRead() {
+    return newestRead;
   }
 
   @Nullable Unsaved latest(long id) {
@@ -138,6 +144,7 @@ final class EditLog {
                 .forEach(
                     parts.computeIfAbsent(root, unused -> ConcurrentHashMap.newKeySet())::add));
     synchronized (this) {
+      newestRead = Math.max(newestRead, edit.newestRead);
       edits.add(edit);
     }
   }

@@ -15,6 +15,7 @@ import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.heap.Holdings;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.session.Caller;
+import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.view.OfflineView;
 import dev.keelson.client.internal.view.OverlayView;
 import java.util.ArrayList;
@@ -104,10 +105,13 @@ public final class Editor implements EditingSession {
     Objects.requireNonNull(label, "label");
     return exclusively(
         () -> {
-          long present = readIndex();
+          Deadline deadline = shared.fetcher.newDeadline();
+          long present = shared.fetcher.readIndex(log.cache, deadline);
           try {
-            Edit edit = append(log, label, body, present, abandoned, Run.FIRST);
+            Edit edit =
+                deadline.excluding(() -> append(log, label, body, present, abandoned, Run.FIRST));
             untold = null;
+            shared.refiller.awaitPicture(deadline);
             return edit;
           } catch (NoSuchObjectException e) {
             throw explained(e, log.isEmpty() ? List.of() : findClashes());
@@ -199,7 +203,8 @@ public final class Editor implements EditingSession {
       boolean undecided = save.mayHaveWritten();
       EditLog shown = log;
       OverlayView.Overlay overlay = shown.overlay();
-      OfflineView cached = new OfflineView(shared.session, cacheOf(shown));
+      long earliest = shown.newestRead();
+      OfflineView cached = new OfflineView(shared.session, cacheOf(shown), earliest);
       if (undecided && !shown.isEmpty()) {
         cached.stayBeforeChangeOf(save.witness, save.after);
       }
@@ -312,9 +317,7 @@ public final class Editor implements EditingSession {
           return true;
         };
     try {
-      long number = runner.update(log.cache, body).commitNumber();
-      onSaved(lastSave, number);
-      return number;
+      return runner.update(log.cache, body, number -> onSaved(lastSave, number)).commitNumber();
     } catch (InDoubtException e) {
       // One that the last body throws is about some other commit.
       if (lastSave.state instanceof SaveAttempt.Sent) {
@@ -435,6 +438,7 @@ public final class Editor implements EditingSession {
             "Unsaved edits have filled their share of the heap. This edit was not made, and the"
                 + " earlier ones are kept: save or discard them first.");
       }
+      shared.session.runInOrder(() -> to.cache.picture.onOwnWork(edit.newestRead));
       to.add(edit);
       draft.sharePages();
       return edit;

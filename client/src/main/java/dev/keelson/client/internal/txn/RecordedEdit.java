@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What one run of an edit's body read and wrote. It does not change. */
@@ -50,6 +51,9 @@ final class RecordedEdit implements EditingSession.Edit {
   /** What the body gave to {@link Transaction#setMessage}, or empty. */
   final String message;
 
+  /** The newest of the committed versions that it read. It fits no earlier commit. */
+  final long newestRead;
+
   private final String label;
 
   /** Pairs of an id and a number. The read is stale once the object has a later version. */
@@ -67,6 +71,8 @@ final class RecordedEdit implements EditingSession.Edit {
     readUnsaved = draft.readUnsaved.toSet();
     restsOn = Set.copyOf(draft.restsOn);
     versions = draft.versions.build().toArray();
+    newestRead =
+        IntStream.range(0, versions.length / 2).mapToLong(i -> versions[2 * i + 1]).max().orElse(0);
     snapshot = draft.snapshot();
     parts = Map.copyOf(draft.parts);
     replaced = new long[writes.size()];

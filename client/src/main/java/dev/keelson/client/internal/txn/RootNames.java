@@ -90,7 +90,7 @@ final class RootNames {
   boolean areUnchanged(long commit, List<Version> buckets, boolean willMove) {
     Map<Long, Map<String, Long>> later = new HashMap<>();
     try {
-      new PastReads(tx.session, tx.fetcher, tx.cache)
+      new PastReads(tx.session, tx.fetcher, tx.cache, tx::deadline)
           .objects(commit, buckets.stream().mapToLong(Version::id).toArray())
           .forEach((id, copy) -> later.put(id, decode(copy)));
     } catch (SnapshotTooOldException e) {

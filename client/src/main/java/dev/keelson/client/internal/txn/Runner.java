@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the bodies of {@code read} and {@code update} until an attempt stands. */
@@ -67,17 +68,35 @@ public final class Runner {
 
   public <T extends @Nullable Object> T read(Cache cache, Function<View, T> body) {
     Deadline deadline = shared.fetcher.newDeadline();
+    boolean isNested = shared.bodies.isInside();
+    T value;
     // A nested read runs in its outer call's place, and waiting would only hold that up.
-    try (var permit = shared.bodies.isInside() ? null : readLimiter.enter(deadline)) {
-      return read(cache, body, deadline);
+    try (var permit = isNested ? null : readLimiter.enter(deadline)) {
+      value = read(cache, body, deadline);
     }
+    if (!isNested) {
+      shared.refiller.awaitPicture(deadline);
+    }
+    return value;
   }
 
   public <T extends @Nullable Object> Result<T> update(Cache cache, Function<? super Tx, T> body) {
+    return update(cache, body, number -> {});
+  }
+
+  /**
+   * @param onCommitted is told the commit's number before any further wait
+   */
+  <T extends @Nullable Object> Result<T> update(
+      Cache cache, Function<? super Tx, T> body, LongConsumer onCommitted) {
     Deadline deadline = shared.fetcher.newDeadline();
+    Result<T> result;
     try (Permit permit = updateLimiter.enter(deadline)) {
-      return update(cache, body, deadline, permit);
+      result = update(cache, body, deadline, permit);
     }
+    onCommitted.accept(result.commitNumber());
+    shared.refiller.awaitPicture(deadline);
+    return result;
   }
 
   /**
@@ -141,7 +160,7 @@ public final class Runner {
         tx.reserveThrough(reserver);
         try {
           // While others wait, what has gone stale comes in one round trip instead of many.
-          tx.refresh(lastReads);
+          tx.refreshBy(deadline, lastReads);
           Returned<T> returned = run(tx, body, deadline);
           if (returned != null) {
             tx.checkIntact();

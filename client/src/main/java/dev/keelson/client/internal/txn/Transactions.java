@@ -4,6 +4,7 @@ import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.view.Fetcher;
+import dev.keelson.client.internal.view.Refiller;
 import org.jspecify.annotations.Nullable;
 
 /** What all the transactions of one client share. */
@@ -12,6 +13,7 @@ public final class Transactions {
   final Heat heat;
   final HotObjectUsage hotUsage = new HotObjectUsage();
   final Fetcher fetcher;
+  final Refiller refiller;
   public final Locks locks;
   public final Claims claims;
   public final Committer committer;
@@ -19,11 +21,12 @@ public final class Transactions {
   private final long timeoutNanos;
   private @Nullable Space space;
 
-  public Transactions(Session session, Fetcher fetcher, long timeoutNanos) {
+  public Transactions(Session session, Fetcher fetcher, Refiller refiller, long timeoutNanos) {
     this.session = session;
     heat = new Heat(session.platform);
     session.addTenant(heat);
     this.fetcher = fetcher;
+    this.refiller = refiller;
     this.timeoutNanos = timeoutNanos;
     Registrar registrar = new Registrar(session);
     locks = new Locks(session, registrar, timeoutNanos);

@@ -315,7 +315,9 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     try (var guard = viewLock.acquire()) {
       checkOpen();
       endBy(fetcher.newDeadline());
-      return tryCommit(null).orElseThrow(this::conflict);
+      long number = tryCommit(null).orElseThrow(this::conflict);
+      shared.refiller.awaitPicture(deadline());
+      return number;
     }
   }
 

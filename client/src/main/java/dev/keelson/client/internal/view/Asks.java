@@ -3,7 +3,6 @@ package dev.keelson.client.internal.view;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Cache.Ask;
 import dev.keelson.client.internal.cache.Copy;
-import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.protocol.Ids;
@@ -103,14 +102,19 @@ final class Asks {
       }
       long mask = withoutValues(cache, page, snapshot, wanted.mask(i), alone);
       if (alone) {
-        for (; mask != 0; mask &= mask - 1) {
-          asks.add(oneValue(Ids.of(page.id, Long.numberOfTrailingZeros(mask)), page, snapshot));
-        }
+        addEachValue(page, mask, snapshot, asks);
       } else if (mask != 0) {
         asks.add(new Ask(new PageQuery(page.id, mask, 0, false), null));
       }
     }
     return asks;
+  }
+
+  /** Adds a query for each of these slots alone, which brings a large value too. */
+  static void addEachValue(Page page, long slots, long snapshot, List<Ask> asks) {
+    for (long rest = slots; rest != 0; rest &= rest - 1) {
+      asks.add(oneValue(Ids.of(page.id, Long.numberOfTrailingZeros(rest)), page, snapshot));
+    }
   }
 
   /** Asks for values in passing. */
@@ -128,18 +132,12 @@ final class Asks {
     return Long.bitCount(slots) == 1 ? slots | Long.rotateLeft(slots, 1) : slots;
   }
 
-  /** Those of these slots that the page knows, but whose values at the snapshot are not cached. */
+  /** As {@link Cache#withoutValues}, but leaves out those likely to be large unless asked to. */
   static long withoutValues(Cache cache, Page page, long snapshot, long slots, boolean large) {
-    long lacking = 0;
-    for (long rest = slots & page.doubtfulSlots(snapshot); rest != 0; rest &= rest - 1) {
+    long lacking = cache.withoutValues(page, snapshot, slots);
+    for (long rest = large ? 0 : lacking; rest != 0; rest &= rest - 1) {
       int slot = Long.numberOfTrailingZeros(rest);
-      if (page.number(slot) > snapshot || page.length(slot) == Cursor.WITHHELD) {
-        Copy copy = cache.find(Ids.of(page.id, slot), snapshot);
-        boolean hasDeltaBase = page.head(slot).deltaBase() != null;
-        if ((copy == null || copy.isWithheld()) && (large || !hasDeltaBase)) {
-          lacking |= 1L << slot;
-        }
-      }
+      lacking &= page.head(slot).deltaBase() == null ? Ids.ALL_SLOTS : ~(1L << slot);
     }
     return lacking;
   }

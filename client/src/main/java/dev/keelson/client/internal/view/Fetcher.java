@@ -24,14 +24,15 @@ import dev.keelson.protocol.Version;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Brings the cache to the present, and brings into it what a view lacks at its snapshot. */
@@ -44,39 +45,6 @@ public final class Fetcher {
    * @param page its page as it then was, which may have been evicted since
    */
   record Found(Copy copy, @Nullable Page page, boolean waited) {}
-
-  /** How many queries and slots go in one call, and how many calls are in flight. */
-  private record Batching(int queries, int slots, int calls, ToIntFunction<Ask> size) {
-    /** A gateway sends an answer in one go, and its other workstations wait meanwhile. */
-    static final Batching OBJECTS = new Batching(Limits.FETCH_PAGES, 16 * Ids.SLOTS, 16);
-
-    static final Batching PARTS = new Batching(64, Integer.MAX_VALUE, 6);
-    static final Batching LARGE_OBJECTS =
-        new Batching(Limits.FETCH_PAGES, 256, 6, Batching::sizeOfOne);
-    static final Batching CHECKS = new Batching(Limits.FETCH_PAGES, Integer.MAX_VALUE, 6);
-
-    Batching(int queries, int slots, int calls) {
-      this(queries, slots, calls, ask -> ask.query().likelyObjects());
-    }
-
-    /** A value that comes alone counts as a page, unless its last version shows it to be small. */
-    private static int sizeOfOne(Ask ask) {
-      return ask.base() instanceof Copy base
-          ? Math.clamp(base.weight() / 1024, 1, Ids.SLOTS)
-          : Ids.SLOTS;
-    }
-
-    List<List<Ask>> split(List<Ask> asks) {
-      List<List<Ask>> parts = new ArrayList<>();
-      for (int from = 0, to = 0; from < asks.size(); from = to) {
-        for (int room = slots; to < asks.size() && to - from < queries && room > 0; to++) {
-          room -= size.applyAsInt(asks.get(to));
-        }
-        parts.add(asks.subList(from, to));
-      }
-      return parts;
-    }
-  }
 
   final ReadAhead readAhead;
 
@@ -150,6 +118,7 @@ public final class Fetcher {
               () -> {
                 Found known = latest[0] != null ? latest[0] : look(cache, snapshot, id, waited);
                 if (known != null && !(withValue && known.copy.isWithheld())) {
+                  cache.picture.onUsed(Ids.page(id), Ids.bit(id), snapshot);
                   if (waited && known.page != null) {
                     onArrival.accept(known.page);
                   }
@@ -192,7 +161,8 @@ public final class Fetcher {
       long snapshot,
       PageMasks wanted,
       Consumer<Page> onArrival,
-      IntUnaryOperator largeValues) {
+      IntUnaryOperator largeValues,
+      Supplier<Deadline> deadlines) {
     cache.unloaded.loadAll(wanted);
     PageMasks missed = new PageMasks();
     List<Ask> asks = new ArrayList<>();
@@ -217,13 +187,13 @@ public final class Fetcher {
     if (missed.pageCount() == 0) {
       return missed;
     }
-    fetchAll(cache, snapshot, asks, Batching.OBJECTS, onArrival);
+    fetchAll(cache, snapshot, asks, Batching.OBJECTS, deadlines, onArrival, image -> {});
     List<Ask> together = missingValues(cache, snapshot, wanted, false);
-    fetchAll(cache, snapshot, together, Batching.PARTS, onArrival);
+    fetchAll(cache, snapshot, together, Batching.PARTS, deadlines, onArrival, image -> {});
     List<Ask> alone = missingValues(cache, snapshot, wanted, true);
     while (!alone.isEmpty()) {
       int count = largeValues.applyAsInt(alone.size());
-      fetchAll(cache, snapshot, alone.subList(0, count), Batching.LARGE_OBJECTS, onArrival);
+      fetchEach(cache, snapshot, alone.subList(0, count), deadlines, onArrival);
       alone = count == 0 ? List.of() : alone.subList(count, alone.size());
     }
     return missed;
@@ -243,7 +213,7 @@ public final class Fetcher {
             Asks.addTracking(objects.page(i), page, unknown, snapshot, asks);
           }
         });
-    fetchAll(cache, snapshot, asks, Batching.OBJECTS, page -> {});
+    fetchAll(cache, snapshot, asks, Batching.OBJECTS, this::newDeadline, page -> {}, image -> {});
   }
 
   /** Brings pages up to where the cache stands, without waiting. Like {@link Session#post}. */
@@ -275,7 +245,7 @@ public final class Fetcher {
             Asks.addChanges(cache, objects.page(i), objects.mask(i), since, asks);
           }
         });
-    int round = Batching.CHECKS.queries * Batching.CHECKS.calls;
+    int round = Batching.CHECKS.queries() * Batching.CHECKS.calls();
     Consumer<PageImage> tell = image -> image.versions().forEach(told);
     for (int from = 0; from < asks.size(); from += round) {
       List<Ask> some = asks.subList(from, Math.min(from + round, asks.size()));
@@ -415,9 +385,30 @@ public final class Fetcher {
         });
   }
 
-  private void fetchAll(
-      Cache cache, long snapshot, List<Ask> asks, Batching batching, Consumer<Page> onArrival) {
-    fetchAll(cache, snapshot, asks, batching, this::newDeadline, onArrival, answer -> {});
+  /** Fetches a value with each query. Those that a full answer withholds are asked for again. */
+  private void fetchEach(
+      Cache cache,
+      long snapshot,
+      List<Ask> asks,
+      Supplier<Deadline> deadlines,
+      Consumer<Page> onArrival) {
+    Set<Long> withheld = new HashSet<>();
+    Consumer<PageImage> note =
+        image ->
+            image.versions().stream()
+                .filter(version -> version.kind() == Version.Kind.WITHHELD)
+                .forEach(version -> withheld.add(version.id()));
+    for (List<Ask> left = asks; !left.isEmpty(); withheld.clear()) {
+      fetchAll(cache, snapshot, left, Batching.LARGE_OBJECTS, deadlines, onArrival, note);
+      left =
+          withheld.size() == left.size()
+              ? List.of()
+              : left.stream().filter(ask -> withheld.contains(onlyObjectOf(ask))).toList();
+    }
+  }
+
+  private static long onlyObjectOf(Ask ask) {
+    return Ids.of(ask.query().page(), Long.numberOfTrailingZeros(ask.query().mask()));
   }
 
   private void fetchAll(
@@ -429,10 +420,10 @@ public final class Fetcher {
       Consumer<Page> onArrival,
       Consumer<PageImage> told) {
     List<List<Ask>> calls = batching.split(asks);
-    session.counters.onFetchWaits(Math.ceilDiv(calls.size(), batching.calls));
+    session.counters.onFetchWaits(Math.ceilDiv(calls.size(), batching.calls()));
     ArrayDeque<Exchange> ahead = new ArrayDeque<>();
     for (int next = 0; next < calls.size() || !ahead.isEmpty(); ) {
-      for (; next < calls.size() && ahead.size() < batching.calls; next++) {
+      for (; next < calls.size() && ahead.size() < batching.calls(); next++) {
         List<Ask> call = calls.get(next);
         ahead.add(submit(cache, snapshot, call, () -> forEachPage(cache, call, onArrival)));
       }
@@ -459,7 +450,7 @@ public final class Fetcher {
         });
   }
 
-  private static Request request(long snapshot, List<Ask> asks) {
+  static Request request(long snapshot, List<Ask> asks) {
     return new Request.Fetch(snapshot, asks.stream().map(Ask::query).toList());
   }
 

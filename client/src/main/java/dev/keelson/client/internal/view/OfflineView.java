@@ -11,17 +11,22 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the cache alone. Its pages may be verified up to different numbers, so the view keeps the
- * range of numbers at which all that it has read was current, and refuses what would empty it. It
- * pins the end of that range, so that what other threads replace stays readable.
+ * Reads the cache alone, starting from its picture if it keeps one. Its pages may be verified up to
+ * different numbers, so the view keeps the range of numbers at which all that it has read was
+ * current, and refuses what would empty it. It pins the end of that range, so that what other
+ * threads replace stays readable.
  */
 public final class OfflineView extends BaseView {
   private long earliest;
   private long latest;
 
-  public OfflineView(Session session, Cache cache) {
+  /**
+   * @param earliest the view refuses what it could show only as of an earlier commit
+   */
+  public OfflineView(Session session, Cache cache, long earliest) {
     super(session, cache);
-    session.runInOrder(this::pinPresent);
+    this.earliest = earliest;
+    session.runInOrder(this::pinStart);
   }
 
   @Override
@@ -49,8 +54,8 @@ public final class OfflineView extends BaseView {
         });
   }
 
-  private void pinPresent() {
-    latest = cache.through();
+  private void pinStart() {
+    latest = cache.picture.numberForView(session.isOpen());
     cache.offlinePins.renew(latest);
   }
 

@@ -8,6 +8,7 @@ import dev.keelson.client.internal.cache.HeldPages;
 import dev.keelson.client.internal.cache.Packed;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
@@ -56,6 +57,9 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   /** The time that it has waited for the cluster. */
   protected long waitedNanos;
 
+  /** No version on the pages that it has read or prefetched was newer than this. */
+  private long newestSeen;
+
   private volatile boolean ended;
   private long endedNanos;
   private long hits;
@@ -95,6 +99,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     mayBeCold = page != null && page.lastUsed < clock;
     if (page != null) {
       page.touch(clock, cache.decodedShare.period());
+      noteSeen(page);
       noteIfGuessed(page, id);
     } else {
       page = heldPage(Ids.page(id));
@@ -129,6 +134,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     trail.add(id);
     holder.touch(clock, cache.decodedShare.period());
     holder.noteRead(Ids.slot(id));
+    noteSeen(holder);
     countHit(id);
     return value;
   }
@@ -174,7 +180,12 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   /** Fetches at the snapshot, also while the replicas that have its versions are silent. */
   final void persist(Runnable fetch) {
     session.runInOrder(() -> cache.onQuiet(this));
-    fetcher.persist(fetch, fetcher::newDeadline, this::escape);
+    fetcher.persist(fetch, this::deadline, this::escape);
+  }
+
+  /** When a wait for the cluster that begins now must end. */
+  protected Deadline deadline() {
+    return fetcher.newDeadline();
   }
 
   /** Tries to leave a snapshot whose versions were not found, and tells whether it did. */
@@ -208,6 +219,10 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     return held;
   }
 
+  private void noteSeen(Page holder) {
+    newestSeen = Math.max(newestSeen, holder.newest());
+  }
+
   private void noteIfGuessed(Page holder, long id) {
     if ((holder.guessedSlots & Ids.bit(id)) != 0) {
       fetcher.readAhead.onRead(cache, holder, id);
@@ -219,6 +234,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
         fetcher.load(cache, snapshot, id, need == Need.VALUE, trail, readSet(), held()::claim);
     page = found.page();
     if (page != null) {
+      noteSeen(page);
       noteIfGuessed(page, id);
     }
     at.pointAt(found.copy());
@@ -278,11 +294,24 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   }
 
   private void tryToPrefetch(PageMasks wanted, IntUnaryOperator largeValues) {
-    PageMasks lacking = fetcher.prefetch(cache, snapshot, wanted, held()::claim, largeValues);
+    PageMasks lacking =
+        fetcher.prefetch(cache, snapshot, wanted, held()::claim, largeValues, this::deadline);
+    if (cache.picture.isKept()) {
+      session.runInOrder(() -> notePrefetched(wanted));
+    }
     if (lacking.pageCount() > 0) {
       misses += lacking.size();
       prefetched = prefetched == null ? new PageMasks() : prefetched;
       prefetched.addAll(lacking);
+    }
+  }
+
+  private void notePrefetched(PageMasks objects) {
+    for (int i = 0; i < objects.pageCount(); i++) {
+      cache.picture.onUsed(objects.page(i), objects.mask(i), snapshot);
+      if (cache.page(objects.page(i)) instanceof Page holder) {
+        noteSeen(holder);
+      }
     }
   }
 
@@ -300,6 +329,9 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
           session.runInOrder(held::close);
         }
         session.closeReader(cache, this);
+        if (cache.picture.isKept()) {
+          session.runInOrder(() -> cache.picture.onRead(Math.min(newestSeen, snapshot)));
+        }
         cache.decodedShare.report(decodes);
         session.counters.onReads(hits, misses);
       }

@@ -4,6 +4,7 @@ import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.session.Caller;
+import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
@@ -18,12 +19,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /** Asks about the past of one database. The cache, which follows the present, is left alone. */
-public record PastReads(Session session, Fetcher fetcher, Cache cache) {
+public record PastReads(
+    Session session, Fetcher fetcher, Cache cache, Supplier<Deadline> deadlines) {
+  /** Gives each call a timeout of its own. */
+  public PastReads(Session session, Fetcher fetcher, Cache cache) {
+    this(session, fetcher, cache, fetcher::newDeadline);
+  }
+
   /** The present, which the gateway has then reached too. */
   public long newest() {
-    return fetcher.readIndex(cache, fetcher.newDeadline());
+    return fetcher.readIndex(cache, deadlines.get());
   }
 
   /** Refuses a number that no commit has yet. */
@@ -92,9 +100,7 @@ public record PastReads(Session session, Fetcher fetcher, Cache cache) {
   public <R extends Reply> R call(long commit, Request request, Class<R> expected) {
     List<R> reply = new ArrayList<>(1);
     try {
-      persist(
-          () ->
-              reply.add(new Caller(session, fetcher.newDeadline()).call(cache, request, expected)));
+      persist(() -> reply.add(new Caller(session, deadlines.get()).call(cache, request, expected)));
     } catch (SnapshotTooOldException e) {
       throw tooOld(commit);
     }
@@ -103,7 +109,7 @@ public record PastReads(Session session, Fetcher fetcher, Cache cache) {
 
   /** Repeats a read while a node that does not answer may have what the others lack. */
   void persist(Runnable read) {
-    fetcher.persist(read, fetcher::newDeadline, () -> false);
+    fetcher.persist(read, deadlines, () -> false);
   }
 
   private static SnapshotTooOldException tooOld(long commit) {

@@ -1,94 +1,189 @@
 package dev.keelson.client.internal.view;
 
-import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.cache.Cache;
-import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.cache.Cache.Ask;
+import dev.keelson.client.internal.cache.OfflinePicture;
 import dev.keelson.client.internal.platform.Platform;
+import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
-import java.lang.System.Logger.Level;
+import dev.keelson.protocol.Reply;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a cache with a file whole for offline work. A change comes without its value if that is
- * large, or many come at once. This fetches such values in the background, for the objects whose
- * earlier values were cached.
+ * Keeps the {@link OfflinePicture} current, by one {@link Refill} after another. It has one call in
+ * flight, which has no timeout, so a slow link never carries a value twice. After each refill it
+ * rests for as long as that took.
  */
 public final class Refiller implements Session.Tenant {
-  private static final System.Logger LOG = System.getLogger(Refiller.class.getName());
+  /** An object that keeps changing is fetched about this often. */
+  private static final long LEAST_REST_NANOS = 1_000_000_000;
 
-  /** An object that keeps changing is fetched about once a second. */
-  private static final int TICKS_BETWEEN_ROUNDS = 8;
+  /** How long a transaction waits for a picture that has its work. */
+  private static final long PATIENCE_NANOS = 1_000_000_000;
+
+  /** A picture is overdue once it is this far behind, or at most twice as far. */
+  private static final long LAG_NANOS = 2_000_000_000;
+
+  /** A thread that waits for a picture that reaches a commit, since the cache stood at another. */
+  private record Waiter(long number, long since, Platform.Signal signal) {}
 
   private final Session session;
-  private final Fetcher fetcher;
-  private final List<Platform.Signal> waiting = new ArrayList<>();
-  private boolean running;
-  private int ticksToWait;
+  private final Revalidator revalidator;
+  private final List<Waiter> waiters = new ArrayList<>();
+  private @Nullable Refill refill;
+  private long beganNanos;
+  private long nextDueNanos;
 
-  public Refiller(Session session, Fetcher fetcher) {
+  /** Whether the last refill was refused or slow. Transactions then do not wait for the next. */
+  private boolean isBehind;
+
+  // Where the cache stood at a recent time.
+  private long markNumber;
+  private long markNanos;
+
+  public Refiller(Session session, Revalidator revalidator) {
     this.session = session;
-    this.fetcher = fetcher;
+    this.revalidator = revalidator;
   }
 
-  /** Waits until nothing is left to fetch, but not past this time. */
-  public void await(long deadlineNanos) {
-    Platform.Signal done = session.platform.newSignal();
-    try (var held = session.lock()) {
-      if (!session.isOpen() || !isRelying()) {
-        return;
-      }
-      waiting.add(done);
-      startRound();
+  /** Waits until the cache is whole at the present, but not past this time. */
+  public void awaitPresent(long deadlineNanos) {
+    await(session.cache().through(), deadlineNanos);
+  }
+
+  /**
+   * Follows each transaction. If there is no picture with its objects, it waits briefly for one, so
+   * that they can be read with all the rest after a cut.
+   */
+  public void awaitPicture(Deadline deadline) {
+    if (!session.cache().picture.isKept()) {
+      return;
     }
-    done.await(deadlineNanos);
-    session.runInOrder(() -> waiting.remove(done));
+    long now = session.platform.nanoTime();
+    if (session.callInOrder(() -> isWorthWaiting(now))) {
+      await(0, now + Math.min(PATIENCE_NANOS, deadline.endNanos() - now));
+    }
+  }
+
+  /** A call in flight was lost with the last session. */
+  @Override
+  public void onOpened() {
+    if (refill != null) {
+      refill.end();
+      refill = null;
+    }
+    isBehind = false;
+    nextDueNanos = session.platform.nanoTime();
+    mark();
+    session.cache().picture.expect(markNumber);
+  }
+
+  @Override
+  public void onAnswer() {
+    release(waiter -> session.cache().picture.reaches(waiter.number));
   }
 
   @Override
   public void onTick() {
-    if (ticksToWait > 0) {
-      ticksToWait--;
-    } else {
-      startRound();
+    long now = session.platform.nanoTime();
+    if (now - markNanos >= LAG_NANOS) {
+      session.cache().picture.expect(markNumber);
+      mark();
+    }
+    if (!waiters.isEmpty() || now - nextDueNanos >= 0) {
+      begin();
     }
   }
 
+  /** The session's probes of its gateway then bring an idle client its changes. */
   @Override
   public boolean isRelying() {
-    return running || session.cache().hasLostValues();
+    return session.cache().picture.isKept();
   }
 
-  private void startRound() {
-    if (!running && session.cache().hasLostValues()) {
-      session.platform.startPreemptible("keelson-refill", this::round);
-      running = true;
+  private boolean isWorthWaiting(long nowNanos) {
+    return !isBehind
+        && !session.cache().picture.lacksRoom()
+        && (refill == null || nowNanos - beganNanos < PATIENCE_NANOS);
+  }
+
+  private void mark() {
+    markNumber = session.cache().through();
+    markNanos = session.platform.nanoTime();
+  }
+
+  private void await(long number, long deadlineNanos) {
+    Waiter waiter = new Waiter(number, session.cache().through(), session.platform.newSignal());
+    boolean waits = session.callInOrder(() -> enlist(waiter));
+    session.flush();
+    if (waits) {
+      waiter.signal.await(deadlineNanos);
+      session.runInOrder(() -> waiters.remove(waiter));
     }
   }
 
-  private void round() {
+  private boolean enlist(Waiter waiter) {
     Cache cache = session.cache();
-    boolean succeeded = false;
-    try (PinnedView view = new PinnedView(session, fetcher, cache)) {
-      PageMasks lost = session.callInOrder(cache::lostValues);
-      fetcher.prefetch(cache, view.snapshot(), lost, page -> {}, all -> all);
-      succeeded = true;
-    } catch (KeelsonException | IllegalStateException e) {
-      LOG.log(Level.DEBUG, "Cannot fetch changed values for the cache file yet", e);
-    } finally {
-      endRound(succeeded);
+    if (!session.isOpen() || revalidator.isBusy() || cache.unloaded.isLoading()) {
+      return false;
+    }
+    boolean waits = cache.picture.isKept() && !cache.picture.reaches(waiter.number);
+    if (waits) {
+      waiters.add(waiter);
+    }
+    // A page that the client has just begun is whole only until the cache next moves.
+    if (waits || cache.picture.reaches(cache.through())) {
+      begin();
+    }
+    return waits;
+  }
+
+  private void begin() {
+    Cache cache = session.cache();
+    if (refill == null && !revalidator.isBusy() && cache.picture.hasUnfinishedPages()) {
+      beganNanos = session.platform.nanoTime();
+      refill = new Refill(cache);
+      sendNext(refill);
     }
   }
 
-  private void endRound(boolean succeeded) {
-    try (var held = session.lock()) {
-      running = false;
-      ticksToWait = TICKS_BETWEEN_ROUNDS;
-      if (succeeded && !waiting.isEmpty()) {
-        startRound();
-      }
-      if (!running) {
-        waiting.forEach(Platform.Signal::raise);
+  private void sendNext(Refill current) {
+    List<Ask> asks = current.nextCall();
+    if (asks.isEmpty()) {
+      end(current);
+      return;
+    }
+    session.post(
+        Fetcher.request(current.number, asks),
+        reply -> {
+          Fetcher.install(current.cache, current.number, asks, reply);
+          if (reply instanceof Reply.Refused refused) {
+            current.onRefused(asks, refused.reason());
+          }
+          sendNext(current);
+        });
+  }
+
+  private void end(Refill ended) {
+    ended.end();
+    refill = null;
+    long now = session.platform.nanoTime();
+    isBehind = ended.wasRefused() || now - beganNanos >= PATIENCE_NANOS;
+    nextDueNanos = now + Math.max(LEAST_REST_NANOS, now - beganNanos);
+    release(waiter -> waiter.since <= ended.number || ended.cache.picture.reaches(waiter.number));
+    if (!waiters.isEmpty()) {
+      begin();
+    }
+  }
+
+  private void release(Predicate<Waiter> isDone) {
+    for (Waiter waiter : List.copyOf(waiters)) {
+      if (isDone.test(waiter)) {
+        waiter.signal.raise();
+        waiters.remove(waiter);
       }
     }
   }

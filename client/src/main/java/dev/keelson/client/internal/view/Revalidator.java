@@ -61,6 +61,10 @@ public final class Revalidator implements Session.Tenant {
     session.runInOrder(() -> waiting.remove(done));
   }
 
+  boolean isBusy() {
+    return !inFlight.isEmpty();
+  }
+
   /** Calls in flight were lost with the last session. */
   @Override
   public void onOpened() {

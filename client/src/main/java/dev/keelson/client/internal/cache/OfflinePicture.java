@@ -1,0 +1,238 @@
+package dev.keelson.client.internal.cache;
+
+import dev.keelson.protocol.Ids;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+
+/**
+ * For a client with a cache file, the last commit at which the cache is <i>whole</i>: it has the
+ * value of every {@linkplain Page#wantedSlots wanted} object as of that commit. Offline views start
+ * there, and the file is saved as of there.
+ *
+ * <p>The present is often not whole, because a change came without its value or a page is not
+ * tracked. The cache then keeps the versions of the picture while a later one is being built. What
+ * is missing is never recorded. It is worked out by {@link #lacking}, for each page that changes.
+ *
+ * <p>This only chooses numbers. Whether a copy is current at one is for {@link Cache#find} to say.
+ * Guarded by the client's lock.
+ */
+public final class OfflinePicture {
+  private static final long NONE = -1;
+
+  private final Cache cache;
+  private final SequencedSet<Long> toReview = new LinkedHashSet<>();
+
+  /** The pages that are not tracked, or lack something at the present or at {@link #building}. */
+  private final Set<Long> unfinished = new LinkedHashSet<>();
+
+  /** The pages with changes that the picture lacks, and that nobody has wanted so far. */
+  private final Set<Long> withUnwanted = new LinkedHashSet<>();
+
+  private boolean isKept;
+  private boolean lacksRoom;
+
+  // The cache keeps its versions at each of these.
+  private long whole = NONE;
+  private long building = NONE;
+  private long saving = NONE;
+
+  /** A picture from before this would hide the workstation's own work, so it counts for nothing. */
+  private long ownWork;
+
+  /** A picture from before this is out of date, and no longer just catching up. */
+  private long overdue;
+
+  private long lastWatchedChange;
+
+  OfflinePicture(Cache cache) {
+    this.cache = cache;
+  }
+
+  /** Begins to keep a picture, at first that of this commit. No page goes cold from now on. */
+  public void keepFrom(long number) {
+    isKept = true;
+    whole = number;
+  }
+
+  public boolean isKept() {
+    return isKept;
+  }
+
+  /** Whether there is a picture of this commit or a later one. */
+  public boolean reaches(long number) {
+    review();
+    return whole >= number;
+  }
+
+  /** The picture's commit, or the present if there is no picture. */
+  public long number() {
+    return reaches(0) ? whole : cache.through();
+  }
+
+  /** Where an offline view starts. A listener that redraws must find the change it was told of. */
+  public long numberForView(boolean isOnline) {
+    return isOnline && !reaches(lastWatchedChange) ? cache.through() : number();
+  }
+
+  /** The wanted objects of a page whose values as of this commit are not cached. */
+  public long lacking(Page page, long number) {
+    long wanted = page.wantedSlots();
+    return page.verified() < number
+        ? wanted
+        : (wanted & ~page.known()) | cache.withoutValues(page, number, wanted);
+  }
+
+  public boolean hasUnfinishedPages() {
+    review();
+    return !unfinished.isEmpty();
+  }
+
+  public List<Page> unfinishedPages() {
+    review();
+    List<Page> pages = new ArrayList<>();
+    for (long id : unfinished) {
+      if (cache.page(id) instanceof Page page) {
+        pages.add(page);
+      }
+    }
+    return pages;
+  }
+
+  /** Keeps the versions of the present while what it lacks is fetched, and returns its number. */
+  public long beginBuilding() {
+    building = cache.through();
+    return building;
+  }
+
+  /** Takes what was built as the picture, if it is whole. */
+  public void endBuilding() {
+    review();
+    moveIfWhole(building);
+    building = NONE;
+    toReview.addAll(unfinished);
+  }
+
+  /** Keeps the versions at this number while the file is written. */
+  public void beginSaving(long number) {
+    saving = number;
+  }
+
+  public void endSaving() {
+    saving = NONE;
+  }
+
+  /** The workstation has made this commit, or an unsaved edit that rests on it. */
+  public void onOwnWork(long number) {
+    ownWork = Math.max(ownWork, number);
+    whole = whole < ownWork ? NONE : whole;
+  }
+
+  /** A picture of this commit should be there by now. */
+  public void expect(long number) {
+    overdue = number;
+    lacksRoom = false;
+  }
+
+  /** A view has read or prefetched up to this version, which an overdue picture must not hide. */
+  public void onRead(long number) {
+    toReview.addAll(withUnwanted);
+    if (!reaches(overdue)) {
+      onOwnWork(number);
+    }
+  }
+
+  /** Those of these objects whose values at a view's snapshot are cached become wanted. */
+  public void onUsed(long pageId, long slots, long snapshot) {
+    if (isKept && cache.page(pageId) instanceof Page page) {
+      for (long rest = slots & ~page.wantedSlots(); rest != 0; rest &= rest - 1) {
+        long id = Ids.of(pageId, Long.numberOfTrailingZeros(rest));
+        if (cache.find(id, snapshot) instanceof Copy copy && !copy.isWithheld()) {
+          page.want(Ids.bit(id));
+          onChanged(pageId);
+        }
+      }
+    }
+  }
+
+  /** Whether older versions have lately had to go, so that a new picture might not last. */
+  public boolean lacksRoom() {
+    return lacksRoom;
+  }
+
+  void onOutOfRoom(long page) {
+    lacksRoom = true;
+    onChanged(page);
+  }
+
+  void onWatchedChange(long number) {
+    lastWatchedChange = Math.max(lastWatchedChange, number);
+  }
+
+  /** The page, or an older version on it, has come, gone or changed in any way. */
+  void onChanged(long page) {
+    if (isKept) {
+      toReview.add(page);
+    }
+  }
+
+  /** Judges the pages that have changed. The cache must not be half-way through an answer. */
+  void review() {
+    while (!toReview.isEmpty()) {
+      long id = toReview.getFirst();
+      Page page = cache.page(id);
+      if (page != null && lacksAny(page, whole)) {
+        whole = NONE;
+      }
+      boolean isUnfinished =
+          page != null
+              && (!page.isTracked() || lacksAny(page, cache.through()) || lacksAny(page, building));
+      file(id, unfinished, isUnfinished);
+      file(id, withUnwanted, page != null && hasUnwantedChanges(page));
+      toReview.removeFirst();
+    }
+    moveIfWhole(cache.through());
+  }
+
+  /** Whether versions are kept for a number in this range, both ends included. */
+  boolean anyIn(long from, long to) {
+    return (from <= whole && whole <= to)
+        || (from <= building && building <= to)
+        || (from <= saving && saving <= to);
+  }
+
+  private void moveIfWhole(long number) {
+    if (!isKept || number <= whole || number < ownWork || cache.unloaded.isLoading()) {
+      return;
+    }
+    for (long id : unfinished) {
+      if (cache.page(id) instanceof Page page && lacksAny(page, number)) {
+        return;
+      }
+    }
+    whole = number;
+  }
+
+  private boolean hasUnwantedChanges(Page page) {
+    for (long rest = page.unwantedValues(); rest != 0; rest &= rest - 1) {
+      if (page.number(Long.numberOfTrailingZeros(rest)) > Math.max(whole, 0)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static void file(long page, Set<Long> set, boolean belongs) {
+    if (belongs) {
+      set.add(page);
+    } else {
+      set.remove(page);
+    }
+  }
+
+  private boolean lacksAny(Page page, long number) {
+    return number != NONE && lacking(page, number) != 0;
+  }
+}

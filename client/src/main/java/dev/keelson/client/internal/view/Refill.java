@@ -1,0 +1,130 @@
+package dev.keelson.client.internal.view;
+
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.Cache.Ask;
+import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.client.internal.cache.Page;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Reply;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * The calls that make the cache whole at one commit. Each is small, or brings one large value, so
+ * that it holds up little else on a slow link. Guarded by the client's lock.
+ */
+final class Refill {
+  /** Each step is planned once the one before has been answered. */
+  private enum Step {
+    VERSIONS,
+    SMALL_VALUES,
+    LARGE_VALUES
+  }
+
+  private static final int CALL_KIB = 256;
+  private static final int LEAST_GUESS_KIB = 64;
+
+  final Cache cache;
+  final long number;
+
+  private final Batching batching = new Batching(Limits.FETCH_PAGES, CALL_KIB, 1, this::likelyKib);
+  private final ArrayDeque<Step> steps = new ArrayDeque<>(List.of(Step.values()));
+  private final ArrayDeque<List<Ask>> calls = new ArrayDeque<>();
+
+  private boolean wasRefused;
+
+  Refill(Cache cache) {
+    this.cache = cache;
+    this.number = cache.picture.beginBuilding();
+  }
+
+  /** The queries of the next call, or none at the end. */
+  List<Ask> nextCall() {
+    while (!calls.isEmpty() || !steps.isEmpty()) {
+      if (calls.isEmpty()) {
+        calls.addAll(batching.split(plan(steps.removeFirst())));
+      } else {
+        List<Ask> call = calls.removeFirst().stream().filter(this::isStillNeeded).toList();
+        if (!call.isEmpty()) {
+          return call;
+        }
+      }
+    }
+    return List.of();
+  }
+
+  /**
+   * Leaves an overloaded gateway alone. Otherwise it tries each shard of the call by itself, so
+   * that a dead one does not hold back the others.
+   */
+  void onRefused(List<Ask> call, Reply.Reason reason) {
+    wasRefused = true;
+    if (reason == Reply.Reason.OVERLOADED) {
+      steps.clear();
+      calls.clear();
+      return;
+    }
+    Map<Integer, List<Ask>> byShard =
+        call.stream()
+            .collect(
+                Collectors.groupingBy(
+                    ask -> Ids.shardOfPage(ask.query().page()), TreeMap::new, Collectors.toList()));
+    if (byShard.size() > 1) {
+      calls.addAll(byShard.values());
+    }
+  }
+
+  boolean wasRefused() {
+    return wasRefused;
+  }
+
+  void end() {
+    cache.picture.endBuilding();
+  }
+
+  private List<Ask> plan(Step step) {
+    List<Ask> asks = new ArrayList<>();
+    for (Page page : cache.picture.unfinishedPages()) {
+      long wanted = page.wantedSlots();
+      if (step == Step.VERSIONS) {
+        Asks.addTracking(page.id, page, Asks.unknown(page, wanted), number, asks);
+      } else if (page.verified() >= number) {
+        long slots = Asks.withoutValues(cache, page, number, wanted, step == Step.LARGE_VALUES);
+        if (step == Step.LARGE_VALUES) {
+          Asks.addEachValue(page, slots, number, asks);
+        } else if (slots != 0) {
+          asks.add(Asks.smallValues(page, slots, number));
+        }
+      }
+    }
+    return asks;
+  }
+
+  /** The page may have been evicted since the step was planned, or fetched by a transaction. */
+  private boolean isStillNeeded(Ask ask) {
+    Page page = cache.page(ask.query().page());
+    if (page == null) {
+      return false;
+    }
+    boolean lacks = (cache.picture.lacking(page, number) & ask.query().mask()) != 0;
+    return ask.query().track()
+        ? lacks || !page.isTracked()
+        : lacks && !cache.picture.reaches(number);
+  }
+
+  private int likelyKib(Ask ask) {
+    if (ask.query().track()) {
+      return ask.query().likelyObjects();
+    } else if (!ask.query().wantsOneSlot()) {
+      return Long.bitCount(ask.query().mask());
+    }
+    return ask.base() instanceof Copy base
+        ? (int) (base.weight() >> 10)
+        : Math.max(LEAST_GUESS_KIB, (int) (cache.lastLargeBytes() >> 10));
+  }
+}
