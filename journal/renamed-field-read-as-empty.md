@@ -13,7 +13,7 @@ has not got yet, which a write puts beside a new field so that it is not taken f
 **Wrong guess.** Refusing every null in a primitive field would have locked programs out of objects that they had written themselves with 0.3.0.
 
 **What stays.** A plain null in a field still reads as 0. Releases up to 0.3.0 wrote the same byte for both meanings, so no reader can tell them apart.
-JSON has one null too, so an export writes an empty number as `{"$empty": true}`. At first it did not, and the number read as 0 after an import. A tool that declares the field as a box or an `Optional` may store it as empty when it next writes the object.
+JSON has one null too, so an export writes an empty number as `{"$empty": true}`. At first it did not, and the number read as 0 after an import.
 
 **Tests.** In `FaithfulWritesTest`: `aRenamedFieldOfAnyKindIsAnErrorAndNotEmpty`, `anEmptyValueIsNotReadAsAPrimitivesZero` and
 `fieldsThatAreAddedTogetherAreNotTakenForARenameAndStayAbsent`. `TransferTest.anEmptyNumberIsStillNotZeroAfterARoundTrip`.
