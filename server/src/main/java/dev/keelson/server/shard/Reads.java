@@ -5,6 +5,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Version;
+import dev.keelson.protocol.Write;
 import dev.keelson.server.flow.Credits;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.ledger.Feed;
@@ -109,6 +110,11 @@ final class Reads {
         || !(exact || replica.isReady() || needed <= replica.servedThrough())) {
       decline(request, Status.NOT_READY);
     } else if (replica.applied() < needed) {
+      if (replica.isStarved()
+          && read.query() instanceof Exactly versions
+          && answerFromStaged(request, versions, replica.unappliedWrites(needed))) {
+        return true;
+      }
       if (context.now() < request.deadlineMicros && !replica.isLagging()) {
         return false;
       }
@@ -126,6 +132,29 @@ final class Reads {
       decline(request, Status.TOO_OLD);
     }
     return true;
+  }
+
+  /** Answers with the first of the wanted versions that are among one commit's writes, if any. */
+  private boolean answerFromStaged(Waiting request, Exactly wanted, List<Write> writes) {
+    List<Version> versions = new ArrayList<>();
+    long number = wanted.numbers()[0];
+    long bytes = 0;
+    for (Write write : writes) {
+      int next = versions.size();
+      if (next == wanted.ids().length || wanted.numbers()[next] != number || bytes >= RANGE_BYTES) {
+        break;
+      } else if (write.id() == wanted.ids()[next] && request.read.covers(write.value().length)) {
+        versions.add(
+            write.kind() == Write.Kind.DELETE
+                ? Version.deleted(write.id(), number)
+                : Version.value(write.id(), number, write.value()));
+        bytes += write.value().length;
+      }
+    }
+    if (!versions.isEmpty()) {
+      context.send(request.from, new ReadResult(request.read.call(), Status.OK, versions, 0));
+    }
+    return !versions.isEmpty();
   }
 
   private void readPages(Waiting request, PagesAt pages, History.ReadView view) {

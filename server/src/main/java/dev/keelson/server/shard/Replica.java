@@ -207,6 +207,20 @@ final class Replica {
     return isStarvedCopy() && number > copySince;
   }
 
+  /**
+   * The staged writes of a decision that it has yet to apply, in order of id, or none. A starved
+   * replica has counted towards their majority, and may get no further until a peer has them.
+   */
+  List<Write> unappliedWrites(long number) {
+    for (Pending pending : queue) {
+      if (pending.decision.number() == number
+          && staging.get(shard, pending.decision.commit().stageKey()) instanceof Staged staged) {
+        return staged.writes();
+      }
+    }
+    return List.of();
+  }
+
   /** For a while it may fetch the writes that it lacks, whether or not there is room. */
   void useReserve() {
     reserveUntilMicros = context.now() + STARVED_PERIOD_MICROS;

@@ -4,6 +4,7 @@ import static dev.keelson.server.guards.Client.assertRefused;
 import static dev.keelson.server.guards.Client.blind;
 import static dev.keelson.server.guards.Client.delete;
 import static dev.keelson.server.guards.Client.put;
+import static dev.keelson.server.support.ScriptedNetwork.ANY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Ids;
@@ -11,6 +12,8 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Write;
+import dev.keelson.server.wire.PeerMessage.Read;
+import dev.keelson.server.wire.PeerMessage.Stage;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +62,22 @@ class FullDiskGuardsTest {
     cluster.node(2).diskFull = true;
     cluster.node(3).crash();
     ann.commit(delete(a), put(b, text(50)));
+  }
+
+  @Test
+  void aStarvedReplicaHandsOnADeletionThatItHasYetToApply() {
+    cluster.node(3).diskFull = true;
+    cluster.node(2).checkpointsStalled = true; // So the floor does not pass node 3.
+    ann.commit(put(a, "more"));
+    cluster.run(100);
+    var stages = cluster.hold(Stage.class, ANY, 1);
+    cluster.hold(Read.class, 1, 2);
+    long deletion = ann.commit(delete(b));
+    stages.discard();
+    cluster.node(2).crash();
+
+    cluster.run(3000);
+    assertThat(cluster.replica(1, deletion)).isEqualTo("more,DELETED");
   }
 
   @Test
