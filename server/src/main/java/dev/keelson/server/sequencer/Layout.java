@@ -84,10 +84,14 @@ public final class Layout {
     return Math.min(nodes, Math.max(topology.copies(), nodes >= most && !crowdsAZone ? most : 3));
   }
 
-  /** A placement for one more shard, or null if too few nodes are usable. */
+  /**
+   * A placement for one more shard, or null if too few nodes are usable. While a cluster grows, it
+   * may lack only the copies that all other shards lack too.
+   */
   public @Nullable Placement newShard() {
-    List<Integer> replicas =
-        choose(Math.clamp(usable.size(), topology.fewestCopies(), topology.copies()));
+    int most = topology.shards().stream().mapToInt(one -> one.replicas().size()).max().orElse(0);
+    int least = Math.clamp(most, topology.fewestCopies(), topology.copies());
+    List<Integer> replicas = choose(Math.clamp(usable.size(), least, topology.copies()));
     return replicas == null ? null : new Placement(1, replicas, 0, 0, 0);
   }
 

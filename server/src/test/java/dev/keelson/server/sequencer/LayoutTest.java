@@ -22,6 +22,17 @@ class LayoutTest {
   }
 
   @Test
+  void aGrownClusterOpensNoShardWithFewerCopiesThanTheOthersHave() {
+    List<Topology.Node> nodes = found(List.of("", "", ""), 1).nodes();
+    Topology growing = new Topology(nodes, List.of(new Placement(1, List.of(1), 0, 0, 0)), 1);
+    assertThat(new Layout(growing, node -> node == 1).newShard()).isNotNull();
+
+    Topology grown = growing.with(0, new Placement(3, List.of(1, 2, 3), 0, 0, 0));
+    assertThat(new Layout(grown, node -> node == 1).newShard()).isNull();
+    assertThat(new Layout(grown, _ -> true).newShard().replicas()).hasSize(3);
+  }
+
+  @Test
   void movesEndWithEveryNodeWithinOneReplicaOfTheOthers() {
     Topology topology =
         found(List.of("", "", ""), 10)
