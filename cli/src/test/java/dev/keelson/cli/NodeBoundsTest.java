@@ -109,13 +109,22 @@ class NodeBoundsTest {
   }
 
   @Test
-  void idleConnectionsLeaveRoomForFilesAndClients() throws Exception {
-    cluster = LocalCluster.create(scratch.resolve("cluster"), small(1).withTls(true));
+  void aNodeWithTooFewFilesDoesNotStart() throws Exception {
+    cluster = LocalCluster.create(scratch.resolve("cluster"), small(1));
+    Process node = startWithFiles(200);
+    while (node.isAlive()) {
+      assertThat(scratch.resolve("log")).content().doesNotContain("is listening");
+      Thread.sleep(20);
+    }
+    assertThat(scratch.resolve("log")).content().contains("only 200 files", "ulimit -n");
+  }
+
+  private Process startWithFiles(int files) throws Exception {
     Process node =
         new ProcessBuilder(
                 "sh",
                 "-c",
-                "ulimit -n 512 && exec \"$@\"",
+                "ulimit -n " + files + " && exec \"$@\"",
                 "sh",
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx" + HEAP_MEGABYTES + "m",
@@ -129,6 +138,13 @@ class NodeBoundsTest {
             .redirectOutput(scratch.resolve("log").toFile())
             .start();
     opened.add(() -> node.destroyForcibly().waitFor());
+    return node;
+  }
+
+  @Test
+  void idleConnectionsLeaveRoomForFilesAndClients() throws Exception {
+    cluster = LocalCluster.create(scratch.resolve("cluster"), small(1).withTls(true));
+    Process node = startWithFiles(512);
     Database db = connect();
     for (int round = 0; round < 6; round++) { // Enough for new log and table files.
       for (int i = 0; i < 300; i++) {

@@ -84,6 +84,7 @@ final class Acceptor implements AutoCloseable {
   }
 
   void listen(Inside inside) throws IOException {
+    limit.checkFiles();
     ChannelFuture bound =
         new ServerBootstrap()
             .group(threads)

@@ -5,6 +5,7 @@ import dev.keelson.server.limits.NetworkLimits;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -20,6 +21,10 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
   /** Several times what an idle connection takes. */
   private static final int HEAP_BYTES_EACH = 32 << 10;
 
+  /** An idle node has about 70 files open, and its store opens 40 more. */
+  private static final int LEAST_FILES = 256;
+
+  private final long files;
   private final int limit;
   private final Complaints complaints;
   private final SequencedSet<Channel> ungreeted = new LinkedHashSet<>();
@@ -27,7 +32,7 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
 
   ConnectionLimit(long heapBytes, Complaints complaints) {
     this.complaints = complaints;
-    long files =
+    files =
         ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
                 && unix.getMaxFileDescriptorCount() > 0
             ? unix.getMaxFileDescriptorCount()
@@ -39,6 +44,15 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
             Math.min(files - keptFiles, heapBytes / HEAP_BYTES_EACH),
             2,
             NetworkLimits.MAX_CONNECTIONS);
+  }
+
+  /** With too few files, connections would take those that the store needs. */
+  void checkFiles() throws IOException {
+    if (files < LEAST_FILES) {
+      throw new IOException(
+          "it may open only %d files, and needs %d at least. Raise `ulimit -n`"
+              .formatted(files, LEAST_FILES));
+    }
   }
 
   int maxClients() {
