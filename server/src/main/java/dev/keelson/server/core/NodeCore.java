@@ -277,6 +277,7 @@ public final class NodeCore implements NodeLogic {
     gauges.add(new NodeStatus.Measure("rehearsal", ledger.isRehearsal() ? 1 : 0));
     gauges.add(new NodeStatus.Measure("unsettled_batches", feed.unsettledBatches()));
     gauges.add(new NodeStatus.Measure("core_lag_micros", context.ticker.lagMicros()));
+    gauges.add(new NodeStatus.Measure("disk_hung", outliers.isDiskHung() ? 1 : 0));
     gauges.addAll(context.host().gauges());
     List<AgentContext> agents = new ArrayList<>(gateways.contexts());
     agents.add(context);

@@ -140,10 +140,14 @@ public final class Outliers {
 
   /** In words that follow the node's name, what it is waiting for. */
   public List<String> waiting() {
-    long micros = prober.diskWaitMicros();
-    return micros < HUNG_DISK_MICROS
-        ? List.of()
-        : List.of("has waited " + micros / 1_000_000 + " s for its disk to finish an fsync");
+    long seconds = prober.diskWaitMicros() / 1_000_000;
+    return isDiskHung()
+        ? List.of("has waited " + seconds + " s for its disk to finish an fsync")
+        : List.of();
+  }
+
+  public boolean isDiskHung() {
+    return prober.diskWaitMicros() >= HUNG_DISK_MICROS;
   }
 
   private void setOwn(@Nullable Outlier diagnosis) {

@@ -26,6 +26,16 @@ class StandingTest {
   }
 
   @Test
+  void aNodeSaysThatItsDiskHangsEvenIfAllDo() {
+    cluster.nodes().forEach(node -> node.logStalled = true);
+    cluster.run(7000);
+    assertThat(cluster.measure(1, "disk_hung")).isOne();
+
+    cluster.nodes().forEach(node -> node.logStalled = false);
+    cluster.runUntil(() -> cluster.measure(1, "disk_hung") == 0);
+  }
+
+  @Test
   void aNodeWithANewDiskNamesTheShardsThatItLacks() {
     cluster.connect(1).commit(put(cluster.a, "1"));
     cluster.awaitSettled();

@@ -223,6 +223,7 @@ public final class Disk implements Closeable {
     gauges.add(new Measure("wal_backlog_bytes", log.backlogBytes()));
     gauges.add(new Measure("disk_used_bytes", space.usedBytes()));
     gauges.add(new Measure("disk_free_bytes", space.freeBytes()));
+    gauges.add(new Measure("disk_spare_bytes", space().spareBytes()));
     gauges.add(new Measure("disk_writes_refused", FullDisk.waitingWrites()));
     gauges.add(new Measure("disk_full", space().isFull() ? 1 : 0));
     return gauges;

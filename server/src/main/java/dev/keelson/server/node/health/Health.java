@@ -86,6 +86,10 @@ public record Health(
       }
       return slow.isEmpty() ? "up" : slow.equals("stopping") ? slow : "slow (" + slow + ")";
     }
+
+    private boolean lacksRoomFor(NodeStatus.Shard shard) {
+      return measures.getOrDefault("disk_spare_bytes", Long.MAX_VALUE) <= shard.bytes();
+    }
   }
 
   /** The state, in a sentence. */
@@ -208,6 +212,12 @@ public record Health(
     if (!lacking.isEmpty()) {
       problems.add("There are not yet %d copies of %s.".formatted(copies, some("shard", lacking)));
     }
+    List<Integer> homeless = shardsWithNowhereToGo(view.shards(), nodes, copies);
+    if (!homeless.isEmpty()) {
+      problems.add(
+          "No other node has room for a copy of %s. Free some disk space, or add a node."
+              .formatted(some("shard", homeless)));
+    }
     boolean settled = problems.isEmpty();
     if (settled) {
       problems.addAll(Margin.weaknesses(view));
@@ -226,6 +236,24 @@ public record Health(
         view.shards(),
         problems,
         activity(nodes, view.shards()));
+  }
+
+  /** Those that need one more copy, which would fit on none of the nodes that could take it. */
+  private static List<Integer> shardsWithNowhereToGo(
+      List<NodeStatus.Shard> shards, List<Member> nodes, long copies) {
+    List<Member> staying = nodes.stream().filter(node -> !node.draining).toList();
+    List<Integer> homeless = new ArrayList<>();
+    for (NodeStatus.Shard shard : shards) {
+      List<Member> others =
+          staying.stream().filter(node -> !shard.replicas().contains(node.node)).toList();
+      if (shard.moving() == 0
+          && staying.size() - others.size() < copies
+          && !others.isEmpty()
+          && others.stream().allMatch(node -> node.lacksRoomFor(shard))) {
+        homeless.add(shard.shard());
+      }
+    }
+    return homeless;
   }
 
   private static Member examine(

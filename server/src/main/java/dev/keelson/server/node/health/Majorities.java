@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 
 /** Works out which groups have a majority of nodes that count, and not only answer. */
 final class Majorities {
-  /** A member that has answered. */
+  /** A member that has answered, and whose disk does not hang. */
   private record Up(
       NodeStatus.Standing standing, boolean hasJoined, Set<Integer> readyShards, boolean hasRoom) {}
 
@@ -23,6 +23,7 @@ final class Majorities {
     for (Health.Member member : members) {
       for (Answer answer : answers) {
         if (member.up()
+            && member.measures().getOrDefault("disk_hung", 0L) == 0
             && answer instanceof Answer.Given(String address, NodeStatus own)
             && address.equals(member.address())) {
           // A node with an empty disk knows of no shard, so it does not say that any is behind.

@@ -173,6 +173,29 @@ class HealthTest {
         .isEqualTo(Health.State.UNAVAILABLE);
   }
 
+  @Test
+  void nodesWhoseDisksHangMakeNoMajority() {
+    var hung = List.of(new NodeStatus.Measure("disk_hung", 1));
+    Answer three = given(3, DATABASE, hung, List.of(), List.of("has waited"));
+    Answer four = given(4, DATABASE, hung, List.of(), List.of("has waited"));
+    assertThat(Health.of(List.of(up(1), up(2), up(3), four)).state())
+        .isEqualTo(Health.State.DEGRADED);
+    assertThat(Health.of(List.of(up(1), up(2), three, four)).state())
+        .isEqualTo(Health.State.UNAVAILABLE);
+  }
+
+  @Test
+  void aCopyThatFitsOnNoNodeIsNamed() {
+    List<String> zones = List.of("", "", "");
+    List<Integer> voters = List.of(1, 2, 3);
+    var noRoom = new NodeStatus.Measure("disk_spare_bytes", 0);
+    var room = new NodeStatus.Measure("disk_spare_bytes", 1);
+    assertThat(whole(zones, voters, List.of(1, 2), 3, noRoom).summary())
+        .contains("No other node has room for a copy of shard 0");
+    assertThat(whole(zones, voters, List.of(1, 2), 3, room).summary()).doesNotContain("room");
+    assertThat(whole(zones, voters, voters, 3, noRoom).summary()).isEmpty();
+  }
+
   private static Answer standing(int node, NodeStatus.Standing standing) {
     return new Answer.Given(
         address(node),
@@ -183,7 +206,11 @@ class HealthTest {
 
   /** A cluster with a node in each of these zones and one shard, in which nothing is amiss. */
   private static Health whole(
-      List<String> zones, List<Integer> voters, List<Integer> replicas, int replication) {
+      List<String> zones,
+      List<Integer> voters,
+      List<Integer> replicas,
+      int replication,
+      NodeStatus.Measure... counters) {
     List<NodeStatus.Member> members =
         IntStream.rangeClosed(1, zones.size())
             .mapToObj(
@@ -208,7 +235,7 @@ class HealthTest {
                             List.of(),
                             members,
                             shards,
-                            List.of(),
+                            List.of(counters),
                             gauges,
                             List.of(),
                             List.of(),
