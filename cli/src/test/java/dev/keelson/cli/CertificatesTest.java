@@ -14,11 +14,15 @@ import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
+import dev.keelson.client.internal.platform.Platform;
+import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Output;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
@@ -36,7 +40,9 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -172,6 +178,106 @@ class CertificatesTest {
           .hasMessageContaining("node-9 has been revoked");
     }
     assertThat(heard).noneMatch(Request.Open.class::isInstance);
+  }
+
+  @Test
+  void whatAClientHasHeardOfARevokedNodeOutlastsIt() throws Exception {
+    Path first = issue("cleo", "cleo", DAY);
+    revoke("node-8", "--unlisted");
+    Database.connect(cluster.clientOptions().withCredentials(first)).close();
+    // Nothing that this process remembers goes with the folder.
+    Path later = Files.move(first, scratch.resolve("cleo-later"));
+    try (StolenNode stolen = new StolenNode(8, List.of())) {
+      assertThatThrownBy(
+              () -> Database.connect(ClientOptions.of(stolen.address).withCredentials(later)))
+          .isInstanceOf(AccessDeniedException.class)
+          .hasMessageContaining("node-8 has been revoked");
+    }
+  }
+
+  @Test
+  void aLinkToAStolenNodeEndsOnceItIsRevoked() throws Exception {
+    try (StolenNode stolen = new StolenNode(17, List.of())) {
+      ClientOptions options =
+          ClientOptions.of(stolen.address, cluster.address(1))
+              .withCredentials(issue("dora", "dora", DAY));
+      CompletableFuture<Answer> answered = new CompletableFuture<>();
+      CompletableFuture<String> closed = link(options, stolen.address, answered);
+      answered.get();
+      revoke("node-17", "--unlisted");
+      assertThat(closed.get(2, TimeUnit.MINUTES)).contains("node-17 has been revoked");
+    }
+  }
+
+  @Test
+  void aClientThatAStolenNodeMisledFindsItsClusterFromOneAddress() throws Exception {
+    Path folder = issue("emma", "emma", DAY);
+    revoke("node-6", "--unlisted");
+    try (StolenNode stolen = new StolenNode(6, List.of("node-1", "node-2", "node-3"))) {
+      CompletableFuture<Answer> answered = new CompletableFuture<>();
+      var _ =
+          link(ClientOptions.of(stolen.address).withCredentials(folder), stolen.address, answered);
+      answered.get();
+    }
+    Database.connect(ClientOptions.of(cluster.address(1)).withCredentials(folder)).close();
+  }
+
+  /** Opens a bare link, and returns why it has ended. */
+  private static CompletableFuture<String> link(
+      ClientOptions options, String address, CompletableFuture<Answer> firstAnswer) {
+    CompletableFuture<String> closed = new CompletableFuture<>();
+    Platform.Listener listener =
+        new Platform.Listener() {
+          @Override
+          public void onAnswer(Answer answer) {
+            firstAnswer.complete(answer);
+          }
+
+          @Override
+          public void onProgress() {}
+
+          @Override
+          public void onClosed(String reason, boolean denied) {
+            closed.complete(reason);
+          }
+        };
+    new SocketPlatform(options).connect(address, new Hello.Client(""), listener);
+    return closed;
+  }
+
+  /** Holds a node's certificate, and keeps telling each caller that these nodes are revoked. */
+  private static final class StolenNode implements AutoCloseable {
+    final String address = LoopbackPorts.reserve();
+    private final ServerSocket server;
+    private final Output list = new Output();
+
+    StolenNode(int node, List<String> accused) throws IOException {
+      Path folder = scratch.resolve("stolen-" + node);
+      cluster.folder().authority().issueNode(node, "127.0.0.1").writeTo(folder);
+      Wire.ANSWER.writeFrame(
+          new Answer(0, null, new Reply.RevokedNodes(accused, false, List.of())), list);
+      server = Credentials.load(folder).context().getServerSocketFactory().createServerSocket();
+      server.bind(Addresses.resolve(address));
+      Thread.startVirtualThread(this::serveNext);
+    }
+
+    private void serveNext() {
+      try (Socket socket = server.accept()) {
+        Thread.startVirtualThread(this::serveNext);
+        socket.getOutputStream().write(Wire.preamble());
+        while (!server.isClosed()) {
+          socket.getOutputStream().write(list.toArray());
+          Thread.sleep(100);
+        }
+      } catch (IOException | InterruptedException ended) {
+        // The caller has hung up, or the test is over.
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      server.close();
+    }
   }
 
   @Test

@@ -488,7 +488,7 @@ class RestoreTest {
     keelson("restore", "--promote", backup(old), target.at()).failsWith("original still runs");
     old.nodes.subList(0, 2).forEach(Node::close);
     keelson("promote", target.at()).failsWith("still runs at " + old.addresses.getLast() + ".");
-    assertThat(keelson("status", target.at()).out()).contains("rehearsal");
+    connect(target.options().withRehearsal(true));
     old.stop();
     keelson("promote", target.at()).succeeds();
   }
@@ -524,6 +524,24 @@ class RestoreTest {
     assertThat(live.folder.revoked()).isEmpty();
     keelson("add-node", addresses(1), "--no-wait", "--rehearsal", folder, rehearsal.at())
         .failsWith("is not the folder");
+  }
+
+  @Test
+  void aNodeThatARehearsalHasRevokedIsStillTrustedWhereItIsLive() throws IOException {
+    Cluster live = cluster(1);
+    Cluster rehearsal = successor(live, addresses(1));
+    keelson("restore", backup(live), rehearsal.at()).succeeds();
+    ClientOptions trial = rehearsal.options().withCredentials(live.folder.admin());
+    try (Admin admin = Admin.connect(trial.withRehearsal(true))) {
+      admin.revoke("node-1");
+    }
+    connect(trial.withRehearsal(true));
+    ClientOptions both =
+        ClientOptions.of(rehearsal.addresses.getFirst(), live.addresses.getFirst());
+    try (Admin admin = Admin.connect(both.withCredentials(live.folder.admin()))) {
+      assertThat(admin.status(live.addresses.getFirst()).node()).isOne();
+    }
+    connect(live.options()).write(tx -> tx.create(VALUE));
   }
 
   @Test

@@ -87,9 +87,15 @@ public sealed interface Reply {
   @Tag(13)
   record Status(NodeStatus status) implements Reply {}
 
-  /** The names of revoked nodes. Also sent unasked, as a session opens and when they change. */
+  /**
+   * The names of revoked nodes. Also sent unasked, as a session opens and when they change.
+   *
+   * @param rehearsal whether they are a rehearsal's, and so say nothing about the live cluster
+   * @param gateways the nodes' addresses, at which to ask for a second opinion
+   */
   @Tag(50)
-  record RevokedNodes(List<String> names) implements Reply {}
+  record RevokedNodes(List<String> names, boolean rehearsal, List<String> gateways)
+      implements Reply {}
 
   /**
    * The request was not carried out. The message is for people. Sent unasked, it says why the

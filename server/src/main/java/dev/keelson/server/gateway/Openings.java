@@ -143,7 +143,11 @@ final class Openings implements LedgerView.Listener {
   }
 
   private List<String> gateways() {
-    return feed.ledger().topology().nodes().stream()
+    return gatewaysIn(feed.ledger());
+  }
+
+  static List<String> gatewaysIn(Ledger ledger) {
+    return ledger.topology().nodes().stream()
         .filter(node -> !node.draining())
         .map(Topology.Node::address)
         .toList();

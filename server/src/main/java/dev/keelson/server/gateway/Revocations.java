@@ -14,7 +14,7 @@ final class Revocations {
   /** How many names were revoked at the last look. No revocation is ever undone. */
   private int seen;
 
-  private Reply.RevokedNodes nodes = new Reply.RevokedNodes(List.of());
+  private List<String> nodes = List.of();
 
   Revocations(LedgerView feed, Sessions sessions) {
     this.feed = feed;
@@ -26,7 +26,8 @@ final class Revocations {
   }
 
   Reply.RevokedNodes nodes() {
-    return nodes;
+    return new Reply.RevokedNodes(
+        nodes, feed.ledger().isRehearsal(), Openings.gatewaysIn(feed.ledger()));
   }
 
   boolean shutsOut(Session session) {
@@ -47,9 +48,9 @@ final class Revocations {
     seen = feed.ledger().revoked().size();
     endSessions();
     List<String> names =
-        feed.ledger().revoked().stream().filter(name -> name.matches("node-\\d+")).toList();
-    if (!names.equals(nodes.names())) {
-      nodes = new Reply.RevokedNodes(names);
+        feed.ledger().revoked().stream().filter(name -> name.matches("node-\\d{1,10}")).toList();
+    if (!names.equals(nodes)) {
+      nodes = names;
       sessions.all().stream().filter(session -> session.open).toList().forEach(this::inform);
     }
   }
@@ -68,8 +69,8 @@ final class Revocations {
   }
 
   void inform(Session session) {
-    if (!nodes.names().isEmpty()) {
-      session.link.send(new Answer(0, null, nodes));
+    if (!nodes.isEmpty()) {
+      session.link.send(new Answer(0, null, nodes()));
     }
   }
 }

@@ -70,8 +70,8 @@ final class SocketLink implements Platform.Link {
     /** Starts TLS, or throws to refuse the node. Nothing has been sent yet. */
     Socket secure(Socket connected) throws IOException;
 
-    /** Sees each answer before the listener does. */
-    default void onAnswer(Answer answer) {}
+    /** Sees each answer before the listener does, and throws to end the link. */
+    default void onAnswer(Answer answer) throws IOException {}
   }
 
   private final String address;

@@ -32,7 +32,7 @@ public final class SocketPlatform implements Platform {
     options.addresses().forEach(SocketLink::parse);
     Path folder = options.credentials();
     try {
-      tls = folder == null ? null : new ClientTls(folder, options.addresses());
+      tls = folder == null ? null : new ClientTls(folder, options.addresses(), options.rehearsal());
     } catch (IOException e) {
       throw new KeelsonException("Cannot load credentials: " + e.getMessage(), e);
     }
@@ -53,7 +53,7 @@ public final class SocketPlatform implements Platform {
     SocketLink link =
         new SocketLink(
             address,
-            tls == null ? null : tls.forLink(listener),
+            tls == null ? null : tls.forLink(address, listener),
             hello,
             listener,
             task -> schedule(0, task));
