@@ -30,6 +30,15 @@ record CollectionBinding(Binding element, Class<?> elementType, Kind kind) imple
     return kind != Kind.LIST && kind != Kind.ARRAY;
   }
 
+  private boolean isSorted() {
+    return kind == Kind.SORTED_SET || kind == Kind.ENUM_SET;
+  }
+
+  /** One that shows every element, in the stored order. */
+  CollectionBinding asList() {
+    return new CollectionBinding(element, elementType, Kind.LIST);
+  }
+
   @Override
   public Object read(Decoding in) {
     if (!in.is(Cbor.ARRAY)) {
@@ -49,6 +58,8 @@ record CollectionBinding(Binding element, Class<?> elementType, Kind kind) imple
       value = collect(items);
       if (isSet() && ((Set<?>) value).size() < size) {
         noteTwins(items, in, start);
+      } else if (isSorted() && !Arrays.equals(((Set<?>) value).toArray(), items)) {
+        in.unknowns++;
       }
     }
     in.ascend();

@@ -28,7 +28,8 @@ final class Decoding extends CborInput {
 
   /**
    * How much it has met that writing the value would not give back: unknown fields, constants and
-   * kinds, scalars that it reads inexactly, absent numbers, and the twins in a set.
+   * kinds, scalars that it reads inexactly, absent numbers, the twins in a set, and an order that
+   * it sorts.
    */
   int unknowns;
 

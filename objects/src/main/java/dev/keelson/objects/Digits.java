@@ -1,5 +1,7 @@
 package dev.keelson.objects;
 
+import java.util.stream.Stream;
+import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -16,7 +18,8 @@ import java.util.Set;
  * of a collection into those that it builds for it, as when it moves a point along one axis.
  *
  * <p>It pairs no elements. A value gets the digits of the one that left the same field and reads as
- * it does. If different ones do, the write is refused. Likewise a number or flag that those which
+ * it does. If different ones do, the write is refused. The same goes for the order and the
+ * duplicates of what it reads as a set or a sorted map. Likewise a number or flag that those which
  * left did not have yet stays absent, unless one of them had the value that absence reads as.
  */
 final class Digits {
@@ -28,14 +31,15 @@ final class Digits {
 
   Digits(Inventory gone) {
     gone.records().forEach(this::noteUnset);
-    for (Inventory.Reading reading : gone.readings()) {
+    List<Inventory.Reading> readings = gone.readings();
+    for (Inventory.Reading reading : readings) {
       if (!reading.isExact()) {
         inexact.put(reading.value(), reading);
       } else if (!Views.identical(reading.view(), reading.stored())) {
         inexact.putIfAbsent(reading.value(), reading); // The same number, of another kind.
       }
     }
-    for (Inventory.Reading reading : gone.readings()) {
+    for (Inventory.Reading reading : readings) {
       if (!inexact.isEmpty()
           && inexact.get(reading.value()) instanceof Inventory.Reading other
           && !Views.identical(other.stored(), reading.stored())) {
@@ -70,17 +74,19 @@ final class Digits {
     }
     return switch (binding) {
       case EnumBinding constant -> written; // What a fallback stands for is an unknown field.
-      case Scalar scalar -> scalar(written, path);
+      case Scalar scalar -> storedAs(written, path);
       case OptionalBinding optional -> restore(optional.content(), written, path);
       case SealedBinding family -> restore(family.namedIn(written), written, path);
       case CollectionBinding collection -> {
         ArrayNode items = JsonNodeFactory.instance.arrayNode(written.size());
-        written.forEach(item -> items.add(restore(collection.element(), item, path)));
+        for (JsonNode item : collection.isSet() ? inStoredOrder(written, path) : written) {
+          items.add(restore(collection.element(), item, path));
+        }
         yield items;
       }
       case MapBinding map ->
           map.node(
-              map.entries(written).values().stream()
+              inStoredOrder(map, written, path)
                   .map(
                       e ->
                           new MapBinding.Entry(
@@ -105,7 +111,24 @@ final class Digits {
     };
   }
 
-  private JsonNode scalar(JsonNode written, String path) {
+  /** The written elements of a set, which may hold records that are passed on. */
+  private Iterable<JsonNode> inStoredOrder(JsonNode set, String path) {
+    Map<Object, JsonNode> items = new HashMap<>();
+    set.forEach(item -> items.put(Views.exactly(item), item));
+    JsonNode order = storedAs(set, path);
+    return Views.identical(order, set)
+        ? set
+        : order.valueStream().map(item -> items.getOrDefault(Views.exactly(item), item)).toList();
+  }
+
+  private Stream<MapBinding.Entry> inStoredOrder(MapBinding map, JsonNode written, String path) {
+    Map<Object, MapBinding.Entry> entries = map.entries(written);
+    return map.isSorted()
+        ? map.entries(storedAs(written, path)).keySet().stream().map(entries::get)
+        : entries.values().stream();
+  }
+
+  private JsonNode storedAs(JsonNode written, String path) {
     Inventory.Value value = Inventory.Value.of(path, written);
     Inventory.Reading source = inexact.get(value);
     if (source == null || (source.isExact() && ambiguous.contains(value))) {

@@ -1,5 +1,6 @@
 package dev.keelson.objects;
 
+import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -10,14 +11,17 @@ import org.jspecify.annotations.Nullable;
 
 /** What some nodes hold, and which of it this program cannot see or cannot represent exactly. */
 final class Inventory {
-  /** A scalar in a field, as this program sees it. */
+  /** A scalar, a set or a sorted map in a field, as this program sees it. */
   record Value(String field, Object view) {
     static Value of(String field, JsonNode view) {
       return new Value(field, Views.exactly(view));
     }
   }
 
-  /** A scalar as it is stored, and as this program sees it. */
+  /**
+   * Such a value as it is stored, and as this program sees it. Of a set or a map only the order and
+   * the duplicates count here, since what is inside it has readings of its own.
+   */
   record Reading(String path, JsonNode stored, JsonNode view) {
     Value value() {
       return Value.of(path, view);
@@ -75,7 +79,7 @@ final class Inventory {
   private final List<Nested> records = new ArrayList<>();
   private final List<Nested> withUnknown = new ArrayList<>();
   private final Set<String> recordNames = new HashSet<>();
-  private final List<Reading> readings = new ArrayList<>();
+  private final List<Supplier<Reading>> readings = new ArrayList<>();
 
   Inventory() {
     this((record, path) -> false);
@@ -126,7 +130,8 @@ final class Inventory {
         if (node.isContainerNode()) {
           throw WrongTypeException.expected(scalar.description(), node);
         }
-        readings.add(new Reading(path, node, scalar.view(node)));
+        Reading reading = new Reading(path, node, scalar.view(node));
+        readings.add(() -> reading);
       }
       case OptionalBinding optional -> add(optional.content(), node, path, within);
       case SealedBinding family -> add(family.namedIn(node), node, path, within);
@@ -137,11 +142,17 @@ final class Inventory {
         for (JsonNode item : node) {
           add(collection.element(), item, path, within);
         }
+        if (collection.isSet()) {
+          addOrder(collection, collection.asList(), node, path);
+        }
       }
       case MapBinding map -> {
         for (MapBinding.Entry entry : map.entries(node).values()) {
           add(map.key(), entry.key(), path, within);
           add(map.value(), entry.value(), path, within);
+        }
+        if (map.isSorted()) {
+          addOrder(map, map.unsorted(), node, path);
         }
       }
       case RecordBinding record when node instanceof PassedOn instance ->
@@ -162,6 +173,11 @@ final class Inventory {
         }
       }
     }
+  }
+
+  /** It decodes the whole node, and most inventories are never asked for their readings. */
+  private void addOrder(Binding binding, Binding inStoredOrder, JsonNode node, String path) {
+    readings.add(() -> new Reading(path, inStoredOrder.view(node), binding.view(node)));
   }
 
   void addName(RecordBinding record) {
@@ -190,7 +206,7 @@ final class Inventory {
   }
 
   List<Reading> readings() {
-    return readings;
+    return readings.stream().map(Supplier::get).toList();
   }
 
   boolean has(RecordBinding record) {

@@ -23,6 +23,11 @@ record MapBinding(Scalar key, Binding value, boolean textKeys, boolean isSorted)
     implements Binding {
   record Entry(JsonNode key, JsonNode value) {}
 
+  /** One that shows the entries in the stored order. */
+  MapBinding unsorted() {
+    return new MapBinding(key, value, textKeys, false);
+  }
+
   @Override
   public Object read(Decoding in) {
     boolean pairs = in.is(Cbor.ARRAY);
@@ -42,6 +47,9 @@ record MapBinding(Scalar key, Binding value, boolean textKeys, boolean isSorted)
       }
       Object k = key.read(in);
       map.put(k, Items.read(value, in));
+      if (map instanceof TreeMap<Object, @Nullable Object> sorted && !sorted.lastKey().equals(k)) {
+        in.unknowns++;
+      }
     }
     if (map.size() < size) {
       throw irregular(in, start);

@@ -1,0 +1,141 @@
+package dev.keelson.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.testkit.TestDatabase;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A tool that reads a list as a set, or sorts a map, keeps the order of what it leaves alone. */
+@SuppressWarnings({"SameNameButDifferent", "ArrayRecordComponent"})
+class StoredOrderTest {
+  enum Side {
+    PORT,
+    STARBOARD
+  }
+
+  interface New {
+    record Cable(double[] end, List<String> trays, List<Side> sides, Map<String, Integer> cores) {}
+
+    record Clamp(int size, String grade) {}
+
+    record Leg(int n, List<String> trays, List<Clamp> clamps, Map<String, Integer> cores) {}
+
+    record Route(List<Leg> legs) {}
+  }
+
+  interface Old {
+    record Cable(
+        double[] end,
+        SortedSet<String> trays,
+        EnumSet<Side> sides,
+        SortedMap<String, Integer> cores) {}
+
+    record Clamp(int size) {}
+
+    record Leg(
+        int n, SortedSet<String> trays, Set<Clamp> clamps, SortedMap<String, Integer> cores) {}
+
+    record Route(List<Leg> legs) {}
+  }
+
+  @AutoClose static final TestDatabase DATABASE = TestDatabase.start();
+  @AutoClose final Keelson db = Keelson.of(DATABASE.connect());
+
+  @Test
+  void theInstanceThatWasReadIsPutBackInItsStoredOrder() {
+    double[] end = {1};
+    for (New.Cable cable :
+        List.of(
+            new New.Cable(end, List.of("b", "a"), List.of(), cores()),
+            new New.Cable(end, List.of(), List.of(Side.STARBOARD, Side.PORT), cores()),
+            new New.Cable(end, List.of(), List.of(), cores("b", "a")))) {
+      Ref<Old.Cable> ref = db.update(tx -> tx.create(cable)).as(Old.Cable.class);
+      Ref<Old.Cable> copy =
+          db.update(
+              tx -> {
+                Old.Cable read = tx.get(ref);
+                read.end()[0] = 2;
+                tx.put(ref, read);
+                return tx.create(tx.get(ref));
+              });
+      for (Ref<Old.Cable> each : List.of(ref, copy)) {
+        New.Cable now = db.read(view -> view.get(each.as(New.Cable.class)));
+        assertThat(now.end()).containsExactly(2);
+        assertThat(now.trays()).isEqualTo(cable.trays());
+        assertThat(now.sides()).isEqualTo(cable.sides());
+        assertThat(now.cores()).containsExactlyEntriesOf(cable.cores());
+      }
+    }
+  }
+
+  @Test
+  void rebuiltElementsKeepTheOrderAndDuplicatesThatTheyCarryOver() {
+    var clamp = new New.Clamp(8, "A4");
+    List<New.Leg> legs =
+        List.of(
+            new New.Leg(1, List.of("c", "a", "c"), List.of(clamp, clamp), cores("y", "x")),
+            new New.Leg(2, List.of("e", "d"), List.of(), cores("q", "p")));
+
+    List<New.Leg> now = edited(legs, StoredOrderTest::renumbered);
+
+    assertThat(now).extracting(New.Leg::n).containsExactly(11, 12);
+    for (int i = 0; i < legs.size(); i++) {
+      assertThat(now.get(i).trays()).isEqualTo(legs.get(i).trays());
+      assertThat(now.get(i).clamps()).isEqualTo(legs.get(i).clamps());
+      assertThat(now.get(i).cores()).containsExactlyEntriesOf(legs.get(i).cores());
+    }
+  }
+
+  @Test
+  void twoOrdersThatReadAlikeAreNotGuessedAt() {
+    List<New.Leg> legs = List.of(leg(1, "b", "a"), leg(2, "a", "b"));
+    assertThatThrownBy(() -> edited(legs, StoredOrderTest::renumbered))
+        .isInstanceOf(WrongTypeException.class)
+        .hasMessageContaining("legs.trays");
+  }
+
+  @Test
+  void aSetThatIsChangedIsStoredAsItIsWritten() {
+    var trays = new TreeSet<>(List.of("a", "z"));
+    assertThat(
+            edited(
+                List.of(leg(1, "b", "a"), leg(2, "a", "b")),
+                leg -> new Old.Leg(leg.n() + 10, trays, leg.clamps(), leg.cores())))
+        .containsExactly(leg(11, "a", "z"), leg(12, "a", "z"));
+  }
+
+  private List<New.Leg> edited(List<New.Leg> legs, UnaryOperator<Old.Leg> edit) {
+    Ref<New.Route> ref = db.update(tx -> tx.create(new New.Route(legs)));
+    db.write(
+        tx ->
+            tx.modify(
+                ref.as(Old.Route.class),
+                route -> new Old.Route(route.legs().stream().map(edit).toList())));
+    return db.read(view -> view.get(ref)).legs();
+  }
+
+  private static Old.Leg renumbered(Old.Leg leg) {
+    return new Old.Leg(leg.n() + 10, leg.trays(), leg.clamps(), leg.cores());
+  }
+
+  private static New.Leg leg(int n, String... trays) {
+    return new New.Leg(n, List.of(trays), List.of(), cores());
+  }
+
+  private static Map<String, Integer> cores(String... names) {
+    Map<String, Integer> cores = new LinkedHashMap<>();
+    List.of(names).forEach(name -> cores.put(name, cores.size()));
+    return cores;
+  }
+}
