@@ -124,7 +124,9 @@ public interface EditingSession {
    *
    * <p>If a save in doubt has committed and no edit has been made since, the next save with the
    * same body, or with none, returns that commit's number and runs nothing. A lambda is the same if
-   * it comes of the same expression and has captured equal values.
+   * it comes of the same expression and has captured equal values. In a named module, that can be
+   * seen only if its package is open to Keelson. Another thread's save leaves the number for the
+   * repeat.
    *
    * @throws KeelsonException once, if that next save has another body. It is not run.
    */

@@ -1,12 +1,12 @@
 package dev.keelson.objects;
 
-import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What some nodes hold, and which of it this program cannot see or cannot represent exactly. */

@@ -4,11 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.client.Transaction;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
@@ -56,7 +54,7 @@ final class MoveGuard {
   record Likeness(Set<String> fields, List<JsonNode> key) {
     static Likeness of(RecordBinding binding, JsonNode view) {
       return new Likeness(
-          namesIn(view),
+          Losses.namesIn(view),
           binding.fields().stream()
               .filter(RecordField::isKey)
               .map(field -> view.path(field.name()))
@@ -120,11 +118,12 @@ final class MoveGuard {
   /**
    * Throws if a removed record turns up, without its unknown fields, in a written object.
    *
-   * @param earlier what the unsaved edits before this one have removed
+   * @param unsaved what the unsaved edits of its session have removed
+   * @param place this edit's place among those. Only the earlier ones count
    * @return those of its own removals that have not turned up at all
    */
-  List<Removal> check(Transaction transaction, List<Removal> earlier) {
-    if (removals.isEmpty() && earlier.isEmpty()) {
+  List<Removal> check(Transaction transaction, Losses unsaved, long place) {
+    if (removals.isEmpty() && unsaved.isEmpty()) {
       return List.of();
     }
     Map<Long, Integer> arrived = new HashMap<>();
@@ -146,79 +145,20 @@ final class MoveGuard {
         });
     Losses losses = new Losses();
     List<Removal> lost = new ArrayList<>();
-    earlier.forEach(removal -> losses.add(removal, false));
     for (Removal removal : removals) {
       boolean movedWhole = arrived.merge(removal.whole, -1, Integer::sum) >= 0;
       if (!movedWhole) {
-        losses.add(removal, removal.isNested);
+        losses.add(removal, removal.isNested, 0);
         lost.add(removal);
       }
     }
     arrivals.forEach(
-        (id, records) -> records.forEach((print, one) -> losses.check(one, print, id)));
+        (id, records) ->
+            records.forEach(
+                (print, one) -> {
+                  losses.check(one, print, id, place);
+                  unsaved.check(one, print, id, place);
+                }));
     return lost;
-  }
-
-  /** The records that have gone with their unknown fields, in the ways that they could turn up. */
-  private static final class Losses {
-    /** By what the program saw of each. */
-    private final Map<Long, Removal> byView = new HashMap<>();
-
-    /** Those of which an edited version could be recognised. Two objects are enough for each. */
-    private final Map<Likeness, Map<Long, Removal>> editable = new HashMap<>();
-
-    private final Map<Set<String>, Set<RecordBinding>> bindingsByFields = new HashMap<>();
-
-    void add(Removal removal, boolean byShapeAlone) {
-      RecordBinding binding = removal.binding;
-      Likeness likeness = removal.likeness;
-      if (likeness.fields.isEmpty()) {
-        return;
-      }
-      byView.put(removal.view, removal);
-      bindingsByFields.computeIfAbsent(likeness.fields, key -> new HashSet<>()).add(binding);
-      if (binding.hasKey() || byShapeAlone) {
-        Map<Long, Removal> bySource = editable.computeIfAbsent(likeness, key -> new HashMap<>());
-        if (bySource.size() < 2) {
-          bySource.put(removal.from.id(), removal);
-        }
-      }
-    }
-
-    private void checkIsNoCopy(long print, long id) {
-      if (byView.get(print) instanceof Removal removal) {
-        throw removal.refusal(
-            "it would be lost on the way to object %d. Add it to your record, or pass on the instance that you read"
-                .formatted(id));
-      }
-    }
-
-    /** Throws if a record that is new in this object may be one of them. */
-    void check(JsonNode record, long print, long id) {
-      checkIsNoCopy(print, id);
-      for (RecordBinding binding : bindingsByFields.getOrDefault(namesIn(record), Set.of())) {
-        if (binding.unknownFields(record).isEmpty()) {
-          // The records inside it may have brought their own unknown fields along.
-          checkIsNoCopy(Fingerprints.of(DeepStack.call(() -> binding.view(record))), id);
-        }
-        for (Removal removal :
-            editable.getOrDefault(Likeness.of(binding, record), Map.of()).values()) {
-          if (removal.from.id() != id) {
-            throw removal.refusal(
-                ("it would be lost if that is the %s which is new in object %d. Add it to your record. If"
-                        + " it is another, tell them apart with @Key, or use two transactions")
-                    .formatted(binding.name(), id));
-          }
-        }
-      }
-    }
-  }
-
-  private static Set<String> namesIn(JsonNode record) {
-    return record
-        .propertyStream()
-        .map(Map.Entry::getKey)
-        .filter(name -> !name.equals(SealedBinding.TYPE_FIELD))
-        .collect(Collectors.toSet());
   }
 }

@@ -5,6 +5,7 @@ import dev.keelson.client.EditingSession;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.EditingSession.Edit;
 import dev.keelson.client.Transaction;
+import dev.keelson.client.internal.txn.SameBody;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -20,39 +21,52 @@ import org.jspecify.annotations.Nullable;
  * version than the display last showed. {@link EditingSession} has the details.
  */
 public final class ObjectEditingSession {
-  /** It equals another with the same body, by which the session knows a repeated save. */
-  private record Body(UnsavedCuts cuts, long place, Consumer<ObjectTransaction> body)
+  /** The body of a save. It equals a repeat of itself, by which the session knows one. */
+  private record LastBody(UnsavedCuts cuts, Consumer<ObjectTransaction> body)
       implements Consumer<Transaction> {
     @Override
     public void accept(Transaction raw) {
-      cuts.apply(
-          raw,
-          place,
-          tx -> {
-            body.accept(tx);
-            return tx;
-          });
+      cuts.runLast(raw, body);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof LastBody that
+          && SameBody.holds(body, that.body, field -> field.trySetAccessible());
+    }
+
+    @Override
+    public int hashCode() {
+      return 0;
     }
   }
 
   private final EditingSession session;
-  private final UnsavedCuts cuts = new UnsavedCuts();
+  private final UnsavedCuts cuts;
 
   ObjectEditingSession(Database database) {
     session = database.edit(ObjectEditingSession::references);
+    cuts = new UnsavedCuts(session);
   }
 
   /** Makes an edit. The body runs once, on the present database with the earlier edits. */
   public <T extends @Nullable Object> T update(String label, Function<ObjectTransaction, T> body) {
-    cuts.keepThoseOf(session);
-    long place = cuts.nextPlace();
-    return session.<T>update(label, raw -> cuts.<T>apply(raw, place, body));
+    return session.<T>update(label, cuts.<T>edit(body));
   }
 
   /** Like {@link #update} for a body without a result. */
   public Edit write(String label, Consumer<ObjectTransaction> body) {
-    cuts.keepThoseOf(session);
-    return session.write(label, new Body(cuts, cuts.nextPlace(), body));
+    Function<Transaction, Boolean> edit =
+        cuts.edit(
+            tx -> {
+              body.accept(tx);
+              return true;
+            });
+    return session.write(
+        label,
+        raw -> {
+          var unused = edit.apply(raw);
+        });
   }
 
   /** Like {@link Keelson#read}, with the edits laid over the present database. */
@@ -87,7 +101,6 @@ public final class ObjectEditingSession {
 
   /** Runs the edits that clash again, and those that this affects, and returns the new edits. */
   public List<Edit> redo() {
-    cuts.keepThoseOf(session);
     return session.redo();
   }
 
@@ -103,8 +116,7 @@ public final class ObjectEditingSession {
 
   /** Like {@link #save()}, and runs a body after the edits, as {@link Keelson#write} does. */
   public long save(Consumer<ObjectTransaction> last) {
-    cuts.keepThoseOf(session);
-    return session.save(new Body(cuts, Long.MAX_VALUE, last));
+    return session.save(new LastBody(cuts, last));
   }
 
   /** The same session, as ids and bytes. */

@@ -212,17 +212,17 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
   }
 
   final void checkWhole() {
-    checkWholeAfter(List.of());
+    checkWholeAfter(new Losses(), Long.MAX_VALUE);
   }
 
   /** See {@link MoveGuard#check}. */
-  final List<MoveGuard.Removal> checkWholeAfter(List<MoveGuard.Removal> earlier) {
+  final List<MoveGuard.Removal> checkWholeAfter(Losses unsaved, long place) {
     try (var held = guard.lock()) {
       if (unfinishedChanges > 0) {
         throw new KeelsonException(
             "A change to an index or an overwrite failed half-way, so this transaction cannot commit. Start again.");
       }
-      return moves.check(transaction, earlier);
+      return moves.check(transaction, unsaved, place);
     }
   }
 }

@@ -3,10 +3,14 @@ package dev.keelson.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import dev.keelson.testkit.TestDatabase;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -58,6 +62,42 @@ class RebuiltRecordsTest {
     session.write("cut", cut);
     assertThatThrownBy(() -> session.write("paste", paste)).hasMessageContaining("certificate");
     session.write("paste", tx -> tx.put(to, new Old.Pipe(List.of(shown))));
+  }
+
+  @Test
+  void aCutThatIsRedoneGuardsTheEditsRedoneAfterIt() {
+    Ref<Old.Pipe> from = db.update(tx -> tx.create(BARE));
+    Ref<Old.Pipe> to = db.update(tx -> tx.create(BARE));
+    ObjectEditingSession session = db.edit();
+    session.write("cut", tx -> tx.put(from, BARE));
+    session.write(
+        "draw",
+        tx -> {
+          tx.get(from);
+          tx.put(to, new Old.Pipe(List.of(new Old.Flange(7, List.of()))));
+        });
+    var flange = new New.Flange(7, List.of(), "C-7");
+    db.write(tx -> tx.put(from.as(New.Pipe.class), new New.Pipe(List.of(flange))));
+
+    assertThatThrownBy(session::redo).hasMessageContaining("certificate");
+  }
+
+  @Test
+  void anEditDoesNoWorkForEachEarlierCut() {
+    var flanges = IntStream.range(0, 500).mapToObj(i -> new New.Flange(i, List.of(), "C"));
+    List<New.Pipe> pipes = flanges.map(flange -> new New.Pipe(List.of(flange))).toList();
+    List<Ref<New.Pipe>> refs = db.update(tx -> pipes.stream().map(tx::create).toList());
+    ObjectEditingSession session = db.edit();
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    List<Long> allocated = new ArrayList<>();
+    for (int from = 0; from < refs.size(); from += 100) {
+      long before = threads.getCurrentThreadAllocatedBytes();
+      for (Ref<New.Pipe> ref : refs.subList(from, from + 100)) {
+        session.write("cut", tx -> tx.put(ref.as(Old.Pipe.class), BARE));
+      }
+      allocated.add(threads.getCurrentThreadAllocatedBytes() - before);
+    }
+    assertThat(allocated.getLast()).isLessThan(3 * allocated.getFirst());
   }
 
   @Test

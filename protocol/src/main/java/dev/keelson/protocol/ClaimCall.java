@@ -39,4 +39,8 @@ public sealed interface ClaimCall {
   /** One claim with its objects, unless it has ended. */
   @Tag(6)
   record Show(long claim) implements Query {}
+
+  /** Like {@link After}, for the caller's own claims that have been broken. */
+  @Tag(7)
+  record BrokenAfter(long claim) implements Query {}
 }

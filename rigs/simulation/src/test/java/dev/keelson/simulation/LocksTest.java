@@ -126,6 +126,35 @@ class LocksTest {
   }
 
   @Test
+  void aLockThatHasExpiredAlsoFailsACommitWithoutWrites() {
+    Checkout expired = ann.call(db -> db.lock(x));
+    ann.call(db -> db.write(tx -> tx.get(x)));
+    ann.workstation.program().freeze();
+    scene.world.run(9 * SECONDS);
+    ann.workstation.program().thaw();
+    ann.call(db -> db.lock(y));
+
+    assertThatThrownBy(() -> ann.call(db -> db.write(tx -> tx.getMany(y, x))))
+        .isInstanceOf(LockedException.class);
+    ann.call(db -> db.write(tx -> tx.get(y)));
+    ann.call(
+        db -> {
+          expired.close();
+          return db.write(tx -> tx.getMany(y, x));
+        });
+  }
+
+  @Test
+  void aCommitWithoutWritesIsSentNoStandingClaim() {
+    ann.call(db -> db.claim("deck 5", x));
+    List<Reply> replies = scene.repliesTo(Request.Claims.class);
+    ann.call(db -> db.write(tx -> tx.get(x)));
+    assertThat(replies)
+        .singleElement()
+        .isInstanceOfSatisfying(Reply.Claims.class, reply -> assertThat(reply.claims()).isEmpty());
+  }
+
+  @Test
   void overlappingLocksAreBothHeldWhicheverWasGrantedFirst() {
     User user = scene.connect(scene.followers().getFirst());
     user.increment(y);

@@ -13,6 +13,7 @@ import dev.keelson.server.wire.Claim;
 import dev.keelson.server.wire.Command;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,14 @@ final class ClaimRules {
         }
         yield listing(ledger, some.stream(), ObjectSet.EMPTY);
       }
+      case ClaimCall.BrokenAfter(long number) ->
+          listing(
+              ledger,
+              claims.brokenOf(caller).stream()
+                  .filter(claim -> claim.number() > number)
+                  .sorted(Comparator.comparingLong(Claim::number))
+                  .limit(LISTED_AT_ONCE),
+              ObjectSet.EMPTY);
       case ClaimCall.On(long id) ->
           listing(ledger, Stream.ofNullable(claims.on(id)), ObjectSet.EMPTY);
       case ClaimCall.Show(long number) ->

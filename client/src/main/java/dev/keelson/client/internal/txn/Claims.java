@@ -121,18 +121,17 @@ public final class Claims {
   /** For a commit without writes, which the sequencer never sees. */
   void checkNoneBroken(Tx tx) {
     for (long after = 0; ; ) {
-      List<Claim> some = claimsIn(call(tx, new ClaimCall.After(after, true)));
+      List<Claim> some = claimsIn(call(tx, new ClaimCall.BrokenAfter(after)));
       if (some.isEmpty()) {
         return;
       }
       for (Claim claim : some) {
-        if (claim.brokenBy().isPresent()
-            && tx.reads.intersects(
-                Caller.expect(call(tx, new ClaimCall.Show(claim.number())), Reply.Claims.class)
-                    .objects())) {
+        if (tx.reads.intersects(
+            Caller.expect(call(tx, new ClaimCall.Show(claim.number())), Reply.Claims.class)
+                .objects())) {
           throw new LockedException(
               "This transaction relies on your claim \"%s\", which %s has broken. Release that claim, or take it again."
-                  .formatted(claim.name(), claim.brokenBy().get()));
+                  .formatted(claim.name(), claim.brokenBy().orElseThrow()));
         }
       }
       after = some.getLast().number();

@@ -11,23 +11,23 @@ import java.util.Set;
  * versions that it shows, and refuses a structure that the edits no longer fit.
  */
 final class Display extends OverlayView implements EditingSession.Structures {
+  /** Where a display notes what it shows. */
+  interface Notes {
+    void put(long id, long version);
+  }
+
   private final BaseView committed;
   private final EditLog log;
   private final Set<Long> wholeRoots = new HashSet<>();
   private final Overlay overlay;
   private final ShownVersions shownBefore;
-  private final ShownVersions shown;
+  private final Notes shown;
 
   /**
    * @param shownBefore the session's table
-   * @param shown where this display notes what it shows, which may be the same table
    */
   Display(
-      BaseView committed,
-      EditLog log,
-      Overlay overlay,
-      ShownVersions shownBefore,
-      ShownVersions shown) {
+      BaseView committed, EditLog log, Overlay overlay, ShownVersions shownBefore, Notes shown) {
     super(committed, overlay);
     this.committed = committed;
     this.log = log;
@@ -45,11 +45,11 @@ final class Display extends OverlayView implements EditingSession.Structures {
     if (need != Need.VALUE) {
       return;
     } else if (at.isNumbered()) {
-      shown.put(id, at.number(), at.number());
+      shown.put(id, at.number());
     } else if (overlay.find(id) instanceof Written unsaved) {
       // An unsaved value shows nothing of the committed one, so an earlier sight of that stands.
       if (shownBefore.of(id).isEmpty()) {
-        shown.put(id, unsaved.replaces, unsaved.replaces);
+        shown.put(id, unsaved.replaces);
       }
     }
   }

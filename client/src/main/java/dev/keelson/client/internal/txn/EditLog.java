@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
@@ -81,7 +82,7 @@ final class EditLog {
   }
 
   /** The objects that the edits have written. */
-  long[] written() {
+  private long[] written() {
     return latest.keySet().stream().mapToLong(id -> id).toArray();
   }
 
@@ -160,6 +161,25 @@ final class EditLog {
       soFar.forEach(edit -> edit.findClashes(now, clashes::add));
     }
     return clashes;
+  }
+
+  /** What a save in this transaction replaces. It has found no clash, and written nothing yet. */
+  SaveAttempt.Replaced replacedIn(Tx tx) {
+    long[] ids = LongStream.of(written()).sorted().toArray();
+    try (var guard = tx.viewLock.acquire()) {
+      return new SaveAttempt.Replaced(
+          ids,
+          LongStream.of(ids).map(id -> restsOnDisplay(id) ? tx.committedVersion(id) : 0).toArray());
+    }
+  }
+
+  /** False if the object's first write creates it, is blind, or was redone. */
+  private boolean restsOnDisplay(long id) {
+    Unsaved first = Objects.requireNonNull(latest.get(id));
+    while (first.previous != null) {
+      first = first.previous;
+    }
+    return !first.created && !first.edit.isRedone && first.edit.reads.contains(id);
   }
 
   /** Makes the edits' writes in a transaction in which {@link #clashes} has found none. */

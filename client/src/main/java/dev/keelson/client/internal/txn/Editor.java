@@ -16,6 +16,7 @@ import dev.keelson.client.internal.heap.Holdings;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.session.Deadline;
+import dev.keelson.client.internal.txn.UntoldSaves.Untold;
 import dev.keelson.client.internal.view.OfflineView;
 import dev.keelson.client.internal.view.OverlayView;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -61,9 +63,6 @@ public final class Editor implements EditingSession {
   private record Sight<T extends @Nullable Object>(
       T result, ShownVersions shown, long snapshot, SaveAttempt save) {}
 
-  /** A save that threw {@link InDoubtException}, until a later one has told its outcome. */
-  private record Untold(SaveAttempt save, Consumer<Transaction> last) {}
-
   private final Transactions shared;
   private final Runner runner;
   private final References references;
@@ -83,7 +82,7 @@ public final class Editor implements EditingSession {
   /** While it is undecided, {@link #log} holds the edits that it saves. */
   private volatile SaveAttempt lastSave = new SaveAttempt();
 
-  private @Nullable Untold untold;
+  private final UntoldSaves untold = new UntoldSaves();
 
   public Editor(Transactions shared, Runner runner, References references) {
     this.shared = shared;
@@ -110,7 +109,7 @@ public final class Editor implements EditingSession {
           try {
             Edit edit =
                 deadline.excluding(() -> append(log, label, body, present, abandoned, Run.FIRST));
-            untold = null;
+            untold.clear();
             shared.refiller.awaitPicture(deadline);
             return edit;
           } catch (NoSuchObjectException e) {
@@ -126,7 +125,7 @@ public final class Editor implements EditingSession {
       Cache cache = cacheOf(log);
       try {
         Sight<T> sight = runner.read(cache, view -> display((Attempt) view, body));
-        noteShown(sight);
+        displayed.putAll(sight.shown, sight.snapshot, sight.save);
         return sight.result;
       } catch (DatabaseReplacedException e) {
         if (!cache.isVoid() || (!log.isEmpty() && log.cache.isVoid())) {
@@ -139,8 +138,9 @@ public final class Editor implements EditingSession {
   private <T extends @Nullable Object> Sight<T> display(Attempt attempt, Function<View, T> body) {
     Unsaved unsaved = unsavedAt(attempt);
     ShownVersions seen = new ShownVersions();
+    Display.Notes notes = (id, version) -> seen.put(id, version, version);
     try {
-      T result = body.apply(new Display(attempt, unsaved.log, unsaved.overlay, displayed, seen));
+      T result = body.apply(new Display(attempt, unsaved.log, unsaved.overlay, displayed, notes));
       return new Sight<T>(result, seen, attempt.snapshot(), unsaved.save);
     } catch (NoSuchObjectException e) {
       throw explained(e, unsaved.log.clashes(attempt));
@@ -184,18 +184,6 @@ public final class Editor implements EditingSession {
     resolve(save);
   }
 
-  /** The session's own saves are no news to a display, also to one that ends after them. */
-  private void noteShown(Sight<?> sight) {
-    synchronized (displayed) {
-      displayed.putAll(sight.shown, sight.snapshot);
-      for (SaveAttempt save = sight.save; save != null; save = save.next) {
-        if (save.state instanceof SaveAttempt.Committed done && done.number() > sight.snapshot) {
-          displayed.onSaved(done.written(), done.number());
-        }
-      }
-    }
-  }
-
   @Override
   public View offline() {
     while (true) {
@@ -209,7 +197,8 @@ public final class Editor implements EditingSession {
         cached.stayBeforeChangeOf(save.witness, save.after);
       }
       if (save.equals(lastSave)) {
-        return new Display(cached, shown, overlay, displayed, displayed);
+        Display.Notes notes = (id, version) -> displayed.put(id, version, version, save);
+        return new Display(cached, shown, overlay, displayed, notes);
       }
     }
   }
@@ -265,7 +254,7 @@ public final class Editor implements EditingSession {
   @Override
   public long save(Consumer<Transaction> last) {
     try {
-      return saveOnce(last);
+      return exclusively(() -> saveOnce(last));
     } catch (KeelsonException e) {
       // Any other error would promise that the edits are not saved.
       if (e instanceof InDoubtException
@@ -280,22 +269,21 @@ public final class Editor implements EditingSession {
   }
 
   private long saveOnce(Consumer<Transaction> last) {
-    return exclusively(
-        () -> {
-          Untold earlier = untold;
-          untold = null;
-          if (earlier == null || !(earlier.save.state instanceof SaveAttempt.Committed done)) {
-            return commit(last);
-          } else if (last.equals(NO_BODY) || SameBody.holds(last, earlier.last)) {
-            return done.number();
-          } else if (earlier.last.equals(NO_BODY)) {
-            return commit(last);
-          }
-          throw new KeelsonException(
-              ("The save that was in doubt is commit %d, with its edits and its body. This call has"
-                      + " another body, which was not run. If that is new work, save again.")
-                  .formatted(done.number()));
-        });
+    Predicate<Untold> isRepeated =
+        save -> !last.equals(NO_BODY) && SameBody.holds(last, save.body());
+    Untold earlier = untold.take(shared.session.platform.currentThread(), isRepeated).orElse(null);
+    if (earlier == null || !(earlier.save().state instanceof SaveAttempt.Committed done)) {
+      return commit(last);
+    } else if (last.equals(NO_BODY) || isRepeated.test(earlier)) {
+      return done.number();
+    } else if (earlier.body().equals(NO_BODY)) {
+      return commit(last);
+    }
+    throw new KeelsonException(
+        ("The save that was in doubt is commit %d, with its edits and its body. This call's body"
+                + " was not run: it is another, or its module hides what it has captured. Save"
+                + " again only if it is new work.")
+            .formatted(done.number()));
   }
 
   private long commit(Consumer<Transaction> last) {
@@ -306,12 +294,13 @@ public final class Editor implements EditingSession {
           if (!clashes.isEmpty()) {
             throw conflict(clashes);
           }
+          SaveAttempt.Replaced replaced = log.replacedIn(tx);
           log.writeIn(tx);
           last.accept(tx);
           if (!last.equals(NO_BODY) && abandoned.pageCount() > 0) {
             tx.forEachReference(references, id -> checkNotGone(abandoned, id));
           }
-          SaveAttempt save = new SaveAttempt(tx.snapshot(), log.witness());
+          SaveAttempt save = new SaveAttempt(tx.snapshot(), log.witness(), replaced);
           lastSave.next = save;
           lastSave = save;
           return true;
@@ -322,7 +311,7 @@ public final class Editor implements EditingSession {
       // One that the last body throws is about some other commit.
       if (lastSave.state instanceof SaveAttempt.Sent) {
         lastSave.state = new SaveAttempt.InDoubt(e.transactionId());
-        untold = new Untold(lastSave, last);
+        untold.add(new Untold(lastSave, last, shared.session.platform.currentThread()));
       }
       throw e;
     } finally {
@@ -341,10 +330,9 @@ public final class Editor implements EditingSession {
   private void onSaved(SaveAttempt save, long number) {
     synchronized (displayed) {
       if (save.isUndecided()) {
-        long[] written = log.written();
-        displayed.onSaved(written, number);
         log = new EditLog(log.cache);
-        save.state = new SaveAttempt.Committed(number, written);
+        save.state = new SaveAttempt.Committed(number);
+        displayed.onSaved(save, number);
       }
     }
   }
@@ -374,7 +362,7 @@ public final class Editor implements EditingSession {
     if (!log.cache.isVoid()) {
       resolve(lastSave);
     } else if (log.isEmpty()) {
-      untold = null;
+      untold.clear();
       lastSave = new SaveAttempt();
       log = new EditLog(shared.session.cache());
     }
@@ -430,8 +418,7 @@ public final class Editor implements EditingSession {
       if (to.hasCreated() || gone.pageCount() > 0) {
         draft.forEachReference(references, id -> onReference(draft, to, gone, id));
       }
-      RecordedEdit edit =
-          new RecordedEdit(label, body, draft, run == Run.FIRST ? displayed : new ShownVersions());
+      RecordedEdit edit = new RecordedEdit(label, body, draft, displayed, run == Run.AGAIN);
       // A redo is not refused, since it takes the place of others and may be the only way to save.
       if (run == Run.FIRST && !to.cache.budget.edits.hasRoom(edit.heapBytes())) {
         throw new LimitExceededException(

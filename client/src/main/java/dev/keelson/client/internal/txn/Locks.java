@@ -86,9 +86,12 @@ public final class Locks implements Session.Tenant {
           return false;
         }
       }
+      return isConfirmed(new Caller(session, timeoutNanos));
+    }
+
+    boolean isConfirmed(Caller caller) {
       try {
-        Request check = new Request.CheckLock(incarnation.id, lock);
-        Reply reply = new Caller(session, timeoutNanos).call(incarnation.cache, check);
+        Reply reply = caller.call(incarnation.cache, new Request.CheckLock(incarnation.id, lock));
         if (isRefused(reply, Reply.Reason.LOCK_LOST)) {
           return false;
         }
@@ -156,14 +159,42 @@ public final class Locks implements Session.Tenant {
       for (Held held : open) {
         if (held.granted && (reads.intersects(held.objects) || writes.intersects(held.objects))) {
           if (held.incarnation != locking) {
-            throw new LockedException(
-                "A lock on this transaction's objects has expired. Close it and lock them again.");
+            throw expired();
           }
           relied.add(held);
         }
       }
       return new Credentials(locking, relied);
     }
+  }
+
+  /**
+   * For a commit without writes, which the sequencer never sees. A client's locks expire together,
+   * so if the oldest one that it relies on is held, all are.
+   */
+  void checkNoneExpired(Tx tx) {
+    Held oldest = oldestOn(tx.reads);
+    while (oldest != null && !oldest.isConfirmed(new Caller(session, tx.deadline()))) {
+      Held lost = oldest;
+      oldest = oldestOn(tx.reads); // Another thread may just have closed it.
+      if (lost.equals(oldest)) {
+        throw expired();
+      }
+    }
+  }
+
+  private @Nullable Held oldestOn(PageMasks objects) {
+    try (var guard = session.lock()) {
+      return open.stream()
+          .filter(held -> held.granted && objects.intersects(held.objects))
+          .findFirst()
+          .orElse(null);
+    }
+  }
+
+  private static LockedException expired() {
+    return new LockedException(
+        "A lock on this transaction's objects has expired. Close it and lock them again.");
   }
 
   /**

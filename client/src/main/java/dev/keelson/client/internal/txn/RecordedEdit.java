@@ -54,6 +54,9 @@ final class RecordedEdit implements EditingSession.Edit {
   /** The newest of the committed versions that it read. It fits no earlier commit. */
   final long newestRead;
 
+  /** Whether the user has chosen to make it on whatever was there, shown or not. */
+  final boolean isRedone;
+
   private final String label;
 
   /** Pairs of an id and a number. The read is stale once the object has a later version. */
@@ -61,9 +64,15 @@ final class RecordedEdit implements EditingSession.Edit {
 
   private final long snapshot;
 
-  RecordedEdit(String label, Consumer<Transaction> body, Draft draft, ShownVersions shown) {
+  RecordedEdit(
+      String label,
+      Consumer<Transaction> body,
+      Draft draft,
+      ShownVersions shown,
+      boolean isRedone) {
     this.label = label;
     this.body = body;
+    this.isRedone = isRedone;
     message = draft.message;
     writes = draft.writes.inOrder();
     created = draft.created.toSet();
@@ -83,7 +92,7 @@ final class RecordedEdit implements EditingSession.Edit {
         long version = versions[i + 1];
         replaced[indexOf(id)] = version;
         // The person may have computed the new value from the display, and so rests on that too.
-        if (!readUnsaved.contains(id) && !created.contains(id)) {
+        if (!isRedone && !readUnsaved.contains(id) && !created.contains(id)) {
           versions[i + 1] = Math.min(version, shown.of(id).orElse(version));
         }
       }

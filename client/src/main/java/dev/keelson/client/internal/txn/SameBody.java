@@ -3,10 +3,11 @@ package dev.keelson.client.internal.txn;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a repeat of a body from another body. A loop makes a new lambda each time round. */
-final class SameBody {
+public final class SameBody {
   private static final int DEPTH = 8;
 
   private SameBody() {}
@@ -16,10 +17,20 @@ final class SameBody {
    * values. False if that cannot be seen.
    */
   static boolean holds(Object first, Object second) {
-    return holds(first, second, DEPTH);
+    return holds(first, second, field -> false);
   }
 
-  private static boolean holds(@Nullable Object first, @Nullable Object second, int depth) {
+  /**
+   * The same for another module, to which an application may have opened its packages.
+   *
+   * @param opener tries to make a field accessible, with that module's rights
+   */
+  public static boolean holds(Object first, Object second, Predicate<Field> opener) {
+    return holds(first, second, opener, DEPTH);
+  }
+
+  private static boolean holds(
+      @Nullable Object first, @Nullable Object second, Predicate<Field> opener, int depth) {
     if (Objects.equals(first, second)) {
       return true;
     } else if (first == null || second == null || depth == 0) {
@@ -36,8 +47,8 @@ final class SameBody {
     try {
       for (Field field : type.getDeclaredFields()) {
         if (!Modifier.isStatic(field.getModifiers())
-            && !(field.trySetAccessible()
-                && holds(field.get(first), field.get(second), depth - 1))) {
+            && !((field.trySetAccessible() || opener.test(field))
+                && holds(field.get(first), field.get(second), opener, depth - 1))) {
           return false;
         }
       }

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.txn;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,13 +17,23 @@ final class SaveAttempt {
 
   record Lost() implements State {}
 
-  record Committed(long number, long[] written) implements State {}
+  record Committed(long number) implements State {}
+
+  /**
+   * What the edits write.
+   *
+   * @param ids in ascending order
+   * @param versions for each, the version that it replaces, or 0 if the user has accepted any
+   */
+  record Replaced(long[] ids, long[] versions) {}
 
   /** If it commits, its number is higher than this. */
   final long after;
 
   /** An object that it writes, so that a snapshot without a newer version of it lacks the save. */
   final long witness;
+
+  final Replaced replaced;
 
   volatile State state;
 
@@ -31,14 +42,32 @@ final class SaveAttempt {
 
   /** For a session that has made none. */
   SaveAttempt() {
-    this(0, 0);
+    this(0, 0, new Replaced(new long[0], new long[0]));
     state = new Lost();
   }
 
-  SaveAttempt(long after, long witness) {
+  SaveAttempt(long after, long witness, Replaced replaced) {
     this.after = after;
     this.witness = witness;
+    this.replaced = replaced;
     state = new Sent();
+  }
+
+  /**
+   * The version that counts as shown, given one that was. The session's own saves, from this one
+   * on, are no news to its display, unless a colleague's version came between.
+   */
+  long countsAsShown(long id, long version) {
+    long shown = version;
+    for (SaveAttempt save = this; save != null; save = save.next) {
+      if (save.state instanceof Committed(long number) && number > shown) {
+        int index = Arrays.binarySearch(save.replaced.ids, id);
+        if (index >= 0 && save.replaced.versions[index] <= shown) {
+          shown = number;
+        }
+      }
+    }
+    return shown;
   }
 
   boolean mayHaveWritten() {

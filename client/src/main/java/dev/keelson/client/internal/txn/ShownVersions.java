@@ -91,24 +91,28 @@ final class ShownVersions {
     }
   }
 
+  /** The same for a display that began when this was the session's last attempt to save. */
+  synchronized void put(long id, long version, long currentAt, SaveAttempt since) {
+    put(id, since.countsAsShown(id, version), currentAt);
+  }
+
   /** Takes over what one display showed at its snapshot. Nothing else may be using that table. */
-  synchronized void putAll(ShownVersions display, long snapshot) {
+  synchronized void putAll(ShownVersions display, long snapshot, SaveAttempt since) {
     hasForgotten |= display.hasForgotten;
     display.pages.forEach(
         (pageId, page) -> {
           int index = 0;
           for (long rest = page.slots; rest != 0; rest &= rest - 1) {
-            put(Ids.of(pageId, Long.numberOfTrailingZeros(rest)), page.numbers[index++], snapshot);
+            long id = Ids.of(pageId, Long.numberOfTrailingZeros(rest));
+            put(id, page.numbers[index++], snapshot, since);
           }
         });
   }
 
-  /** The session's own save is no news to its display. */
-  synchronized void onSaved(long[] ids, long commit) {
-    for (long id : ids) {
-      if (of(id).isPresent()) {
-        put(id, commit, commit);
-      }
+  /** See {@link SaveAttempt#countsAsShown}. */
+  synchronized void onSaved(SaveAttempt save, long commit) {
+    for (long id : save.replaced.ids()) {
+      of(id).ifPresent(version -> put(id, version, commit, save));
     }
   }
 

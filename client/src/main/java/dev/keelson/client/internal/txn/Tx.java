@@ -447,6 +447,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
       if (writes.isEmpty()) {
         if (!isKnownStale() && !restsOnDeferredValues() && catchUp()) {
           if (reads.pageCount() > 0) {
+            shared.locks.checkNoneExpired(this);
             shared.claims.checkNoneBroken(this);
           }
           number = OptionalLong.of(Commit.NONE);

@@ -121,6 +121,48 @@ class EditorTest extends ScriptedTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
+  void anOwnSaveHidesNoChangeOfAColleagueFromADisplay(boolean savesWhileDrawing) {
+    session.read(
+        view -> {
+          view.commitNumber();
+          value(view, X);
+          return onAnotherThread(
+              () -> {
+                set(80, X);
+                move(X, Y, 10);
+                return savesWhileDrawing ? session.save() : 0;
+              });
+        });
+    session.save();
+    session.write("from the display", tx -> tx.put(X, bytes(1)));
+    assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
+  }
+
+  @Test
+  void anOfflineDisplayThatDrawsAfterSavesMakesNoClashWithThem() {
+    move(X, Y, 10);
+    View view = session.offline();
+    session.save();
+    move(X, Y, 10);
+    session.save();
+    assertThat(value(view, X)).isEqualTo(-10);
+    move(X, Y, 10);
+    assertThat(session.clashes()).isEmpty();
+  }
+
+  @Test
+  void aSavedRedoHasAcceptedTheColleaguesVersion() {
+    session.read(EditorTest::sum);
+    set(80, X);
+    move(X, Y, 10);
+    assertThat(session.redo()).hasSize(1);
+    session.save();
+    move(X, Y, 10);
+    assertThat(session.clashes()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
   void aDisplayThatThrowsDoesNotWaitForAnEdit(boolean clashes) {
     move(X, Y, 10);
     if (clashes) {
@@ -150,6 +192,29 @@ class EditorTest extends ScriptedTest {
     session.clashes();
     assertThat(session.save(adding(1))).isEqualTo(cluster.current(X).number());
     assertThat(read(db, Z)).isEqualTo(1);
+    session.save(adding(1));
+    assertThat(read(db, Z)).isEqualTo(2);
+  }
+
+  @Test
+  void anotherThreadsSavesLeaveTheOutcomeForTheRepeat() {
+    move(X, Y, 10);
+    saveInDoubt(true, adding(1));
+    long number = cluster.current(X).number();
+    onAnotherThread(
+        () -> {
+          assertThat(session.save()).isEqualTo(number);
+          session.save();
+          return session.save(adding(100));
+        });
+    assertThat(session.save(adding(1))).isEqualTo(number);
+    assertThat(read(db, Z)).isEqualTo(101);
+  }
+
+  @Test
+  void aThreadThatWasToldTheOutcomeCanSaveItsBodyAnew() {
+    saveInDoubt(true, adding(1));
+    assertThat(session.save()).isEqualTo(cluster.current(Z).number());
     session.save(adding(1));
     assertThat(read(db, Z)).isEqualTo(2);
   }

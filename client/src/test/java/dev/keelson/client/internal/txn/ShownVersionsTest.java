@@ -20,7 +20,7 @@ class ShownVersionsTest {
       model.put(id, version);
     }
     ShownVersions session = new ShownVersions();
-    session.putAll(display, 1000);
+    session.putAll(display, 1000, new SaveAttempt());
 
     model.forEach((id, version) -> assertThat(session.of(id)).hasValue(version));
     assertThat(session.of(Ids.of(9, 0))).isEmpty();

@@ -1,0 +1,6 @@
+module tool {
+  requires keelson.objects;
+
+  opens tool to
+      keelson.objects;
+}
