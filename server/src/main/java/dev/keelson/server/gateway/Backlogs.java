@@ -1,5 +1,7 @@
 package dev.keelson.server.gateway;
 
+import dev.keelson.protocol.ObjectSet;
+import java.util.stream.LongStream;
 import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.protocol.Answer;
@@ -38,6 +40,9 @@ final class Backlogs {
 
   /** With fewer holders than this, a set of seats costs more than it saves. */
   private static final int MIN_SHARED_HOLDERS = 3;
+
+  /** The most changes that one bulk commit adds, since its step may hold up the core's thread. */
+  static final int MAX_BULK_CHANGES = 1 << 20;
 
   private static final long ACTIVE_MICROS = 2_000_000;
   private static final int FIRST_LIST_LENGTH = 16;
@@ -116,6 +121,9 @@ final class Backlogs {
     boolean bulk = decision.size() >= GatewayLimits.MAX_PENDING_CHANGES;
     if (!bulk) {
       interest.expect(decision.commit().written());
+    } else if (decision.size() * (long) interest.seats() > MAX_BULK_CHANGES
+        && dropsHoldersOf(decision)) {
+      return;
     }
     int next = 0;
     for (long id : decision.commit().written()) {
@@ -143,6 +151,24 @@ final class Backlogs {
       interest.collectHolders(id, holders);
       tellHolders(new Change(id, number, true));
     }
+  }
+
+  /** Ends the holders' sessions if there is too much to tell. They check their caches in new ones. */
+  private boolean dropsHoldersOf(Decision decision) {
+    long[] ids =
+        LongStream.concat(
+                Arrays.stream(decision.commit().written()),
+                Arrays.stream(decision.commit().deleted()))
+            .toArray();
+    long changes = 0;
+    for (int i = 0; i < ids.length && changes <= MAX_BULK_CHANGES; i++) {
+      interest.collectHolders(ids[i], holders);
+      changes += holders.size();
+    }
+    if (changes > MAX_BULK_CHANGES) {
+      interest.holdersOfAny(ObjectSet.of(ids)).forEach(listener::onNoRoom);
+    }
+    return changes > MAX_BULK_CHANGES;
   }
 
   /** Empties a shared list that has grown long, into the lists of those who are behind in it. */

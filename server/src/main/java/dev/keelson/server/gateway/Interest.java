@@ -1,5 +1,7 @@
 package dev.keelson.server.gateway;
 
+import dev.keelson.protocol.ObjectSet;
+import java.util.Objects;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Request;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -51,6 +53,11 @@ final class Interest {
 
   long bytes() {
     return weight() * Long.BYTES;
+  }
+
+  /** No object has more holders than this. */
+  int seats() {
+    return taken.length();
   }
 
   void seat(Session session) {
@@ -150,6 +157,25 @@ final class Interest {
     seats.clear();
     wholes.collect(extent(Ids.page(id)), bit(Ids.page(id)), seats);
     parts.collect(Ids.page(id), Ids.bit(id), seats);
+  }
+
+  /** The sessions that track any of these objects. It looks at each of their entries once. */
+  List<Session> holdersOfAny(ObjectSet objects) {
+    BitSet found = new BitSet();
+    IntArrayList seats = new IntArrayList();
+    long pagesOfExtent = 0;
+    for (int i = 0; i < objects.pageCount(); i++) {
+      long page = objects.page(i);
+      parts.collect(page, objects.mask(i), seats);
+      pagesOfExtent |= bit(page);
+      if (i + 1 == objects.pageCount() || extent(objects.page(i + 1)) != extent(page)) {
+        wholes.collect(extent(page), pagesOfExtent, seats);
+        pagesOfExtent = 0;
+      }
+      seats.intStream().forEach(found::set);
+      seats.clear();
+    }
+    return found.stream().mapToObj(bySeat::get).filter(Objects::nonNull).toList();
   }
 
   /** Does a bounded part of a pass that frees closed sessions' entries, and then their seats. */

@@ -49,6 +49,9 @@ final class DeferredCommits {
   /** How many attempts may be shown one commit's values. */
   private static final int MAX_VIEWERS = 16;
 
+  /** The pages that all of them guard, which one step may have to go through. */
+  private static final int MAX_GUARDED_PAGES = 1 << 18;
+
   /** An attempt that was shown a value which is no longer remembered runs again. */
   private static final int MAX_REMEMBERED = 1024;
 
@@ -107,6 +110,7 @@ final class DeferredCommits {
 
   private int numberedSinceRebuild;
   private long bytes;
+  private long guardedPages;
 
   /** Begins a term by numbering what earlier leaders left deferred. */
   DeferredCommits(
@@ -139,6 +143,7 @@ final class DeferredCommits {
   boolean tryToDefer(int gateway, Decide request) {
     List<Write> values = request.deferrableWrites();
     if (values.isEmpty()
+        || !hasRoomToGuard(request.reads().pageCount())
         || deferred.size() >= SequencerLimits.MAX_DEFERRED_COMMITS
         || bytes > SequencerLimits.MAX_DEFERRED_BYTES
         || request.expiryMillis() < speculative.ledger().timeMillis() + EXPIRY_MARGIN_MILLIS / 2
@@ -220,6 +225,7 @@ final class DeferredCommits {
             .toList();
     if (Staged.weightOf(writes.stream().map(Reply.DeferredWrite::write).toList())
             > SequencerLimits.MAX_SHOWN_BYTES
+        || !hasRoomToGuard((long) shown.size() * reserve.pageCount())
         || shown.stream().anyMatch(one -> one.guarded.size() > 2 * MAX_VIEWERS)) {
       shown.forEach(this::number);
       return Showing.NOTHING;
@@ -282,7 +288,12 @@ final class DeferredCommits {
     return false;
   }
 
+  private boolean hasRoomToGuard(long pages) {
+    return guardedPages + pages <= MAX_GUARDED_PAGES;
+  }
+
   private void guard(Deferred one, ObjectSet objects) {
+    guardedPages += objects.pageCount();
     one.guarded.add(objects);
     addGuardedSlots(objects);
   }
@@ -317,6 +328,7 @@ final class DeferredCommits {
     }
     deferred.remove(one.key());
     bytes -= Staged.weightOf(one.values);
+    guardedPages -= one.guarded.stream().mapToLong(ObjectSet::pageCount).sum();
     loggedWrites.commit(one.gateway, one.request);
     numbered.put(one.key(), new Numbered(one.writes, speculative.ledger().commitNumber()));
     if (numbered.size() > MAX_REMEMBERED) {

@@ -26,12 +26,15 @@ public final class Layout {
   /** Replicas by node, as they will be once the moves under way are done. */
   private final Map<Integer, Integer> load;
 
+  private final Map<Integer, String> zones;
+
   /** A copy of a shard to one node, in place of another or, if that is 0, in addition. */
   record Move(int from, int to) {}
 
   public Layout(Topology topology, IntPredicate isUsable) {
     this.topology = topology;
     this.load = new HashMap<>();
+    this.zones = topology.nodes().stream().collect(Collectors.toMap(Node::id, Node::zone));
     this.usable =
         topology.nodes().stream()
             .filter(node -> !node.draining() && isUsable.test(node.id()))
@@ -47,6 +50,7 @@ public final class Layout {
     topology = all.topology;
     usable = all.usable.stream().filter(node -> isUsable.test(node.id())).toList();
     load = all.load;
+    zones = all.zones;
   }
 
   /** The same layout, in which only some of the usable nodes may be given something. */
@@ -115,13 +119,15 @@ public final class Layout {
       int to = bestBeside(replicas, replicas);
       return to == 0 ? null : new Move(0, to);
     }
-    return firstMove(replicas, (move, zoneGain) -> isLost.test(move.from) || zoneGain > 0);
+    return firstMove(replicas, from -> isLost.test(from) || zoneMates(from, replicas) > 1, (move, zoneGain) -> isLost.test(move.from) || zoneGain > 0);
   }
 
   /** A move that evens out the nodes without crowding a zone, or null. */
   @Nullable Move balance(Placement placement) {
+    int least = usable.stream().mapToInt(node -> loadOf(node.id())).min().orElse(0);
     return firstMove(
         placement.replicas(),
+        from -> loadOf(from) - least >= 2,
         (move, zoneGain) -> zoneGain == 0 && loadOf(move.from) - loadOf(move.to) >= 2);
   }
 
@@ -136,9 +142,10 @@ public final class Layout {
         .orElse(0);
   }
 
-  private @Nullable Move firstMove(List<Integer> replicas, BiPredicate<Move, Long> isWorthIt) {
+  /** Every shard is asked about several times a second, so most are ruled out without a search. */
+  private @Nullable Move firstMove(List<Integer> replicas, IntPredicate mayLeave, BiPredicate<Move, Long> isWorthIt) {
     for (int from :
-        replicas.stream().sorted(Comparator.comparingInt(this::loadOf).reversed()).toList()) {
+        replicas.stream().filter(mayLeave::test).sorted(Comparator.comparingInt(this::loadOf).reversed()).toList()) {
       List<Integer> staying = replicas.stream().filter(node -> node != from).toList();
       Move move = new Move(from, bestBeside(staying, replicas));
       if (move.to != 0
@@ -160,7 +167,7 @@ public final class Layout {
   }
 
   private String zoneOf(int node) {
-    return topology.node(node).map(Node::zone).orElse("");
+    return zones.getOrDefault(node, "");
   }
 
   private int loadOf(int node) {

@@ -1,5 +1,7 @@
 package dev.keelson.server.guards;
 
+import dev.keelson.protocol.Ids;
+import java.util.stream.LongStream;
 import static dev.keelson.server.guards.Client.assertRefused;
 import static dev.keelson.server.guards.Client.blind;
 import static dev.keelson.server.guards.Client.delete;
@@ -297,6 +299,18 @@ class DeferralGuardsTest {
             Reply.MustReserve.class,
             reply -> assertThat(reply.held().toArray()).containsExactly(a));
     assertThat(cluster.measure(1, "commits_parked")).isZero();
+  }
+
+  @Test
+  void commitWithAHugeReadSetWaitsInsteadOfBeingGuarded() {
+    long[] reads = LongStream.range(0, 300_000).map(page -> a + page * Ids.SLOTS).toArray();
+    var outcome = ann.send(with(change(ann, put(a, "1")), "reads", ObjectSet.of(reads)));
+    cluster.run(50);
+    assertThat(outcome).isNotDone();
+    endReader();
+
+    assertThat(ann.await(outcome)).isEqualTo(committed(1));
+    assertThat(cluster.measure(1, "commits_deferred")).isZero();
   }
 
   private Request.Reserve reserving(ObjectSet shared, ObjectSet exclusive) {
