@@ -1,5 +1,7 @@
 package dev.keelson.protocol;
 
+import java.util.List;
+
 /** The limits and leases that clients and servers agree on. */
 public final class Limits {
   public static final int OBJECT_BYTES = 16 << 20;
@@ -62,6 +64,14 @@ public final class Limits {
 
   public static boolean isBulk(long bytes) {
     return bytes > BULK_BYTES;
+  }
+
+  public static long commitBytes(ObjectSet reads, List<Write> writes) {
+    long valueBytes = 0;
+    for (Write write : writes) {
+      valueBytes += write.value().length;
+    }
+    return commitBytes(valueBytes, writes.size(), reads.pageCount());
   }
 
   /** No less than the memory that a gateway needs for a commit. */

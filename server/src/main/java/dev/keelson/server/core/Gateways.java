@@ -114,7 +114,7 @@ final class Gateways implements LedgerView.Listener {
   void onResult(int from, PeerMessage.Result result) {
     int index = AgentContext.callerOf(result) - 1;
     if (index < links.size()) {
-      links.get(index).mailbox.send(new ToGateway.Received(from, result));
+      links.get(index).send(new ToGateway.Received(from, result));
     }
   }
 
@@ -128,7 +128,7 @@ final class Gateways implements LedgerView.Listener {
 
   void publish(ToGateway message) {
     for (Link link : links) {
-      link.mailbox.send(message);
+      link.send(message);
     }
   }
 
@@ -199,6 +199,10 @@ final class Gateways implements LedgerView.Listener {
       report = gateway.takeReport();
     }
 
+    void send(ToGateway message) {
+      mailbox.send(message, message.bytes());
+    }
+
     private void onMessage(ToCore message) {
       switch (message) {
         case ToCore.Send(int to, PeerMessage sent) -> context.send(to, sent);
@@ -215,6 +219,8 @@ final class Gateways implements LedgerView.Listener {
                     : new Reply.Unknown());
         case ToCore.Report latest -> {
           report = latest;
+          context.setHoldsWritesBack(
+              links.stream().anyMatch(link -> link.report.holdsWritesBack()));
           contention.note(latest.conflicts());
         }
       }

@@ -1,9 +1,11 @@
 package dev.keelson.server.flow;
 
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.QueueOrder;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Within each, an account may hold only its share, and accounts that wait take turns. One that has
  * just begun to ask is served ahead of those with a standing backlog, on every second turn, as in
  * FQ-CoDel. The claim whose turn it is keeps it until it fits, so no size starves. A claim larger
- * than a limit is granted when nothing else counts against that limit.
+ * than a limit is granted when nothing else counts against that limit. Credits that have a clock
+ * serve the newest first while senders give up waiting ({@link QueueOrder}).
  *
  * <p>Releasing a claim runs no callback. The owner calls {@link #grant} when it is ready for them.
  */
@@ -28,8 +31,12 @@ public final class Credits {
   private final Budget bulk;
 
   public Credits(Limit small, Limit bulk) {
-    this.small = new Budget(small);
-    this.bulk = new Budget(bulk);
+    this(small, bulk, () -> 0);
+  }
+
+  public Credits(Limit small, Limit bulk, LongSupplier clock) {
+    this.small = new Budget(small, clock);
+    this.bulk = new Budget(bulk, clock);
   }
 
   public Account newAccount() {
@@ -92,6 +99,7 @@ public final class Credits {
     public Claim await(long bytes, Runnable onGranted) {
       Claim claim = new Claim(holdingFor(bytes), bytes);
       claim.onGranted = onGranted;
+      claim.askedAt = claim.holding.budget.clock.getAsLong();
       claim.holding.enqueue(claim);
       return claim;
     }
@@ -106,6 +114,7 @@ public final class Credits {
     private final Holding holding;
     private final long bytes;
     private @Nullable Runnable onGranted;
+    private long askedAt;
     private boolean held;
 
     private Claim(Holding holding, long bytes) {
@@ -136,6 +145,7 @@ public final class Credits {
         onGranted = null;
         holding.waiting.remove(this);
         holding.budget.waitingClaims--;
+        holding.budget.order.onGaveUp(askedAt, holding.budget.clock.getAsLong());
         holding.offerTurn();
       }
     }
@@ -193,7 +203,11 @@ public final class Credits {
     }
 
     boolean wantsTurn() {
-      return !waiting.isEmpty() && fits(waiting.getFirst().bytes);
+      return !waiting.isEmpty() && fits(nextClaim().bytes);
+    }
+
+    Claim nextClaim() {
+      return budget.isNewestFirst() ? waiting.getLast() : waiting.getFirst();
     }
 
     private boolean fits(long bytes) {
@@ -203,6 +217,8 @@ public final class Credits {
 
   private static final class Budget {
     final Limit limit;
+    final LongSupplier clock;
+    final QueueOrder order = new QueueOrder();
     final ArrayDeque<Holding> newcomers = new ArrayDeque<>();
     final ArrayDeque<Holding> backlogged = new ArrayDeque<>();
     long used;
@@ -213,8 +229,13 @@ public final class Credits {
 
     private boolean newcomerWasLast;
 
-    Budget(Limit limit) {
+    Budget(Limit limit, LongSupplier clock) {
       this.limit = limit;
+      this.clock = clock;
+    }
+
+    boolean isNewestFirst() {
+      return order.isNewestFirst(clock.getAsLong());
     }
 
     boolean fits(long bytes) {
@@ -231,17 +252,18 @@ public final class Credits {
         return false;
       } else if (next == null) {
         newcomerWasLast = backlogged.isEmpty() || (!newcomerWasLast && !newcomers.isEmpty());
-        next = (newcomerWasLast ? newcomers : backlogged).removeFirst();
+        ArrayDeque<Holding> queue = newcomerWasLast ? newcomers : backlogged;
+        next = isNewestFirst() ? queue.removeLast() : queue.removeFirst();
       }
       Holding holding = next;
-      boolean wanted = holding.wantsTurn();
-      if (wanted && !fits(holding.waiting.getFirst().bytes)) {
+      Claim claim = holding.wantsTurn() ? holding.nextClaim() : null;
+      if (claim != null && !fits(claim.bytes)) {
         return false;
       }
       next = null;
       holding.hasTurn = false;
-      if (wanted) {
-        Claim claim = holding.waiting.removeFirst();
+      if (claim != null) {
+        holding.waiting.remove(claim);
         Runnable onGranted = Objects.requireNonNull(claim.onGranted);
         waitingClaims--;
         claim.hold();

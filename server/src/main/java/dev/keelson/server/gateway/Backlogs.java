@@ -1,13 +1,12 @@
 package dev.keelson.server.gateway;
 
-import dev.keelson.protocol.ObjectSet;
-import java.util.stream.LongStream;
 import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Difference;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.Decision;
@@ -22,6 +21,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,7 +153,9 @@ final class Backlogs {
     }
   }
 
-  /** Ends the holders' sessions if there is too much to tell. They check their caches in new ones. */
+  /**
+   * Ends the holders' sessions if there is too much to tell. They check their caches in new ones.
+   */
   private boolean dropsHoldersOf(Decision decision) {
     long[] ids =
         LongStream.concat(

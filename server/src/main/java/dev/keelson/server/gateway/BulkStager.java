@@ -46,6 +46,7 @@ final class BulkStager {
     long progressMicros = Long.MIN_VALUE;
     boolean asked;
     boolean granted;
+    boolean passed;
     boolean saysBackedUp;
     boolean leftOut;
 
@@ -189,13 +190,20 @@ final class BulkStager {
           ask(target);
         }
         // Once passed, a node is not waited for again, since that would break the order.
-        target.granted |= isSilent(target.node) || isSpared(target);
-        if (!target.granted) {
+        target.passed |= !target.granted && (isSilent(target.node) || mayPass(target));
+        if (!target.granted && !target.passed) {
           return;
         }
       }
       sending = true;
       onCredit.run();
+    }
+
+    /** Links may be backed up in turn, and a commit must still have a majority's credit. */
+    private boolean mayPass(Target target) {
+      return isSpared(target)
+          && couldBeDurableOn(
+              other -> other.node != target.node && (other.granted || !other.passed));
     }
 
     private void ask(Target target) {

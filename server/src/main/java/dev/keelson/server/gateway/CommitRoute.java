@@ -9,7 +9,8 @@ import java.util.List;
 /**
  * Chooses whether a commit's writes are staged, or go in the sequencer's log and save a durable
  * round. Logged writes pass through the leader to every node. That costs little if every node is a
- * replica anyway, and is worth it for a hot object, whose next writer is waiting.
+ * replica anyway, and is worth it for a hot object, whose next writer is waiting. While the log is
+ * full, commits are staged, which they can wait for.
  */
 final class CommitRoute {
   /** How long after the sequencer had no room everything is staged. */
@@ -21,6 +22,7 @@ final class CommitRoute {
   private final AgentContext context;
   private final LedgerView feed;
   private final HotObjects hot;
+  private final WritesUnderWay logged = new WritesUnderWay();
   private long stageUntilMicros = Long.MIN_VALUE;
 
   CommitRoute(AgentContext context, LedgerView feed, HotObjects hot) {
@@ -29,12 +31,24 @@ final class CommitRoute {
     this.hot = hot;
   }
 
-  boolean goesInLog(List<Write> writes, long weight) {
-    if (weight > context.tuning().loggedWriteBytes() || context.now() < stageUntilMicros) {
+  /** The log takes a commit that others wait for even while it is full. */
+  boolean goesInLog(List<Write> writes, long weight, boolean isUrgent) {
+    if (weight > context.tuning().loggedWriteBytes()
+        || context.now() < stageUntilMicros
+        || (!isUrgent && logged.isFull(context.now()))) {
       return false;
     }
     Topology topology = feed.ledger().topology();
     return topology.nodes().size() <= topology.copies() || changesHotObject(writes);
+  }
+
+  void onSentToLog(long key, long weight) {
+    logged.add(key, weight, context.now());
+  }
+
+  /** The commit has ended, or will be staged after all. */
+  void onLeftLog(long key, boolean isCommitted) {
+    logged.end(key, isCommitted, context.now());
   }
 
   boolean changesHotObject(List<Write> writes) {

@@ -4,10 +4,12 @@ import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.QueueOrder;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.gateway.Stager.Part;
@@ -28,9 +30,11 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,7 +90,12 @@ final class Commits {
   private final CommitRoute route;
 
   /** The commits that wait for room at the replicas. */
-  private final Set<Commit> queued = new LinkedHashSet<>();
+  private final SequencedSet<Commit> queued = new LinkedHashSet<>();
+
+  private final QueueOrder order = new QueueOrder();
+
+  /** Those and the bulk commits that wait for credit, oldest first. */
+  private final SequencedMap<TxId, Commit> waiting = new LinkedHashMap<>();
 
   private final Long2ObjectLinkedOpenHashMap<Commit> inFlight =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -135,6 +144,12 @@ final class Commits {
     return inFlight.size();
   }
 
+  /** Whether a majority of some shard's replicas cannot take writes as fast as they come. */
+  boolean areHeldBack() {
+    return !waiting.isEmpty()
+        && context.now() - waiting.firstEntry().getValue().arrivedMicros > RESEND_MICROS;
+  }
+
   /** The objects that commits have lost on since the last call. */
   long[] takeConflicts() {
     long[] ids = conflicts.toLongArray();
@@ -168,10 +183,19 @@ final class Commits {
     }
   }
 
+  /** The client is having this commit fenced, so to go on with it would waste links and disks. */
+  void onResolving(Session session, TxId id) {
+    if (waiting.get(id) instanceof Commit commit && commit.session.name.equals(session.name)) {
+      commit.onAbandoned();
+    }
+  }
+
   /** Gives the replicas' room to the waiting commits. */
   void step() {
     int stayed = 0;
-    for (Iterator<Commit> each = queued.iterator(); each.hasNext() && stayed < MAX_LOOKED_AT; ) {
+    Iterator<Commit> each =
+        (order.isNewestFirst(context.now()) ? queued.reversed() : queued).iterator();
+    while (each.hasNext() && stayed < MAX_LOOKED_AT) {
       if (each.next().tryToStage()) {
         each.remove();
       } else {
@@ -297,7 +321,8 @@ final class Commits {
       checkedThrough = feed.ledger().commitNumber();
       expiryMillis = feed.ledger().timeMillis() + GatewayLimits.STAGE_LIFE_MILLIS;
       weight = Staged.weightOf(request.writes());
-      if (route.goesInLog(request.writes(), weight)) {
+      if (route.goesInLog(request.writes(), weight, queuedAsHot)) {
+        route.onSentToLog(key, weight);
         phase = Phase.STAGED;
         deadlineMicros = context.now() + GatewayLimits.STAGING_MICROS;
         ask();
@@ -312,6 +337,7 @@ final class Commits {
       split(StagePiece.UNSEALED);
       if (upload == null) {
         deadlineMicros = arrivedMicros + GatewayLimits.BULK_COMMIT_QUEUE_MICROS;
+        waiting.put(request.id(), this);
         upload = bulkStager.new Upload(key, request.id(), parts, this::proceed);
       } else {
         upload.send(parts);
@@ -327,12 +353,13 @@ final class Commits {
       split(expiryMillis);
       if (!tryToStage()) {
         queued.add(this);
+        waiting.put(request.id(), this);
       }
     }
 
     boolean tryToStage() {
       for (Part part : parts) {
-        if (part.mustWait()) {
+        if (part.mustWait(queuedAsHot)) {
           return false;
         }
       }
@@ -342,6 +369,7 @@ final class Commits {
     }
 
     private void beginStaging(long firstResendMicros) {
+      waiting.remove(request.id(), this);
       phase = Phase.STAGING;
       resendMicros = firstResendMicros;
       deadlineMicros = context.now() + GatewayLimits.STAGING_MICROS + Staged.transferMicros(bytes);
@@ -356,7 +384,7 @@ final class Commits {
         }
       } else if (phase == Phase.QUEUED) {
         if (now >= deadlineMicros || session.closed) {
-          giveUp(Reason.OVERLOADED, "The cluster cannot take writes as fast as they come");
+          onAbandoned();
         }
       } else if (now >= deadlineMicros && !isUploading()) {
         String what =
@@ -405,6 +433,16 @@ final class Commits {
       } else if (room != Room.WEIGHING) {
         String why = part.metFullDisk() ? "is out of disk space" : "has too many writes waiting";
         giveUp(Reason.OVERLOADED, "Shard " + part.shard() + " " + why);
+      }
+    }
+
+    /** One whose bytes have left goes on, since it holds their place in the queues. */
+    void onAbandoned() {
+      if (phase == Phase.QUEUED) {
+        if (upload == null) {
+          order.onGaveUp(arrivedMicros, context.now());
+        }
+        giveUp(Reason.OVERLOADED, "The cluster cannot take writes as fast as they come");
       }
     }
 
@@ -459,10 +497,11 @@ final class Commits {
     private void onResult(PeerMessage.Result result) {
       if (result instanceof CommitResult commitResult) {
         onCommitResult(commitResult);
-      } else if (result instanceof PeerMessage.Waiting waiting) {
-        deadlineMicros += deadlineMicros == Long.MIN_VALUE ? 0 : waiting.micros();
+      } else if (result instanceof PeerMessage.Waiting wait) {
+        deadlineMicros += deadlineMicros == Long.MIN_VALUE ? 0 : wait.micros();
       } else if (phase == Phase.ASKED && parts.isEmpty()) {
         route.onNoRoom();
+        route.onLeftLog(key, false);
         phase = Phase.QUEUED;
         askedNode = 0;
         deadlineMicros = arrivedMicros + GatewayLimits.COMMIT_QUEUE_MICROS;
@@ -471,6 +510,7 @@ final class Commits {
     }
 
     private void onCommitResult(CommitResult commitResult) {
+      route.onLeftLog(key, commitResult.reply() instanceof Reply.Committed);
       if (upload != null && commitResult.reply() instanceof Reply.Committed) {
         upload.finish();
       }
@@ -592,6 +632,8 @@ final class Commits {
     private void end() {
       context.closeCall(key);
       check(inFlight.remove(key) != null, "a commit ends once");
+      route.onLeftLog(key, false);
+      waiting.remove(request.id(), this);
       if (upload != null) {
         upload.close();
       } else if (phase == Phase.QUEUED) {

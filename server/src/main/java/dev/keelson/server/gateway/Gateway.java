@@ -199,7 +199,8 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
 
   /** What the node's status shows of this gateway. */
   public ToCore.Report takeReport() {
-    return new ToCore.Report(sessions.all().size(), gauges(), commits.takeConflicts());
+    return new ToCore.Report(
+        sessions.all().size(), gauges(), commits.takeConflicts(), commits.areHeldBack());
   }
 
   private void onReceived(int from, PeerMessage message) {
@@ -351,6 +352,9 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
           session, call, Reason.OVERLOADED, "Too many requests are waiting for the sequencer");
     } else {
       heartbeats.onForwarded(session, request);
+      if (request instanceof Request.Resolve resolve) {
+        commits.onResolving(session, resolve.id());
+      }
       long arrivedMicros = context.now();
       Consumer<Reply> then =
           reply -> {

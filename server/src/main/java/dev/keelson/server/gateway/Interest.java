@@ -1,13 +1,13 @@
 package dev.keelson.server.gateway;
 
-import dev.keelson.protocol.ObjectSet;
-import java.util.Objects;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Request;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,10 @@
 package dev.keelson.server.gateway;
 
 import dev.keelson.server.wire.Staged;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
 /**
  * The staged bytes that one node has been sent on one lane and has not answered. A majority can
- * outrun the slowest replica, so without this bound that replica's link would fill with writes that
+ * outrun the slowest replica, so without a bound that replica's link would fill with writes that
  * have long been decided, and its heartbeats and repairs would wait behind them.
  */
 final class StageWindow {
@@ -13,30 +12,34 @@ final class StageWindow {
   private static final long SILENT_MICROS = 300_000;
   private static final long LOST_MICROS = 3_000_000;
 
-  private final Long2LongOpenHashMap unanswered = new Long2LongOpenHashMap();
-  private long bytes;
+  private final WritesUnderWay unanswered = new WritesUnderWay();
   private long progressMicros;
 
+  /** Whether it may be sent more, rather than be passed over. */
   boolean hasRoom() {
-    return bytes < WINDOW_BYTES;
+    return unanswered.bytes() < WINDOW_BYTES;
+  }
+
+  /** Whether more would only queue for its link or its disk. */
+  boolean isFull(long now) {
+    return !hasRoom() || unanswered.isFull(now);
   }
 
   /** Whether it is so slow to answer that nobody should wait for it. */
   boolean isSilent(long now) {
+    long bytes = unanswered.bytes();
     return bytes > 0 && now > progressMicros + SILENT_MICROS + Staged.transferMicros(bytes);
   }
 
   void onSent(long stage, int shard, long weight, long now) {
-    if (bytes == 0) {
+    if (unanswered.bytes() == 0) {
       progressMicros = now;
     }
-    bytes += weight - unanswered.put(keyOf(stage, shard), weight);
+    unanswered.add(keyOf(stage, shard), weight, now);
   }
 
-  void onAnswered(long stage, int shard, long now) {
-    long weight = unanswered.remove(keyOf(stage, shard));
-    if (weight > 0) {
-      bytes -= weight;
+  void onAnswered(long stage, int shard, boolean isDurable, long now) {
+    if (unanswered.end(keyOf(stage, shard), isDurable, now)) {
       progressMicros = now;
     }
   }
@@ -50,7 +53,6 @@ final class StageWindow {
 
   void clear() {
     unanswered.clear();
-    bytes = 0;
   }
 
   /** A gateway's stage keys are consecutive, so those in flight never differ by this much. */

@@ -104,14 +104,21 @@ final class Stager {
       return count(Status.DISK_FULL) > 0;
     }
 
-    /** Whether it must wait for room. If too few replicas answer at all, waiting would not help. */
-    boolean mustWait() {
+    /**
+     * Whether it must wait for room. If too few replicas answer at all, waiting would not help.
+     *
+     * @param isUrgent whether others wait for it, so that it joins even a long queue
+     */
+    boolean mustWait(boolean isUrgent) {
       int withRoom = 0;
       int busy = 0;
       for (int node : replicas) {
         StageWindow window = window(node);
-        withRoom += window.hasRoom() ? 1 : 0;
-        busy += window.hasRoom() || window.isSilent(context.now()) || context.avoids(node) ? 0 : 1;
+        if (isUrgent ? window.hasRoom() : !window.isFull(context.now())) {
+          withRoom += context.avoids(node) ? 0 : 1;
+        } else {
+          busy += context.avoids(node) && window.isSilent(context.now()) ? 0 : 1;
+        }
       }
       return busy > 0 && withRoom < placement.majority();
     }
@@ -215,7 +222,8 @@ final class Stager {
   }
 
   void onResult(int from, StageResult result) {
-    window(from).onAnswered(result.call(), result.shard(), context.now());
+    window(from)
+        .onAnswered(result.call(), result.shard(), result.status() == Status.OK, context.now());
   }
 
   void onLinkDown(int node) {

@@ -32,6 +32,7 @@ public sealed interface ToCore {
    *
    * @param conflicts the objects that commits have lost on since the last report
    */
-  record Report(int sessions, List<NodeStatus.Measure> gauges, long[] conflicts)
+  record Report(
+      int sessions, List<NodeStatus.Measure> gauges, long[] conflicts, boolean holdsWritesBack)
       implements ToCore {}
 }

@@ -5,19 +5,40 @@ import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.shard.LocalReplicas;
 import dev.keelson.server.support.Transit;
 import dev.keelson.server.wire.Batch;
+import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.Staged;
 import java.util.List;
 import java.util.Set;
 
 /** What a node's core tells its gateways. */
 public sealed interface ToGateway {
+  /** About how much memory it keeps alive, if that can be much. */
+  default long bytes() {
+    return 0;
+  }
+
   /**
    * The next batch of the feed.
    *
    * @param writes for each commit of the batch, those of its writes that this node has at hand, in
    *     ascending order of id
    */
-  record Applied(Batch batch, List<List<Write>> writes) implements ToGateway {}
+  record Applied(Batch batch, List<List<Write>> writes) implements ToGateway {
+    @Override
+    public long bytes() {
+      long bytes = 0;
+      for (List<Write> ofCommit : writes) {
+        bytes += Staged.weightOf(ofCommit);
+      }
+      for (Command command : batch.commands()) {
+        if (command instanceof Command.Commit commit) {
+          bytes += (long) Long.BYTES * (commit.written().length + commit.deleted().length);
+        }
+      }
+      return bytes;
+    }
+  }
 
   /** A snapshot has replaced the ledger. This outline is the gateway's own. */
   record Restored(Ledger outline) implements ToGateway {}
@@ -41,7 +62,14 @@ public sealed interface ToGateway {
   record Present(long ticket, long lagMicros) implements ToGateway {}
 
   /** A message from a node, which may be this one. */
-  record Received(int from, PeerMessage message) implements ToGateway {}
+  record Received(int from, PeerMessage message) implements ToGateway {
+    @Override
+    public long bytes() {
+      return message instanceof PeerMessage.ReadResult read
+          ? PeerMessage.ReadResult.valueBytes(read.versions())
+          : 0;
+    }
+  }
 
   /**
    * The nodes that are slow, silent or stopping have changed.

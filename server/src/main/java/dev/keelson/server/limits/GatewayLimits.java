@@ -5,6 +5,12 @@ public final class GatewayLimits {
   /** Bounds the memory for sessions and the time of a pass over them. More are refused. */
   public static final int MAX_SESSIONS = 20_000;
 
+  /** How long small writes may queue for a link or a disk. Further ones wait at their gateway. */
+  public static final long WRITE_QUEUE_MICROS = 100_000;
+
+  /** What may be under way to one node, or to the log, before anything is known of its speed. */
+  public static final long WRITE_BURST_BYTES = 64 << 10;
+
   /** A commit that has not begun to stage by then is refused as overloaded, which bounds delay. */
   public static final long COMMIT_QUEUE_MICROS = 5_000_000;
 

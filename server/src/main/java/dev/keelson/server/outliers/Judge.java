@@ -112,6 +112,11 @@ final class Judge {
     handoverMicros = now;
   }
 
+  /** The cluster's links or disks are full, at whatever speed. Its queues say nothing of a node. */
+  void onOverload(long now) {
+    drainedMicros = now + DRAINING_MICROS;
+  }
+
   void review(Vitals own, List<Vitals> peers, boolean leading, long now) {
     if (own.bytesPerSecond() > 2 * BUSY_BYTES_PER_SECOND) {
       drainedMicros = now + DRAINING_MICROS;

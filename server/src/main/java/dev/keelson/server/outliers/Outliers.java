@@ -105,6 +105,9 @@ public final class Outliers {
 
   public void tick() {
     if (prober.tick() instanceof Vitals vitals) {
+      if (prober.arePeersOverloaded()) {
+        judge.onOverload(context.now());
+      }
       judge.review(vitals, prober.ofPeers(), leads(), context.now());
       setOwn(stopping ? new Outlier(context.node(), Reason.STOPPING, 0, 0) : judge.diagnosis());
     }

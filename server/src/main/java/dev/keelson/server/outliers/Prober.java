@@ -43,6 +43,7 @@ final class Prober {
     long quickestMicros = Long.MAX_VALUE;
     long echoMicros = NO_ECHO;
     long heardMicros;
+    boolean holdsWritesBack;
     @Nullable Vitals vitals;
   }
 
@@ -108,7 +109,15 @@ final class Prober {
           long echo =
               peer.echoMicros == NO_ECHO ? NO_ECHO : peer.echoMicros + now - peer.heardMicros;
           context.send(
-              node, new Pulse(feed.identity(), now, echo, wallMillis, raft.appliedIndex(), vitals));
+              node,
+              new Pulse(
+                  feed.identity(),
+                  now,
+                  echo,
+                  wallMillis,
+                  raft.appliedIndex(),
+                  vitals,
+                  context.holdsWritesBack()));
           peer.echoMicros = NO_ECHO;
         });
     return vitals;
@@ -136,6 +145,7 @@ final class Prober {
     }
     long now = context.now();
     peer.vitals = pulse.vitals();
+    peer.holdsWritesBack = pulse.holdsWritesBack();
     peer.echoMicros = pulse.sentMicros();
     peer.heardMicros = now;
     long roundTrip = now - pulse.echoMicros();
@@ -172,6 +182,18 @@ final class Prober {
     boolean starting =
         context.now() < startMicros + STARTING_MICROS && cpu.ranked(HOST_SAMPLES - 1) > 0;
     return starting || 2 * fresh.size() < peers.size() ? List.of() : fresh;
+  }
+
+  /**
+   * Whether half of the peers hold writes back. They wait only for majorities, never for one node.
+   */
+  boolean arePeersOverloaded() {
+    long since = context.now() - FRESH_MICROS;
+    long overloaded =
+        peers.values().stream()
+            .filter(peer -> peer.holdsWritesBack && peer.heardMicros > since)
+            .count();
+    return overloaded > 0 && 2 * overloaded >= peers.size();
   }
 
   /** How long the log has been waiting for one fsync, or 0. */

@@ -119,7 +119,10 @@ public final class Layout {
       int to = bestBeside(replicas, replicas);
       return to == 0 ? null : new Move(0, to);
     }
-    return firstMove(replicas, from -> isLost.test(from) || zoneMates(from, replicas) > 1, (move, zoneGain) -> isLost.test(move.from) || zoneGain > 0);
+    return firstMove(
+        replicas,
+        from -> isLost.test(from) || zoneMates(from, replicas) > 1,
+        (move, zoneGain) -> isLost.test(move.from) || zoneGain > 0);
   }
 
   /** A move that evens out the nodes without crowding a zone, or null. */
@@ -143,9 +146,13 @@ public final class Layout {
   }
 
   /** Every shard is asked about several times a second, so most are ruled out without a search. */
-  private @Nullable Move firstMove(List<Integer> replicas, IntPredicate mayLeave, BiPredicate<Move, Long> isWorthIt) {
+  private @Nullable Move firstMove(
+      List<Integer> replicas, IntPredicate mayLeave, BiPredicate<Move, Long> isWorthIt) {
     for (int from :
-        replicas.stream().filter(mayLeave::test).sorted(Comparator.comparingInt(this::loadOf).reversed()).toList()) {
+        replicas.stream()
+            .filter(mayLeave::test)
+            .sorted(Comparator.comparingInt(this::loadOf).reversed())
+            .toList()) {
       List<Integer> staying = replicas.stream().filter(node -> node != from).toList();
       Move move = new Move(from, bestBeside(staying, replicas));
       if (move.to != 0

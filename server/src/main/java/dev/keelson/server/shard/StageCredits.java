@@ -1,6 +1,7 @@
 package dev.keelson.server.shard;
 
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Throughput;
 import dev.keelson.protocol.TxId;
 import dev.keelson.server.flow.Credits;
 import dev.keelson.server.flow.Credits.Claim;
@@ -23,6 +24,14 @@ import java.util.Map;
 final class StageCredits {
   private static final Credits.Limit LIMIT = new Credits.Limit(16 << 20, 16 << 20);
 
+  /**
+   * Beyond a burst, only as much is granted as has lately been staged in this time. More commits
+   * would share the same link and disk, and all finish late.
+   */
+  private static final long QUEUE_MICROS = 500_000;
+
+  private static final long BURST_BYTES = 512 << 10;
+
   /** A claim that its gateway has not repeated for this long is given up. */
   private static final long LEASE_MICROS = 3_000_000;
 
@@ -38,6 +47,7 @@ final class StageCredits {
     final long bytes;
     long renewedMicros;
     boolean admitted;
+    long admittedMicros;
 
     Lease(int gateway, Claim claim, long bytes) {
       this.gateway = gateway;
@@ -49,7 +59,8 @@ final class StageCredits {
   private final CoreContext context;
   private final Feed feed;
   private final Staging staging;
-  private final Credits credits = new Credits(LIMIT, LIMIT);
+  private final Credits credits;
+  private final Throughput throughput = new Throughput(QUEUE_MICROS);
   private final Map<Integer, Credits.Account> accounts = new HashMap<>();
 
   /** By stage key. */
@@ -65,6 +76,7 @@ final class StageCredits {
     this.context = context;
     this.feed = feed;
     this.staging = staging;
+    credits = new Credits(LIMIT, LIMIT, context::now);
     roomMicros = context.now();
   }
 
@@ -96,6 +108,7 @@ final class StageCredits {
         return Status.BUSY;
       }
       lease.admitted = true;
+      lease.admittedMicros = context.now();
     }
     return Status.OK;
   }
@@ -127,7 +140,7 @@ final class StageCredits {
   void step(boolean hasRoom) {
     if (hasRoom) {
       roomMicros = context.now();
-      credits.grant();
+      credits.grant(() -> credits.usedBytes() < BURST_BYTES + throughput.lately(context.now()));
       overdraftBytes = credits.usedBytes();
     }
   }
@@ -160,6 +173,9 @@ final class StageCredits {
 
   private void end(long key) {
     if (leases.remove(key) instanceof Lease lease) {
+      if (lease.admitted) {
+        throughput.onPassed(lease.bytes, lease.admittedMicros, context.now());
+      }
       lease.claim.release();
       staging.dropPieces(key);
     }

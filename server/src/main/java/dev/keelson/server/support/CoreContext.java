@@ -23,6 +23,7 @@ public final class CoreContext extends AgentContext {
   private long appendedTicket;
   private long durableTicket;
   private long loggedBytes;
+  private boolean holdsWritesBack;
 
   public CoreContext(int node, Tuning tuning, Host host) {
     super(node, Agent.CORE, tuning, randomId(host));
@@ -37,6 +38,15 @@ public final class CoreContext extends AgentContext {
   @Override
   public long now() {
     return host.nowMicros();
+  }
+
+  /** Whether writes wait at this node's gateways, since most of their replicas cannot keep up. */
+  public boolean holdsWritesBack() {
+    return holdsWritesBack;
+  }
+
+  public void setHoldsWritesBack(boolean holds) {
+    holdsWritesBack = holds;
   }
 
   /** A positive number that no other node or incarnation will draw. */

@@ -153,7 +153,8 @@ public sealed interface PeerMessage {
       long echoMicros,
       long wallMillis,
       long appliedIndex,
-      Vitals vitals)
+      Vitals vitals,
+      boolean holdsWritesBack)
       implements ToOutliers {}
 
   /** Tells the leader that the sender is an outlier or, with an empty list, no longer is. */

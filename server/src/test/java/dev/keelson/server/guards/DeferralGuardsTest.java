@@ -1,7 +1,5 @@
 package dev.keelson.server.guards;
 
-import dev.keelson.protocol.Ids;
-import java.util.stream.LongStream;
 import static dev.keelson.server.guards.Client.assertRefused;
 import static dev.keelson.server.guards.Client.blind;
 import static dev.keelson.server.guards.Client.delete;
@@ -13,6 +11,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.ClaimCall;
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
@@ -28,6 +27,7 @@ import dev.keelson.server.wire.PeerMessage.Forward;
 import dev.keelson.server.wire.PeerMessage.Release;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;

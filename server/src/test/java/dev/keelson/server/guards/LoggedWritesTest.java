@@ -82,14 +82,19 @@ class LoggedWritesTest {
     @Test
     void commitsThatHaveWaitedTogetherMakeNoHugeEntry() {
       Cluster roomy = new Cluster(3, 64 << 10);
+      Client writer = roomy.connect(2);
+      for (int i = 0; i < 3; i++) {
+        writer.commit(blind(roomy.a, "hot"));
+      }
       Client reader = roomy.connect(1, "reader");
       reader.ask(
           new Request.Reserve(
               1, ObjectSet.of(roomy.a), ObjectSet.EMPTY, 900, 2000, List.of(), false));
-      Client writer = roomy.connect(2);
       List<CompletableFuture<Reply>> waiting = new ArrayList<>();
       for (int i = 0; i < 100; i++) {
-        waiting.add(writer.send(writer.transaction(blind(roomy.a, "x".repeat(60_000)))));
+        // A gateway sends the log any number of commits that have reserved a hot object.
+        Request.Commit commit = writer.transaction(blind(roomy.a, "x".repeat(60_000)));
+        waiting.add(writer.send(Cluster.with(commit, "reservation", 2L + i)));
       }
       roomy.runUntil(() -> roomy.measure(1, "commits_parked") == waiting.size());
       assertThat(roomy.sent(StageFirst.class, 1, 2)).as("sent back to be staged").isNotEmpty();

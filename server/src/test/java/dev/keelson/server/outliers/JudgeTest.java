@@ -91,6 +91,18 @@ class JudgeTest {
   }
 
   @Test
+  void queuesConvictNobodyWhileTheClusterIsOverloaded() {
+    Vitals queueing = new Vitals(800_000, 0, 500, 10, 3_000_000, 1_000, 0);
+    for (int second = 0; second < 10; second++) {
+      judge.onOverload(now);
+      review(1_000, queueing, SOUND, SOUND);
+      assertThat(judge.diagnosis()).isNull();
+    }
+    review(10_000, queueing, SOUND, SOUND);
+    assertThat(judge.diagnosis()).isNotNull();
+  }
+
+  @Test
   void eachRelapseIsRememberedForLonger() {
     for (long millis : new long[] {3_000, 6_000, 12_000}) {
       review(1_000, STARVED, SOUND, SOUND);

@@ -24,6 +24,9 @@ public final class Caller {
   /** A gateway that turns a call away for this long may be the only one that cannot serve it. */
   private static final long GATEWAY_PATIENCE_NANOS = 3_000_000_000L;
 
+  private static final Refused LINK_FULL =
+      new Refused(Reason.OVERLOADED, "this client asks more of its link than that can carry");
+
   private final Session session;
   private final Deadline deadline;
   private final long startNanos;
@@ -109,7 +112,10 @@ public final class Caller {
 
   /** What to throw for a call that got no reply. */
   public RuntimeException unanswered(Exchange exchange) {
-    return exchange.failure != null ? exchange.failure.get() : timedOut();
+    if (exchange.failure != null) {
+      return exchange.failure.get();
+    }
+    return exchange.crowdedOut ? timedOutAfter(LINK_FULL) : timedOut();
   }
 
   public static <R extends Reply> R expect(Reply reply, Class<R> expected) {

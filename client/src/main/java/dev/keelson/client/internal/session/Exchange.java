@@ -26,6 +26,9 @@ public final class Exchange {
   /** Whether the session ended with the call unanswered. */
   boolean lost;
 
+  /** Whether its caller gave up while it waited for room on the link. */
+  boolean crowdedOut;
+
   @Nullable Reply reply;
 
   /** Why it will never be sent. */

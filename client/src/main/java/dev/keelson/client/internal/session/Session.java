@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +39,8 @@ import org.jspecify.annotations.Nullable;
  * holding it, or takes it while holding a monitor: see {@link ClientLock}.
  *
  * <p>A connection is opening, then open, then gone; the next one is a new session (I6). A call
- * waits in the queue until a session is open and is then sent once. If the session ends first the
- * call is lost, and its caller decides whether it may be sent again (I7).
+ * waits until a session is open and its link has room, and is then sent once. If the session ends
+ * first the call is lost, and its caller decides whether it may be sent again (I7).
  *
  * <p>An {@link Error} can strike any thread half-way through a change of the cache or the
  * connection. So those are made in {@link #runInOrder}, which then stops using the connection at
@@ -93,6 +94,7 @@ public final class Session {
   private final Lifeline lifeline;
   private final List<Tenant> tenants = new ArrayList<>();
   private final Set<Exchange> queued = new LinkedHashSet<>();
+  private final SendWindow window = new SendWindow();
   private final Map<Long, Exchange> sent = new LinkedHashMap<>();
   private volatile Cache cache;
   private volatile @Nullable Connection connection;
@@ -255,6 +257,13 @@ public final class Session {
     return current != null && current.open;
   }
 
+  /** Whether calls wait in the client because its link is full. */
+  public boolean isBackedUp() {
+    try (var held = lock()) {
+      return isOpen() && window.isBackedUp();
+    }
+  }
+
   /** Whether no address leads to a node of the client's cluster, as on somebody else's network. */
   public boolean meetsOnlyStrangers() {
     try (var held = lock()) {
@@ -288,7 +297,9 @@ public final class Session {
       started = true;
       connect();
     }
-    queued.add(exchange);
+    if (!window.hold(exchange, platform.nanoTime())) {
+      queued.add(exchange);
+    }
     if (!(exchange.request instanceof Request.Fetch) || cache.forgettablePages() >= FORGET_PAGES) {
       sendForget();
     }
@@ -304,6 +315,7 @@ public final class Session {
     }
     try (var held = lock()) {
       queued.remove(exchange);
+      exchange.crowdedOut = window.giveUp(exchange, platform.nanoTime());
       return exchange.reply;
     }
   }
@@ -439,6 +451,7 @@ public final class Session {
         if (connection == this) {
           quietSinceNanos = platform.nanoTime();
           liveness.onProgress();
+          window.onProgress(quietSinceNanos);
         }
       }
     }
@@ -579,6 +592,7 @@ public final class Session {
       movedAtNanos = now;
     }
     if (exchange != null) {
+      window.onAnswered(answer.id(), exchange.request, reply, now);
       if (exchange.onReply != null) {
         exchange.onReply.accept(reply);
       }
@@ -692,8 +706,9 @@ public final class Session {
 
   private void loseSent() {
     probing = false;
+    window.onLost();
     for (Exchange exchange : sent.values()) {
-      queued.remove(exchange); // An error may have left it in both.
+      unqueue(exchange); // An error may have left it in both.
       exchange.lost = true;
       exchange.wake();
     }
@@ -701,24 +716,35 @@ public final class Session {
   }
 
   private void failQueued(Supplier<RuntimeException> failure) {
-    for (Exchange exchange : queued) {
+    for (Exchange exchange : Stream.concat(queued.stream(), window.held()).toList()) {
       exchange.failure = failure;
       exchange.wake();
+      unqueue(exchange);
     }
-    queued.clear();
+  }
+
+  private void unqueue(Exchange exchange) {
+    queued.remove(exchange);
+    window.remove(exchange);
+  }
+
+  private @Nullable Exchange nextToSend() {
+    return queued.isEmpty() ? window.next(platform.nanoTime()) : queued.iterator().next();
   }
 
   private void sendQueued() {
     boolean leaving = connection instanceof Connection current && current.leaving;
-    while (!queued.isEmpty() && isOpen() && !leaving && sent.size() < MAX_SENT) {
-      Exchange exchange = queued.iterator().next();
+    while (isOpen()
+        && !leaving
+        && sent.size() < MAX_SENT
+        && nextToSend() instanceof Exchange exchange) {
       if (exchange.cache != null && exchange.cache.isVoid()) {
         exchange.failure = DatabaseReplacedException::new;
         exchange.wake();
       } else {
         send(exchange);
       }
-      queued.remove(exchange);
+      unqueue(exchange);
     }
   }
 
@@ -740,6 +766,7 @@ public final class Session {
       counters.onRequest();
     }
     leases.onCall(request);
+    window.onSent(exchange, id, platform.nanoTime());
     if (resting) {
       scheduleTick(0);
     }

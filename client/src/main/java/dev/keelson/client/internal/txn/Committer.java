@@ -156,7 +156,7 @@ public final class Committer {
     credit.close();
     Reply reply = session.await(exchange, caller.deadlineNanos());
     if (exchange.sent && (reply == null || reply instanceof Reply.Unknown)) {
-      reply = settle(incarnation, commit.id(), onReply, caller);
+      reply = settle(incarnation, commit.id(), exchange, onReply, caller);
     }
     incarnation.settle(commit.id());
     if (reply == null) {
@@ -165,18 +165,25 @@ public final class Committer {
     return reply;
   }
 
-  private Reply settle(Incarnation incarnation, TxId id, Consumer<Reply> onReply, Caller caller) {
+  private Reply settle(
+      Incarnation incarnation, TxId id, Exchange commit, Consumer<Reply> onReply, Caller caller) {
     long grace = Math.min(timeoutNanos / 2, LONGEST_GRACE_NANOS);
     Caller resolver = new Caller(session, Math.max(caller.remainingNanos(), grace));
     RuntimeException failure = null;
+    Reply resolved = null;
     try {
       Request resolve = new Request.Resolve(id);
-      Reply reply = resolver.finish(session.submit(incarnation.cache, resolve, onReply));
-      if (reply instanceof Reply.Committed || reply instanceof Reply.Fenced) {
-        return reply;
-      }
+      resolved = resolver.finish(session.submit(incarnation.cache, resolve, onReply));
     } catch (RuntimeException e) {
       failure = e;
+    }
+    // A gateway that still held the commit back has refused it by now, with the reason.
+    if (session.await(commit, session.platform.nanoTime()) instanceof Refused refused
+        && refused.reason() == Reason.OVERLOADED
+        && !(resolved instanceof Reply.Committed)) {
+      return refused;
+    } else if (resolved instanceof Reply.Committed || resolved instanceof Reply.Fenced) {
+      return resolved;
     }
     incarnation.retireLane();
     InDoubtException inDoubt =

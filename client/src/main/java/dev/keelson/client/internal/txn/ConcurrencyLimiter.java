@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Updates that run at once may also doom one another, so that a backlog costs more than the load
  * that made it and never clears. Each such loss takes places away, and other commits give them
- * back.
+ * back. So does a full link, on which calls with many steps would otherwise all get half-way.
  *
  * <p>A place expires, so calls that wait for a dead shard, and bodies that are long or wait for one
  * another, keep nobody out for long. There is no lock, for the flood to queue at, and so the limit
@@ -104,15 +104,23 @@ final class ConcurrencyLimiter implements Session.Tenant {
 
   /** Learns from a commit whether its update had lost an attempt to another of this client's. */
   void onCommitted(boolean lostToOwn) {
-    double next = lostToOwn ? Math.min(places, inside.size()) * SHRINK : places * GROW;
+    adapt(lostToOwn);
+  }
+
+  private void adapt(boolean tooMany) {
+    double next = tooMany ? Math.min(places, inside.size()) * SHRINK : places * GROW;
     places = Math.clamp(next, LEAST_PLACES, PLACES);
   }
 
   @Override
   public void onTick() {
+    boolean backedUp = session.isBackedUp();
+    if (backedUp && !inside.isEmpty()) {
+      adapt(true);
+    }
     if (!waiting.isEmpty()) {
       long now = session.platform.nanoTime();
-      if (inside.stream().allMatch(permit -> now - permit.sinceNanos >= STUCK_NANOS)) {
+      if (!backedUp && inside.stream().allMatch(permit -> now - permit.sinceNanos >= STUCK_NANOS)) {
         places = PLACES;
       }
       inside.removeIf(

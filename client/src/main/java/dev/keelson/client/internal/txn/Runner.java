@@ -73,6 +73,7 @@ public final class Runner {
     // A nested read runs in its outer call's place, and waiting would only hold that up.
     try (var permit = isNested ? null : readLimiter.enter(deadline)) {
       value = read(cache, body, deadline);
+      readLimiter.onCommitted(false);
     }
     if (!isNested) {
       shared.refiller.awaitPicture(deadline);

@@ -19,11 +19,7 @@ final class UploadCredit implements AutoCloseable {
 
   UploadCredit(Session session, ObjectSet reads, List<Write> writes) {
     this.session = session;
-    long valueBytes = 0;
-    for (Write write : writes) {
-      valueBytes += write.value().length;
-    }
-    bytes = Limits.commitBytes(valueBytes, writes.size(), reads.pageCount());
+    bytes = Limits.commitBytes(reads, writes);
   }
 
   void await(Caller caller) {

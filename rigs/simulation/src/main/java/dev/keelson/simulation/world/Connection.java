@@ -80,11 +80,16 @@ public final class Connection {
   }
 
   private void reportProgress() {
-    GatewayEnd end = server;
-    if (end != null && uploading) {
-      end.onProgress();
-      workstation.program().run(client.listener::onProgress);
+    if (server != null && uploading) {
+      onPartOfCall();
       world.after(50 * World.MILLIS, this::reportProgress);
+    }
+  }
+
+  private void onPartOfCall() {
+    if (server != null) {
+      server.onProgress();
+      client.onProgress();
     }
   }
 
@@ -139,6 +144,8 @@ public final class Connection {
       world.trace().data(workstation, "calls", gateway.id(), call, encoded);
       cluster.tap().onRequest(Connection.this, call.request());
       up.send(
+          encoded.length,
+          Connection.this::onPartOfCall,
           () -> {
             if (server != null && !callsAreLost) {
               server.onCall(encoded);
@@ -167,6 +174,10 @@ public final class Connection {
     @Override
     public long bytesReceived() {
       return bytesReceived;
+    }
+
+    void onProgress() {
+      workstation.program().run(listener::onProgress);
     }
 
     void onAnswer(byte[] encoded) {
@@ -227,7 +238,7 @@ public final class Connection {
             if (request != null) {
               cluster.tap().onAnswer(Connection.this, request, answer);
             }
-            down.send(() -> client.onAnswer(encoded));
+            down.send(encoded.length, client::onProgress, () -> client.onAnswer(encoded));
           });
     }
 

@@ -21,6 +21,7 @@ public final class Machine {
   private Disk disk = new Disk();
   private @Nullable SimulatedHost host;
   private int diskSlowness = 1;
+  private long logBytesPerSecond = Long.MAX_VALUE;
   private boolean diskIsStuck;
   private boolean diskIsFull;
   private boolean isCrammed;
@@ -137,6 +138,15 @@ public final class Machine {
   /** Makes each disk operation take so many times as long. */
   public void setDiskSlowness(int factor) {
     diskSlowness = factor;
+  }
+
+  /** Makes each fsync of the log take the time to write its bytes too. */
+  public void narrowDisk(long bytesPerSecond) {
+    logBytesPerSecond = bytesPerSecond;
+  }
+
+  long microsToLog(long bytes) {
+    return bytes * World.SECONDS / logBytesPerSecond;
   }
 
   /** Makes each event take an agent's thread this long, which gives the present run a capacity. */

@@ -55,14 +55,19 @@ final class SimulatedAgent {
 
   <T> Mailbox<T> mailbox(int capacity, Consumer<T> receiver) {
     return new Mailbox<>() {
-      private int undelivered;
+      private long undelivered;
 
       @Override
       public void send(T message) {
-        undelivered++;
+        send(message, 0);
+      }
+
+      @Override
+      public void send(T message, long bytes) {
+        undelivered += Mailbox.places(bytes);
         post(
             () -> {
-              undelivered--;
+              undelivered -= Mailbox.places(bytes);
               receiver.accept(message);
             });
       }

@@ -133,15 +133,15 @@ final class SimulatedHost implements Host {
     syncs.begin(nowMicros());
     syncing = true;
     long ticket = appendedTicket;
-    onDisk(
-        1,
-        () -> true,
+    Runnable synced =
         () -> {
           disk.sync(Math.toIntExact(ticket - durableTicket));
           durableTicket = ticket;
           syncing = false;
           post(() -> logic.onDurable(ticket));
-        });
+        };
+    long writingMicros = machine.microsToLog(disk.unsyncedBytes());
+    onDisk(1, () -> true, writingMicros == 0 ? synced : () -> program.after(writingMicros, synced));
   }
 
   /** Does something that takes about so many fsyncs, once the disk works and it may be done. */

@@ -103,7 +103,13 @@ public final class AgentRunner {
 
       @Override
       public void send(T message) {
-        long number = ++sent;
+        send(message, 0);
+      }
+
+      @Override
+      public void send(T message, long bytes) {
+        sent += Mailbox.places(bytes);
+        long number = sent;
         submit(
             () -> {
               taken.lazySet(number);

@@ -59,7 +59,8 @@ final class Intake {
   static Credits creditsFor(long heapBytes) {
     long small = heapBytes / 16;
     long bulk = Math.max(Limits.TRANSACTION_BYTES, heapBytes / 8);
-    return new Credits(new Credits.Limit(small, small / 2), new Credits.Limit(bulk, bulk / 2));
+    return new Credits(
+        new Credits.Limit(small, small / 2), new Credits.Limit(bulk, bulk / 2), System::nanoTime);
   }
 
   /** The most that the next call may take. */
