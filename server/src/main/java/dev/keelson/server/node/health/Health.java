@@ -95,16 +95,21 @@ public record Health(
   /** The state, in a sentence. */
   @JsonProperty
   public String headline() {
+    String unserved = "";
+    if (anyReports("restoring")) {
+      unserved = "it serves nobody until `keelson restore` has finished.";
+    } else if (anyReports("rehearsal")) {
+      unserved = "it is a rehearsal, and serves no workstation until `keelson promote`.";
+    }
     return switch (state) {
-      case HEALTHY -> {
-        if (anyReports("restoring")) {
-          yield "Healthy, but it serves nobody until `keelson restore` has finished.";
-        }
-        yield anyReports("rehearsal")
-            ? "Healthy, but it is a rehearsal, and serves no workstation until `keelson promote`."
-            : "Healthy: every group counts every node.";
-      }
-      case DEGRADED -> "Degraded: the cluster serves, but do not stop another node.";
+      case HEALTHY ->
+          unserved.isEmpty()
+              ? "Healthy: every group counts every node."
+              : "Healthy, but " + unserved;
+      case DEGRADED ->
+          unserved.isEmpty()
+              ? "Degraded: the cluster serves, but do not stop another node."
+              : "Degraded, and " + unserved;
       case UNAVAILABLE -> "Unavailable: some or all transactions cannot commit.";
     };
   }

@@ -46,6 +46,15 @@ class HealthTest {
   }
 
   @Test
+  void aDegradedRehearsalIsNotSaidToServe() {
+    var rehearsal = List.of(new NodeStatus.Measure("rehearsal", 1));
+    Answer waiting = given(4, DATABASE, rehearsal, List.of(), List.of("has restarted"));
+    assertThat(Health.of(List.of(up(1), up(2), up(3), waiting)).headline())
+        .startsWith("Degraded")
+        .contains("rehearsal");
+  }
+
+  @Test
   void aNodeThatCouldNotRestartDegrades() {
     var damage = List.of(new NodeStatus.Measure("store_damaged_indexes", 1));
     Answer damaged = given(4, DATABASE, damage, List.of(), List.of());
