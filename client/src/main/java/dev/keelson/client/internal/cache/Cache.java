@@ -13,7 +13,6 @@ import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -525,7 +524,9 @@ public final class Cache {
     long admitted = adds ? admit(page, query.mask() & ~page.known(), snapshot, image) : 0;
     offerAll(snapshot, ask, image, query.mask() & ~admitted);
     if (adds || !query.track()) {
-      page.want(withValues(image) & (adds || query.wantsOneSlot() ? query.mask() : page.known()));
+      page.want(
+          Heads.slotsWithValues(image.versions())
+              & (adds || query.wantsOneSlot() ? query.mask() : page.known()));
     }
     if (adds && !image.tracked() && !page.isTracked()) {
       toVerify.add(page.id); // The snapshot may have been too old to track from.
@@ -667,7 +668,7 @@ public final class Cache {
 
   private Page add(long id, long verified, long known, List<Version> versions) {
     Page page = addEmpty(id, verified);
-    page.admit(known, heads(known, versions));
+    page.admit(known, Heads.of(known, versions));
     account(page);
     return page;
   }
@@ -689,40 +690,11 @@ public final class Cache {
     if (slots == 0 || (page.isTracked() ? !image.tracked() : page.verified() != snapshot)) {
       return 0;
     }
-    Copy[] heads = heads(slots, image.versions());
-    long replaced = page.isTracked() ? putHeads(slots, image.later(), heads) : 0;
+    Copy[] heads = Heads.of(slots, image.versions());
+    long replaced = page.isTracked() ? Heads.put(slots, image.later(), heads) : 0;
     page.admit(slots, heads);
     granularity.onArrival(page);
     return slots & ~replaced;
-  }
-
-  private static long withValues(PageImage image) {
-    long slots = 0;
-    for (Version version : image.versions()) {
-      slots |= version.kind() == Version.Kind.WITHHELD ? 0 : Ids.bit(version.id());
-    }
-    return slots;
-  }
-
-  /** The heads of these slots in order. One that has no version was never used. */
-  private static Copy[] heads(long slots, List<Version> versions) {
-    Copy[] heads = new Copy[Long.bitCount(slots)];
-    Arrays.fill(heads, Copy.NEVER_USED);
-    putHeads(slots, versions, heads);
-    return heads;
-  }
-
-  /** Returns the slots that got a head. */
-  private static long putHeads(long slots, List<Version> versions, Copy[] heads) {
-    long found = 0;
-    for (Version version : versions) {
-      long bit = Ids.bit(version.id()) & slots;
-      if (bit != 0) {
-        heads[Long.bitCount(slots & (bit - 1))] = Copy.of(version, null);
-        found |= bit;
-      }
-    }
-    return found;
   }
 
   /** Brings a page up to a later number, given the newest versions up to there. */
