@@ -11,6 +11,6 @@ error that advised wiping the folder. A log that ended before its mark stopped s
 from the next, and is halved until only the damage that all share is left (`ShardRebuild`). That is named and left out. `StoppedDisk` opens a folder without changing it, reads the log up to any damage, and
 finds damaged indexes and missing files only as it reads. An unfinished restore is refused, and so is a backup that an earlier release salvaged from one. A node's message about damage no longer says "wipe".
 
-**Not closed.** Sound batches after a log's damage are not used. An object that is damaged in every store is not looked for in the history's files.
+**Not closed.** Sound batches after a log's damage are not used.
 
 **Tests.** `SalvageTest` in the server and in the simulation, `RecoveryTest.aDamagedLastCopyGivesAllThatIsSoundAndStaysAsItIs` and `anUnfinishedRestoreIsNotSalvaged`.

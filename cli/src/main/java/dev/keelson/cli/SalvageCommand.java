@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "salvage",
     description = "Make a backup from stopped nodes' data folders, when a majority is lost.",
-    footer = "%nIt exits with 3 if the backup lacks objects that are damaged on every disk.")
+    footer = "%nIt exits with 3 if the backup lacks objects that are damaged.")
 final class SalvageCommand extends Subcommand {
   private static final int OBJECTS_LOST = 3;
 
@@ -92,7 +92,7 @@ final class SalvageCommand extends Subcommand {
             Ids.page(firstLost) <= Ids.ROOT_PAGE && Ids.page(lastLost) >= Ids.ROOT_PAGE;
         out()
             .printf(
-                "Any objects with ids %d to %d are LOST%s: they are damaged on every disk.%n",
+                "Any objects with ids %d to %d are LOST%s: no folder has them sound as of the backup's commit.%n",
                 firstLost, lastLost, hasRoots ? ", and so are some or all roots" : "");
       }
       lastLost = -1;
@@ -143,6 +143,11 @@ final class SalvageCommand extends Subcommand {
     out().println("Wrote " + file + ": " + BackupCommand.describe(contents));
     if (finds.lostIds > 0) {
       out().println("It lacks the damaged objects named above. References to them lead nowhere.");
+      if (folders.size() > 1) {
+        out()
+            .println(
+                "A folder that stopped earlier may have an older state of them. For that, salvage without the later folders too.");
+      }
     }
     if (salvage.commitNumber() < salvage.newestLogged()) {
       out()

@@ -176,6 +176,9 @@ class RecoveryTest {
     }
     assertThat(flip(data.resolve("store"), doomed)).isPositive();
     assertThat(flip(data.resolve("log"), unlogged)).isPositive();
+    keelson("salvage", "--out", scratch.resolve("from-history"), data).succeeds();
+    assertThat(flip(data.resolve("history"), doomed)).isPositive();
+    Files.delete(data.resolve("lock")); // It could not be made on a read-only mount.
     Map<Path, Integer> before = hashes(data);
 
     Path file = scratch.resolve("salvaged");

@@ -5,16 +5,24 @@ import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import dev.keelson.protocol.Ids;
 import dev.keelson.server.core.Salvage;
+import dev.keelson.server.host.DamagedBlockException;
+import dev.keelson.server.host.HistoryStore;
+import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.host.Recovered;
+import dev.keelson.server.host.StoredObjects;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Wreck;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +82,68 @@ class SalvageTest {
     assertThat(salvage(scene, small)).isGreaterThanOrEqualTo(whole);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void anOlderDiskAndTheHistorySinceStandInForADamagedStore(int seed) throws Exception {
+    Random random = new Random(seed);
+    Scene scene = new Scene(cluster -> cluster.found(5, 3, 5));
+    List<Machine> machines = scene.cluster.machines();
+    Machine early = machines.get(2);
+    Machine late = machines.get(4);
+    work(scene, machines.getFirst(), random, 20);
+    scene.world.run(10 * SECONDS);
+    scene.cluster.limitHistory(seed % 2 == 0 ? 1000 : Long.MAX_VALUE, 1 << 24);
+    scene.world.run(20 * SECONDS);
+    scene.cluster.limitHistory(Long.MAX_VALUE, 1 << 24);
+    early.crash();
+    work(scene, machines.getFirst(), random, 60);
+    scene.world.run(10 * SECONDS);
+    scene.cluster.running().forEach(Machine::crash);
+
+    Salvage.Remains damaged = withDamage(Wreck.of(scene.cluster, late), objects.keySet());
+    assertThat(check(List.of(Wreck.of(scene.cluster, early), damaged))).isEqualTo(newest);
+  }
+
+  /** No snapshot of its store can read these objects. */
+  private static Salvage.Remains withDamage(Salvage.Remains sound, Set<Long> ids) {
+    Recovered disk = sound.disk();
+    HistoryStore history =
+        new HistoryStore() {
+          @Override
+          public Found recover() {
+            Found found = sound.history().recover();
+            Map<Long, StoredObjects> snapshots = new HashMap<>(found.storeSnapshots());
+            snapshots.replaceAll((_, snapshot) -> new Damaged(snapshot, ids));
+            return new Found(found.files(), snapshots);
+          }
+
+          @Override
+          public boolean read(long file, long offset, byte[] into) {
+            return sound.history().read(file, offset, into);
+          }
+        };
+    return new Salvage.Remains(
+        new Recovered(disk.state(), new Damaged(disk.objects(), ids), disk.log()), history);
+  }
+
+  private record Damaged(StoredObjects sound, Set<Long> ids) implements StoredObjects {
+    @Override
+    public void scan(long fromId, long toId, ObjectVisitor visitor) {
+      sound.scan(
+          fromId,
+          toId,
+          (id, number, bytes, offset, length) -> {
+            if (ids.contains(id)) {
+              throw new DamagedBlockException(Ids.page(id), new IOException());
+            }
+            return visitor.visit(id, number, bytes, offset, length);
+          });
+    }
+
+    @Override
+    public void release() {}
+  }
+
   /** Commits that create, replace and delete objects on several shards. */
   private void work(Scene scene, Machine gateway, Random random, int commits) {
     while (users.size() < 5) {
@@ -113,8 +183,11 @@ class SalvageTest {
 
   /** Checks what is salvaged, and returns its commit number. */
   private long salvage(Scene scene, Machine... survivors) throws Salvage.Impossible {
-    Salvage salvage =
-        new Salvage(Stream.of(survivors).map(one -> Wreck.of(scene.cluster, one)).toList());
+    return check(Stream.of(survivors).map(one -> Wreck.of(scene.cluster, one)).toList());
+  }
+
+  private long check(List<Salvage.Remains> disks) throws Salvage.Impossible {
+    Salvage salvage = new Salvage(disks);
     Map<Long, ByteBuffer> found = new HashMap<>();
     salvage.forEach(
         new Salvage.Visitor() {
@@ -125,7 +198,7 @@ class SalvageTest {
 
           @Override
           public void onLost(long firstId, long lastId) {
-            fail("Nothing is damaged");
+            fail("Nothing is damaged on every disk");
           }
         });
     assertThat(found).isEqualTo(byCommit.get(salvage.commitNumber()));

@@ -1,11 +1,12 @@
 package dev.keelson.server.core;
 
-import dev.keelson.protocol.Write;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Recovered;
+import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.shard.StoppedShards;
+import dev.keelson.server.shard.past.HistoryFile;
 import dev.keelson.server.shard.past.Ranges;
 import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.Topology;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * shard is then rolled forward through that history's decisions, with the staged writes of all the
  * disks, until one is missing. That gives each shard some spans of commit numbers at which it can
  * be rebuilt, and the snapshot is at the newest number that lies in a span of every shard.
+ *
+ * <p>Where those copies are damaged, one of another age stands in: an older one if the histories
+ * and logs show all that was written since, and a newer one for what it has not changed.
  */
 public final class Salvage {
   /** The disks hold no consistent snapshot. The message says exactly why. */
@@ -45,7 +49,7 @@ public final class Salvage {
   public interface Visitor {
     void visit(long id, byte[] value);
 
-    /** Any objects from one id through another are damaged on every disk. */
+    /** Any objects from one id through another are damaged wherever the snapshot shows. */
     void onLost(long firstId, long lastId);
   }
 
@@ -60,6 +64,15 @@ public final class Salvage {
   private record Span(StoppedShards.@Nullable Part part, long from, long through) {
     boolean covers(long number) {
       return from <= number && number <= through;
+    }
+
+    /** The number up to which it needs no log. */
+    long stored() {
+      return part == null ? 0 : part.through();
+    }
+
+    @Nullable StoredObjects objectsAt(long number) {
+      return part == null ? null : part.objects().apply(number);
     }
   }
 
@@ -129,30 +142,64 @@ public final class Salvage {
   /** Visits every live object in order of id, those of the root page included. */
   public void forEach(Visitor visitor) {
     for (int shard = 0; shard < spans.size(); shard++) {
-      List<ShardRebuild.Copy> copies = new ArrayList<>();
-      for (Span span : spans.get(shard)) {
-        if (span.covers(commitNumber)) {
-          copies.add(copyOf(shard, span.part));
-        }
+      rebuild(shard, visitor);
+    }
+  }
+
+  private void rebuild(int shard, Visitor visitor) {
+    Ranges known = new Ranges();
+    List<HistoryFile> files = new ArrayList<>();
+    survivors.forEach(one -> one.shards.addVersionsOf(shard, known, files));
+    for (Span span : spans.get(shard)) {
+      known.add(
+          span.covers(commitNumber) ? Math.min(span.stored(), commitNumber) : span.stored(),
+          span.through);
+    }
+    long knownAfter = Objects.requireNonNull(known.atOrBelow(commitNumber)).from();
+    ShardChanges all = changesAfter(shard, knownAfter, files);
+
+    List<ShardRebuild.Copy> copies = new ArrayList<>();
+    List<ShardRebuild.Copy> standIns = new ArrayList<>();
+    List<ShardChanges> changes = new ArrayList<>(List.of(all));
+    for (Span span : spans.get(shard)) {
+      long stored = span.stored();
+      if (span.covers(commitNumber)) {
+        stored = Math.min(stored, commitNumber);
+        changes.add(changesAfter(shard, stored, List.of()));
+        copies.add(new ShardRebuild.Copy(span.objectsAt(stored), changes.getLast()));
+      } else if (stored >= commitNumber) {
+        standIns.add(new ShardRebuild.Copy(span.objectsAt(stored), null));
+      } else if (stored >= knownAfter && span.from <= commitNumber) {
+        standIns.add(new ShardRebuild.Copy(span.objectsAt(stored), all));
       }
-      new ShardRebuild(copies, commitNumber, visitor).run(shard);
     }
+    copies.addAll(standIns);
+    if (knownAfter == 0) {
+      copies.add(new ShardRebuild.Copy(null, all));
+    }
+    new ShardRebuild(copies, changes, commitNumber, visitor).run(shard);
   }
 
-  private ShardRebuild.Copy copyOf(int shard, StoppedShards.@Nullable Part part) {
-    long stored = part == null ? 0 : Math.min(part.through(), commitNumber);
-    return new ShardRebuild.Copy(
-        part == null ? null : part.objects().apply(stored), () -> writesAfter(shard, stored));
+  private ShardChanges changesAfter(int shard, long after, List<HistoryFile> files) {
+    return new ShardChanges(after, commitNumber, () -> loggedAfter(shard, after), files);
   }
 
-  private NavigableMap<Long, Write> writesAfter(int shard, long applied) {
-    NavigableMap<Long, Write> writes = new TreeMap<>();
-    for (long key : stageKeys.get(shard).subMap(applied, false, commitNumber, true).values()) {
-      Objects.requireNonNull(staged.get(new StageId(shard, key)))
-          .writes()
-          .forEach(write -> writes.put(write.id(), write));
-    }
-    return writes;
+  /** By id, the last write up to the snapshot that any log has. */
+  private NavigableMap<Long, ShardChanges.Change> loggedAfter(int shard, long after) {
+    NavigableMap<Long, ShardChanges.Change> changes = new TreeMap<>();
+    stageKeys
+        .get(shard)
+        .subMap(after, false, commitNumber, true)
+        .forEach(
+            (number, key) -> {
+              if (staged.get(new StageId(shard, key)) instanceof Staged found) {
+                found
+                    .writes()
+                    .forEach(
+                        write -> changes.put(write.id(), new ShardChanges.Change(number, write)));
+              }
+            });
+    return changes;
   }
 
   private static Ledger chooseHistory(List<Survivor> survivors) throws Impossible {
@@ -266,9 +313,7 @@ public final class Salvage {
     Ranges ranges = new Ranges();
     spans.get(shard).forEach(span -> ranges.add(span.from, span.through));
     List<String> parts = new ArrayList<>();
-    for (long below = Long.MAX_VALUE;
-        ranges.atOrBelow(below) instanceof Ranges.Range range;
-        below = range.from() - 1) {
+    for (Ranges.Range range : ranges.newestFirst()) {
       parts.addFirst(range.from() + " to " + range.through());
     }
     String extent = String.join(" and ", parts);

@@ -8,8 +8,6 @@ import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.shard.past.DamagedHistoryException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,23 +15,14 @@ import org.jspecify.annotations.Nullable;
  * that no copy can read to its end is halved, until what is left is the damage that they all share.
  */
 final class ShardRebuild {
-  /** One copy of the shard: what a disk holds, and the writes that came after that. */
-  static final class Copy {
-    private final @Nullable StoredObjects objects;
-    private final Supplier<NavigableMap<Long, Write>> finder;
-    private @Nullable NavigableMap<Long, Write> later;
-
-    /** Null objects are the empty shard. The writes are asked for only if the copy is used. */
-    Copy(@Nullable StoredObjects objects, Supplier<NavigableMap<Long, Write>> later) {
-      this.objects = objects;
-      this.finder = later;
-    }
-
-    private NavigableMap<Long, Write> later() {
-      later = later == null ? finder.get() : later;
-      return later;
-    }
-  }
+  /**
+   * One copy of the shard.
+   *
+   * @param objects what a disk holds, or null for the empty shard
+   * @param later the writes that came after that. Null if the objects are ahead of the commit, so
+   *     that they show only what has not changed since
+   */
+  record Copy(@Nullable StoredObjects objects, @Nullable ShardChanges later) {}
 
   /** Carries the visitor's failure through a scan, which might take it for damage. */
   private static final class VisitorFailed extends RuntimeException {
@@ -47,6 +36,7 @@ final class ShardRebuild {
   }
 
   private final List<Copy> copies;
+  private final List<ShardChanges> changes;
   private final long commitNumber;
   private final Salvage.Visitor visitor;
 
@@ -56,7 +46,10 @@ final class ShardRebuild {
   /** Whether a copy has failed in a block, whose neighbours in its page may be sound. */
   private boolean failedInBlock;
 
-  ShardRebuild(List<Copy> copies, long commitNumber, Salvage.Visitor visitor) {
+  /** The changes all end at the commit, and are tried for what no copy can read. */
+  ShardRebuild(
+      List<Copy> copies, List<ShardChanges> changes, long commitNumber, Salvage.Visitor visitor) {
+    this.changes = changes;
     this.copies = copies;
     this.commitNumber = commitNumber;
     this.visitor = visitor;
@@ -93,11 +86,13 @@ final class ShardRebuild {
   private void giveUpTo(long toId) {
     while (nextId < toId) {
       Write first = null;
-      for (Copy copy : copies) {
-        for (Write write :
-            copy.later().subMap(nextId, first == null ? toId : first.id()).values()) {
-          first = write;
-          break;
+      for (ShardChanges some : changes) {
+        try {
+          if (some.first(nextId, first == null ? toId : first.id()) instanceof Write write) {
+            first = write;
+          }
+        } catch (DamagedHistoryException e) {
+          // What only these could tell is reported as lost.
         }
       }
       long end = first == null ? toId : first.id();
@@ -113,22 +108,27 @@ final class ShardRebuild {
 
   /** Returns whether it got to the end. */
   private boolean read(Copy copy, long toId) {
+    boolean[] isAhead = {false};
+    ObjectVisitor reader =
+        (id, number, bytes, offset, length) -> {
+          if (number <= commitNumber) {
+            visitLater(copy, id + 1);
+            if (id >= nextId && length != ObjectVisitor.DELETED) {
+              visit(id, Arrays.copyOfRange(bytes, offset, offset + length));
+            }
+            nextId = Math.max(nextId, id + 1);
+          } else if (copy.later == null) {
+            isAhead[0] = true;
+          }
+          return !isAhead[0];
+        };
     try {
-      if (copy.objects != null) {
-        copy.objects.scanLive(
-            nextId,
-            toId,
-            (id, number, bytes, offset, length) -> {
-              if (number <= commitNumber) {
-                visitLater(copy, id + 1);
-                if (id >= nextId && length != ObjectVisitor.DELETED) {
-                  visit(id, Arrays.copyOfRange(bytes, offset, offset + length));
-                }
-                nextId = Math.max(nextId, id + 1);
-              }
-              return true;
-            });
+      if (copy.objects != null && copy.later != null) {
+        copy.objects.scanLive(nextId, toId, reader);
+      } else if (copy.objects != null) {
+        copy.objects.scan(nextId, toId, reader); // What it has deleted may have been live.
       }
+      visitLater(copy, toId);
     } catch (DamagedBlockException e) {
       failedInBlock |= e.page() != DamagedBlockException.MANY_PAGES;
       return false;
@@ -136,14 +136,17 @@ final class ShardRebuild {
       failedInBlock = true;
       return false;
     }
-    visitLater(copy, toId);
+    if (isAhead[0]) {
+      failedInBlock = true;
+      return false;
+    }
     nextId = toId;
     return true;
   }
 
   private void visitLater(Copy copy, long toId) {
-    if (nextId < toId && !copy.later().isEmpty()) {
-      copy.later().subMap(nextId, toId).values().forEach(this::visit);
+    while (copy.later != null && copy.later.first(nextId, toId) instanceof Write write) {
+      visit(write);
     }
   }
 

@@ -7,7 +7,9 @@ import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.shard.ShardHistory.Patch;
 import dev.keelson.server.shard.ShardsImage.ReplicaImage;
 import dev.keelson.server.shard.past.CopiedObjects;
+import dev.keelson.server.shard.past.DamagedHistoryException;
 import dev.keelson.server.shard.past.HistoryFile;
+import dev.keelson.server.shard.past.MergedFiles;
 import dev.keelson.server.shard.past.PastObjects;
 import dev.keelson.server.shard.past.Ranges;
 import java.util.ArrayList;
@@ -38,6 +40,11 @@ public final class StoppedShards {
     this.store = store;
     this.image = image;
     History.recover(history, files, spans, shards);
+    for (ReplicaImage replica : image.replicas()) {
+      if (replica.wholeThrough() != replica.applied()) {
+        spans.forEach(span -> span.endAtCopy(replica.shard(), replica.wholeThrough()));
+      }
+    }
   }
 
   /** The quickest to read come first. */
@@ -61,6 +68,17 @@ public final class StoppedShards {
     return parts;
   }
 
+  /** Adds the history's files, and the stretches of which they have every version of a shard. */
+  public void addVersionsOf(int shard, Ranges stretches, List<HistoryFile> files) {
+    if (shards.get(shard) instanceof ShardHistory past) {
+      past.ranges(spans)
+          .newestFirst()
+          .forEach(range -> stretches.add(range.from(), range.through()));
+      spans.stream().filter(span -> span.covers(shard)).forEach(span -> files.addAll(span.files));
+      past.patches.forEach(patch -> files.addAll(patch.files()));
+    }
+  }
+
   private void addHistory(ShardHistory past, ReplicaImage replica, List<Part> parts) {
     int shard = past.shard;
     List<Span> covering = new ArrayList<>(spans);
@@ -70,24 +88,44 @@ public final class StoppedShards {
       present.through.put(shard, replica.applied());
       present.setStoreSnapshot(store);
       covering.add(present);
-    } else {
-      spans.forEach(span -> span.endAtCopy(shard, replica.wholeThrough()));
     }
-    Ranges ranges = past.ranges(covering);
-    for (long below = Long.MAX_VALUE;
-        ranges.atOrBelow(below) instanceof Ranges.Range range;
-        below = range.from() - 1) {
+    for (Ranges.Range range : past.ranges(covering).newestFirst()) {
       parts.add(new Part(range.from(), range.through(), number -> at(past, covering, number)));
     }
     for (Span span : spans) {
       long from = span.from.get(shard);
-      if (span.covers(shard) && !past.gaps.contains(from)) {
+      if (span.covers(shard) && !past.gaps.contains(from) && beganWhole(span, shard)) {
         StoredObjects then = span.storeSnapshot();
         parts.add(new Part(newestIn(then, shard, from), from, _ -> then));
       }
     }
     for (long number : past.copies.keySet()) {
       parts.add(new Part(number, number, _ -> new CopiedObjects(past.copiedFilesThrough(number))));
+    }
+  }
+
+  /**
+   * Whether a span's store snapshot alone shows a shard. Release 0.3.0 let a span cover the shard
+   * whose copy ended in it, and the rest of that copy is then in the span's files.
+   */
+  private static boolean beganWhole(Span span, int shard) {
+    long fromId = Ids.firstOf(shard);
+    long toId = Ids.firstOf(shard + 1);
+    long from = span.from.get(shard);
+    boolean[] whole = {true};
+    try {
+      MergedFiles.scan(
+          span.files.stream().filter(file -> file.mayHold(fromId, toId, 0, from)).toList(),
+          fromId,
+          from,
+          toId,
+          (_, number, _, _, _) -> {
+            whole[0] = number > from;
+            return whole[0];
+          });
+      return whole[0];
+    } catch (DamagedHistoryException e) {
+      return false;
     }
   }
 

@@ -121,6 +121,22 @@ class SalvageTest {
         .isEqualTo(Map.of(id(0), 3, id(0) + 5, 2, id(0) + 6, LOST, id(0) + 7, 2, id(1), 3));
   }
 
+  @Test
+  void anOlderCopyDoesNotStandInIfWhatChangedSinceIsUnknown() throws Exception {
+    Salvage salvage =
+        salvage(new Disk(0, 2).holds(5), new Disk(0, 8).holds(5).damaged(5), new Disk(1, 8));
+    assertThat(contents(salvage)).isEqualTo(Map.of(id(0), 8, id(0) + 5, LOST, id(1), 8));
+  }
+
+  @Test
+  void aNewerCopyStandsInForWhatItHasNotChanged() throws Exception {
+    Disk newer = new Disk(0, 8).holds(5, 6);
+    newer.olderVersions.put(6, 2);
+    Salvage salvage = salvage(new Disk(0, 2).holds(5, 6).damaged(5, 6), newer, new Disk(1, 2));
+    assertThat(contents(salvage))
+        .isEqualTo(Map.of(id(0), 2, id(0) + 5, LOST, id(0) + 6, 2, id(1), 2));
+  }
+
   private static Salvage salvage(Disk... disks) throws Salvage.Impossible {
     return new Salvage(
         Stream.of(disks)
@@ -156,6 +172,7 @@ class SalvageTest {
     private final List<WalRecord> log = new ArrayList<>();
     private final Set<Integer> slots = new TreeSet<>(List.of(0, 1));
     private final Set<Integer> damaged = new TreeSet<>();
+    private final Map<Integer, Integer> olderVersions = new HashMap<>();
     private int version;
     private long index = 10;
     private long term = 2;
@@ -233,7 +250,10 @@ class SalvageTest {
           throw new DamagedBlockException(Ids.page(id), new IOException());
         }
         int length = slot == 1 ? ObjectVisitor.DELETED : 1;
-        visitor.visit(id, version, new byte[] {(byte) version}, 0, length);
+        int number = olderVersions.getOrDefault(slot, version);
+        if (!visitor.visit(id, number, new byte[] {(byte) number}, 0, length)) {
+          return;
+        }
       }
     }
 

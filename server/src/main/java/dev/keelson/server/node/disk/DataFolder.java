@@ -1,6 +1,7 @@
 package dev.keelson.server.node.disk;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
@@ -89,7 +90,7 @@ final class DataFolder implements Closeable {
       throw folder.inUse();
     }
     try {
-      folder.takeLock();
+      folder.shareLock();
       folder.formatIn(Files.readString(markerIn(path), StandardCharsets.ISO_8859_1));
       return folder;
     } catch (IOException | RuntimeException e) {
@@ -174,6 +175,16 @@ final class DataFolder implements Closeable {
     lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
     if (lock.tryLock() == null) {
       throw inUse();
+    }
+  }
+
+  /** Keeps nodes out without writing, for the disk may be full or mounted read-only. */
+  private void shareLock() throws IOException {
+    if (Files.exists(path.resolve("lock"))) { // A running node has made it.
+      lock = FileChannel.open(path.resolve("lock"), READ);
+      if (lock.tryLock(0, Long.MAX_VALUE, true) == null) {
+        throw inUse();
+      }
     }
   }
 

@@ -27,11 +27,27 @@ final class DeletionArchive {
 
   /** Reads the directory. */
   DeletionArchive(Table table, Place place, ClockCache indexes) throws IOException {
+    this(table, place, indexes, false);
+  }
+
+  /**
+   * @param mayBeDamaged whether to do without a directory that cannot be read. It may then have any
+   *     extent, and only the reads that need its deletions fail
+   */
+  DeletionArchive(Table table, Place place, ClockCache indexes, boolean mayBeDamaged)
+      throws IOException {
     this.table = table;
     this.place = place;
     this.indexes = indexes;
     directory = indexes.slot(this, _ -> {});
-    readDirectory().runs().forEach(run -> extents.set(inRegion(run.extent())));
+    try {
+      readDirectory().runs().forEach(run -> extents.set(inRegion(run.extent())));
+    } catch (IOException e) {
+      if (!mayBeDamaged) {
+        throw e;
+      }
+      extents.set(0, REGION_EXTENTS);
+    }
   }
 
   /** A region is named by its first extent. */

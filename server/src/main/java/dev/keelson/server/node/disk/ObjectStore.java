@@ -370,7 +370,9 @@ final class ObjectStore implements Closeable {
     if (!Files.isDirectory(folder)) {
       throw UnusableFolderException.damaged(folder, "it is missing");
     }
-    DurableFiles.sync(folder); // The record's new name, if only the process crashed.
+    if (!stopped) {
+      DurableFiles.sync(folder); // The record's new name, if only the process crashed.
+    }
     last = CheckpointRecord.read(recordIn(folder), tables);
     Map<Place, Run> runs = new HashMap<>();
     manifest = manifestOf(last.runs(), runs);
@@ -392,7 +394,7 @@ final class ObjectStore implements Closeable {
     List<Run> runs = new ArrayList<>();
     for (Place place : places) {
       if (place.kind() == Kind.ARCHIVE) {
-        archives.add(new DeletionArchive(tableOf(place), place, indexes));
+        archives.add(new DeletionArchive(tableOf(place), place, indexes, stopped));
       } else {
         if (!loaded.containsKey(place)) {
           loaded.put(place, load(List.of(place)).getFirst());

@@ -14,7 +14,7 @@ public final class MergedFiles {
   }
 
   /** The same, up to but not including an id. */
-  static void scan(
+  public static void scan(
       List<HistoryFile> files, long id, long number, long toId, ObjectVisitor visitor) {
     PriorityQueue<HistoryCursor> cursors =
         new PriorityQueue<>((a, b) -> HistoryFile.compare(a.id(), a.number(), b.id(), b.number()));

@@ -1,5 +1,6 @@
 package dev.keelson.server.shard.past;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,12 @@ public final class Ranges {
 
   public boolean covers(long from, long through) {
     return atOrBelow(from) instanceof Range range && range.through >= through;
+  }
+
+  public List<Range> newestFirst() {
+    return throughByFrom.descendingMap().entrySet().stream()
+        .map(entry -> new Range(entry.getKey(), entry.getValue()))
+        .toList();
   }
 
   /** The last range that starts at this number or below it. */

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.fail;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.PageLookup;
@@ -316,6 +317,30 @@ class ObjectStoreTest {
           assertThat(row.number <= 17 || newer.containsKey(id)).isTrue();
           assertThat(row.value == null || live.containsKey(id)).isTrue();
         });
+  }
+
+  @Test
+  void aStoppedStoreWithADamagedArchiveStillShowsItsLiveObjects() throws Exception {
+    Map<Long, Row> live = Map.of(7L, new Row(1, "alive"));
+    Map<Long, Row> rows = new HashMap<>(live);
+    LongStream.rangeClosed(1, 2L * Archiving.DUE_STACKS)
+        .forEach(extent -> rows.put(extent * EXTENT, new Row(2, null)));
+    store.store(checkpoint("", List.of(), rows), CUT);
+    mergeAll(ROOMY);
+    Place archive =
+        store.last().runs().stream()
+            .filter(place -> place.kind() == CheckpointRecord.Kind.ARCHIVE)
+            .findFirst()
+            .orElseThrow();
+    store.close();
+    flip(folder.resolve("table-" + archive.table()), (int) archive.indexOffset());
+
+    store = ObjectStore.openStopped(folder, LIMITS);
+    Map<Long, Row> found = new HashMap<>();
+    store.snapshot().scanLive(0, END, into(found));
+    assertThat(found).isEqualTo(live);
+    assertThatThrownBy(() -> store.snapshot().scanNewer(0, END, 1, into(found)))
+        .isInstanceOf(DamagedBlockException.class);
   }
 
   @Test
