@@ -12,3 +12,4 @@ One entry that jumped to 2 would not do: a node that hears a count takes the one
 **Test.** `OldVotersTest.aDiskFromBeforeChangesThatAnEarlierReleaseMadeElectsNobody`. The scripted tests' hand-made messages now carry the founding count.
 
 **Cost.** Every node writes its note, also where the voters never change. Rolling all data folders back to before the upgrade, and starting this release on them, takes `vouch`.
+Another independent model tester met that by going back to 0.3.0 and upgrading again. It stays, since those disks are byte for byte ones that have lost the commits since the first upgrade. `status` now names that cause, and the changelog has the step.

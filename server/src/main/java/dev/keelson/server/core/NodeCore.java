@@ -330,7 +330,8 @@ public final class NodeCore implements NodeLogic {
     } else if (raft.leader() == 0 && raft.foreignNode() != 0) {
       waiting.add("belongs to another database than node " + raft.foreignNode());
     } else if (raft.leader() == 0 && raft.isOutdated()) {
-      waiting.add("has a disk from before the voters changed, and waits for the present voters");
+      waiting.add(
+          "has a disk from before the voters changed or the cluster was upgraded, and waits for the present voters");
     } else if (raft.findsVotersEmpty()) {
       waiting.add(
           "finds the disks of most of nodes "
