@@ -8,6 +8,7 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Wire;
 import dev.keelson.server.node.health.StatusPoll;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,9 +72,7 @@ final class PromoteCommand extends Subcommand {
               .gather(
                   Gatherers.mapConcurrent(
                       ASKED_AT_ONCE,
-                      address ->
-                          Optional.of(address)
-                              .filter(_ -> identityAt(admin, address) == original.database())))
+                      address -> Optional.of(address).filter(_ -> mayBe(original, admin, address))))
               .flatMap(Optional::stream)
               .toList();
       if (!running.isEmpty()) {
@@ -84,12 +83,16 @@ final class PromoteCommand extends Subcommand {
     }
   }
 
-  /** The database of the node at this address, or 0 if none of this authority answers. */
-  private static long identityAt(Admin admin, String address) {
+  /**
+   * Whether the original answers at this address, or a node that will not say whose it is. Another
+   * program, or a revoked node, must not be able to hold up a promotion.
+   */
+  private static boolean mayBe(Original original, Admin admin, String address) {
     try {
-      return admin.status(address).identity();
+      return admin.status(address).identity() == original.database();
     } catch (KeelsonException e) {
-      return 0;
+      String why = String.valueOf(e.getMessage());
+      return why.contains(Wire.OTHER_VERSION) || why.matches(".*The credentials of .* revoked");
     }
   }
 }

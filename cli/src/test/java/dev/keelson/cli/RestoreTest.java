@@ -27,15 +27,20 @@ import dev.keelson.client.Watch;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.Ref;
+import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.Wire;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.node.Node;
 import dev.keelson.server.node.NodeConfig;
+import dev.keelson.server.node.net.Addresses;
 import dev.keelson.server.node.net.LoopbackPorts;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -491,6 +496,44 @@ class RestoreTest {
     connect(target.options().withRehearsal(true));
     old.stop();
     keelson("promote", target.at()).succeeds();
+  }
+
+  @Test
+  void anOriginalThatSpeaksAnotherVersionStopsAPromotion() throws Exception {
+    Cluster old = cluster(1);
+    Cluster target = successor(old, addresses(1));
+    keelson("restore", backup(old), target.at()).succeeds();
+    old.stop();
+    byte[] preamble = Wire.preamble().clone();
+    preamble[preamble.length - 1]--;
+    Credentials node = Credentials.load(old.folder.config(1).credentials());
+    try (ServerSocket older = node.context().getServerSocketFactory().createServerSocket()) {
+      older.bind(Addresses.resolve(old.addresses.getFirst()));
+      Thread.startVirtualThread(() -> greetAll(older, preamble));
+      keelson("promote", target.at()).failsWith("original still runs");
+    }
+  }
+
+  private static void greetAll(ServerSocket server, byte[] preamble) {
+    while (!server.isClosed()) {
+      try (Socket caller = server.accept()) {
+        caller.getOutputStream().write(preamble);
+        caller.getInputStream().readAllBytes();
+      } catch (IOException hungUp) {
+        // The next caller is served.
+      }
+    }
+  }
+
+  @Test
+  void anOriginalThatHasRevokedTheAdminStopsAPromotion() throws IOException {
+    Cluster old = cluster(1);
+    Cluster target = successor(old, addresses(1));
+    keelson("restore", backup(old), target.at()).succeeds();
+    try (Admin admin = Admin.connect(old.options())) {
+      admin.revoke("admin-2");
+    }
+    keelson("promote", target.at()).failsWith("original still runs");
   }
 
   @Test

@@ -21,15 +21,15 @@ public final class Wire {
     return new byte[] {'K', 'E', 'E', 'L', 'S', 'O', 'N', VERSION};
   }
 
+  /** How the refusal of a Keelson of another version begins. */
+  public static final String OTHER_VERSION = "the other side speaks protocol version ";
+
   /** Throws {@link MalformedException}, saying why, unless the other side speaks this version. */
   public static void checkPreamble(byte[] received) {
     int mismatch = Arrays.mismatch(received, preamble());
     if (mismatch == PREAMBLE_BYTES - 1 && received.length == PREAMBLE_BYTES) {
       throw new MalformedException(
-          "the other side speaks protocol version "
-              + received[mismatch]
-              + " and this side "
-              + VERSION);
+          OTHER_VERSION + received[mismatch] + " and this side " + VERSION);
     } else if (mismatch >= 0) {
       throw new MalformedException("the other side is not Keelson, or only one side uses TLS");
     }

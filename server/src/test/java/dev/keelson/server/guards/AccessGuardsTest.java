@@ -125,6 +125,18 @@ class AccessGuardsTest {
   }
 
   @Test
+  void memberIsNotRevokedWhileTheRestWouldNeedOneThatIsDown() {
+    cluster.node(2).wipe();
+    cluster.run(5000);
+    assertRefused(admin.ask(new Admin.Revoke("node-3")), Reason.UNAVAILABLE);
+
+    cluster.node(2).start();
+    cluster.awaitReady();
+    cluster.run(600);
+    assertThat(admin.ask(new Admin.Revoke("node-3"))).isEqualTo(Reply.DONE);
+  }
+
+  @Test
   void commitInAnotherClientsNameIsNotStaged() {
     assertRefused(cluster.connect(2, "bob").ask(ann.transaction(put(a, "1"))), Reason.DENIED);
     assertThat(cluster.sent(Stage.class, 2, ANY)).isEmpty();
