@@ -275,7 +275,7 @@ public final class Disk implements Closeable {
   private void merge() throws IOException, InterruptedException {
     while (true) {
       try {
-        if (!store.merge(this::measureSpace)) {
+        if (!store.merge(() -> measureSpace().forMerging(ballast.bytes(), totalBytes()))) {
           store.awaitChange();
         }
       } catch (DamagedBlockException awaitsRepair) {

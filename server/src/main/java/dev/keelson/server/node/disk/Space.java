@@ -43,7 +43,7 @@ record Space(long usedBytes, long freeBytes, long roomBytes) {
 
   /**
    * Keeps a reserve for the log and the checkpoints, and for rewriting the largest table, without
-   * which deleting could not make room. The ballast is part of that reserve, and yields to data.
+   * which deleting could not make room.
    *
    * @param unstoredBytes what has been logged and has yet to be checkpointed
    */
@@ -61,18 +61,42 @@ record Space(long usedBytes, long freeBytes, long roomBytes) {
         sizeOf(folder.path(), Set.of(folder.store(), folder.history()))
             + store.bytes()
             + historyBytes;
-    long free = disk.getUsableSpace();
-    long total = disk.getTotalSpace();
-    long reserve =
-        leastReserve(total) + Math.min(store.largestTableBytes(), total / 4) + unstoredBytes;
-    long yielding = Math.max(0, ballastBytes - workingBytes(Math.min(total, limitBytes)));
-    return new Space(
-        used, free, Math.min(free + ballastBytes - reserve, limitBytes - (used - yielding)));
+    return of(
+        used,
+        disk.getUsableSpace(),
+        disk.getTotalSpace(),
+        limitBytes,
+        store.largestTableBytes(),
+        ballastBytes,
+        unstoredBytes);
   }
 
   /**
-   * How much of the reserve the ballast should hold: room for a checkpoint and then a rewrite. Near
-   * the folder's limit it keeps only what the node needs to work at all.
+   * The ballast gives way only after a wait, so it counts as half of the rewrite's room at most.
+   */
+  static Space of(
+      long used,
+      long free,
+      long total,
+      long limit,
+      long largestTable,
+      long ballast,
+      long unstored) {
+    long rewrite = Math.min(largestTable, total / 4);
+    long reserve = leastReserve(total) + rewrite - Math.min(rewrite, ballast) / 2 + unstored;
+    long yielding = Math.max(0, ballast - workingBytes(Math.min(total, limit)));
+    return new Space(used, free, Math.min(free - reserve, limit - (used - yielding)));
+  }
+
+  /** What a merge may count on. It leaves the log some room, as far as the ballast can spare it. */
+  Space forMerging(long ballastBytes, long totalBytes) {
+    long leftBytes = Math.min(ballastBytes, workingBytes(totalBytes));
+    return new Space(usedBytes, Math.max(0, freeBytes - leftBytes), roomBytes);
+  }
+
+  /**
+   * How much the ballast should hold: room for a checkpoint and then a rewrite. Near the folder's
+   * limit it keeps only what the node needs to work at all.
    *
    * @param belowLimitBytes how far the rest of the folder is from its limit
    */

@@ -54,6 +54,17 @@ class BallastTest {
     assertThat(folder.resolve("reserve")).hasSize(1 << 20);
   }
 
+  @Test
+  void itNeverHoldsTheRoomThatTheLogNeeds() {
+    long total = 200 << 20;
+    long table = 30 << 20;
+    long held = Space.ballastFor(table, total, PLENTY);
+    Space filled = Space.of(0, total / 10 + table / 2, total, PLENTY, table, held, 0);
+    assertThat(filled.roomBytes()).isZero();
+    assertThat(filled.forMerging(held, total).freeBytes()).isLessThan(filled.freeBytes());
+    assertThat(filled.forMerging(0, total)).isEqualTo(filled);
+  }
+
   private void giveWayUndisturbed(long ours, int calls) throws IOException {
     for (int call = 0; call < calls; call++) {
       ballast.giveWay(ours);
