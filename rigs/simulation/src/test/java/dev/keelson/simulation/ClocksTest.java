@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.Snapshot;
+import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Cluster;
@@ -52,13 +53,7 @@ class ClocksTest {
     scene.world.run(SECONDS);
     scene.leader().setClockError(error);
     Map<Instant, Long> truth = work();
-    scene.cluster.addTap(
-        new Tap() {
-          @Override
-          public boolean passes(int from, int to, PeerMessage message) {
-            return !(message instanceof PeerMessage.Pulse);
-          }
-        });
+    losePulses();
     truth.putAll(work());
     truth.putAll(work());
     truth.forEach(this::assertGives);
@@ -222,6 +217,45 @@ class ClocksTest {
 
     assertThat(user.<Long>call(db -> db.history().oldest())).isLessThan(last);
     assertGives(during, last);
+  }
+
+  @Test
+  void aTimeAmongDroppedCommitsDoesNotLeadToOneThatWasDatedBehind() {
+    scene.cluster.limitHistory(40_000, 1 << 24);
+    Instant dropped = work().firstKey();
+    setAllClocks(-10 * DAY);
+    for (int i = 0; i < 8; i++) {
+      work();
+    }
+    long lastMisdated = user.increment(counter);
+    setAllClocks(0);
+    cutHistory();
+
+    assertThat(user.<Long>call(db -> db.history().oldest())).isBetween(7L, lastMisdated - 1);
+    assertThatThrownBy(() -> user.call(db -> db.history().commitAt(dropped)))
+        .isInstanceOf(SnapshotTooOldException.class);
+  }
+
+  @Test
+  void aSmallLeapOfTheLeadersMonotonicClockMisdatesNoCommit() {
+    scene.followers().forEach(machine -> machine.setClockError(150));
+    work();
+    losePulses();
+    scene.world.run(SECONDS / 10);
+    scene.leader().program().jumpClock(400_000);
+    long number = user.increment(counter);
+    assertThat(user.<Instant>call(db -> db.history().commit(number).time()))
+        .isBeforeOrEqualTo(now());
+  }
+
+  private void losePulses() {
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            return !(message instanceof PeerMessage.Pulse);
+          }
+        });
   }
 
   /** Works until the oldest commits have been dropped. */

@@ -122,6 +122,19 @@ class HistoryInAMoveTest implements Tap {
     assertWholeOnceDrained(scene, counter, 10);
   }
 
+  @Test
+  void historyThatDoesNotFitASmallDiskHoldsUpNoMove() {
+    Scene scene = new Scene(cluster -> cluster.found(4, 1, 3), 1000);
+    long counter = scene.connect(scene.leader()).create(1)[0];
+    Machine small = stranger(scene, counter);
+    overwrite(scene.connect(small), counter, 9);
+    scene.world.run(5 * SECONDS);
+    small.setSpareForHistory(-1);
+    scene.order(small, new Request.Admin.DrainNode(replicas(scene, counter).getFirst().id()));
+
+    assertWholeOnceDrained(scene, counter, 10);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void liveHoldersStayUntilTheirHistoryIsFetchedThoughAThirdIsDead(boolean isCut) {

@@ -200,6 +200,12 @@ class ReadGuardsTest {
   }
 
   @Test
+  void fetchOfAPageThatCannotHaveChangedIsAnswered() {
+    List<PageImage> pages = reader.fetch(created, cluster.wholePage(created));
+    assertThat(pages.getFirst().versions()).isEmpty();
+  }
+
+  @Test
   void readAtACommitThatHasNotHappenedIsRefused() {
     long future = created + 1;
     assertRefused(
