@@ -9,8 +9,10 @@ The sibling: where a peer's clock ran fast, a quick round trip came out below ze
 
 **Fix.** A clock that fresh readings had outvoted stays outvoted by the old ones. A round trip below zero counts.
 
+**A second sibling,** also from the simulation. Readings that had waited out a short pause outvoted a right clock, and dated a commit a third of a second early. A reading now stands for any time within its round trip.
+
 **What stays.** A leader that has yet to hear its peers' clocks, as in a new cluster's first 0.2 s, has only its own. Commits do not wait for clocks.
 
-**Test.** `ClocksTest.oneWrongClockMisdatesNothingWhileItsPeersPulsesStayAway`.
+**Tests.** `oneWrongClockMisdatesNothingWhileItsPeersPulsesStayAway` and `readingsThatWaitedInAShortPauseOutvoteNoRightClock` in `ClocksTest`.
 
 **Cost.** None.

@@ -137,7 +137,8 @@ final class Clocks implements Tap {
   }
 
   private boolean hearsRightTime(Machine machine, int peer) {
-    return ways.get(List.of(peer, machine.id())) instanceof Way in
+    return !isWrong(cluster.machine(peer))
+        && ways.get(List.of(peer, machine.id())) instanceof Way in
         && ways.get(List.of(machine.id(), peer)) instanceof Way out
         && machine.program().equals(out.run)
         && in.isSound()

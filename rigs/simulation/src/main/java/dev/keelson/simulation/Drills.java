@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * What an operator does to a healthy cluster by the manual, one step after another. These take too
@@ -69,6 +70,17 @@ final class Drills {
     var operator = cluster.addWorkstation();
     Probe.ask(operator, holder, new Request.Admin.DrainNode(leaving.id()), _ -> {});
     workload.resume();
+    Seat reader = workload.newVisitor();
+    Supplier<Boolean> reading =
+        reader
+            .workstation()
+            .submit(
+                () -> {
+                  while (!meeting.isOver()) {
+                    reader.holdHottest(world.spread(300 * MILLIS, SECONDS));
+                  }
+                  return true;
+                });
     while (workload.isRushing() && !meeting.isOver()) {
       world.run(MILLIS);
     }
@@ -81,6 +93,8 @@ final class Drills {
     audit.awaitHealth();
     workload.redirect(audit.members());
     workload.awaitRest();
+    var _ = reading.get();
+    reader.workstation().crash();
   }
 
   /** Replaces each node, or only its disk, in turn. A snapshot stays open throughout. */
@@ -118,6 +132,8 @@ final class Drills {
     long capacity = workload.oracle().history().liveBytes() + SMALL_DISK_ROOM_BYTES;
     small.forEach(machine -> machine.setCapacity(capacity));
     world.trace().note("operator", "has small disks", small.toString(), capacity);
+    // Where most of a shard's replicas are full, none may have room for its history.
+    workload.historyDue().setTooManyLack(small.size() > tolerableLosses);
 
     Seat seat = workload.newVisitor();
     List<Long> fillers = fill(seat, small.size() <= tolerableLosses);

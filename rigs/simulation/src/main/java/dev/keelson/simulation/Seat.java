@@ -311,6 +311,16 @@ final class Seat {
     }
   }
 
+  /** Reads the hottest object in an update that takes so long, which makes its writers defer. */
+  void holdHottest(long micros) {
+    write(
+        (body, tx) -> {
+          body.get(tx, catalogue.hottest());
+          workstation.sleep(micros);
+          body.fill(tx, 8);
+        });
+  }
+
   /** A burst of updates that change the hottest objects, or else only read them. */
   private void workOnPlans() {
     boolean changes = world.chance(0.6);

@@ -31,7 +31,7 @@ public final class Simulation {
   public record Result(
       long seed, long digest, long micros, Map<String, Long> counts, @Nullable Throwable failure) {}
 
-  private static final int BALLAST_BYTES = 512 << 10;
+  private static final int BALLAST_BYTES = 2 << 20;
   private static final int BALLAST_OBJECT_BYTES = 8 << 10;
 
   private final World world;
@@ -69,7 +69,7 @@ public final class Simulation {
 
   private void run() {
     world.trace().note("setup", "runs", setup.toString());
-    boolean hasBallast = world.chance(0.08);
+    boolean hasBallast = world.chance(0.04);
     if (hasBallast) {
       cluster.limitHistory(Duration.ofDays(1).toMillis(), BALLAST_BYTES / 2);
     } else if (world.chance(0.4)) {
@@ -138,7 +138,7 @@ public final class Simulation {
     if (setup.rushMicros() > 0 && world.chance(0.5)) {
       drills.drainInARush();
       audit.checkClients();
-    } else if (world.chance(hasBallast || hasGrown ? 0.5 : 0.1)) {
+    } else if (hasBallast || world.chance(hasGrown ? 0.5 : 0.1)) {
       drills.replaceEverything();
       audit.checkClients();
     } else if (!setup.largeObjects() && world.chance(0.15)) {

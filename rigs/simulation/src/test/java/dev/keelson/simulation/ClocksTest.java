@@ -248,6 +248,27 @@ class ClocksTest {
         .isBeforeOrEqualTo(now());
   }
 
+  @Test
+  void readingsThatWaitedInAShortPauseOutvoteNoRightClock() {
+    Machine leader = scene.leader();
+    leader.setClockError(190);
+    scene.followers().forEach(machine -> machine.setClockError(-190));
+    User writer = scene.connect(leader);
+    for (int i = 0; i < 10; i++) {
+      scene.world.run(SECONDS + i * 10_000L);
+      leader.program().freeze();
+      scene.world.run(SECONDS / 4);
+      Instant began = now();
+      Supplier<Long> commit =
+          writer.start(db -> db.write(tx -> tx.overwrite(counter, new byte[1])));
+      scene.world.run(10_000);
+      leader.program().thaw();
+      long number = commit.get();
+      assertThat(writer.<Instant>call(db -> db.history().commit(number).time()))
+          .isAfterOrEqualTo(began.plusMillis(190));
+    }
+  }
+
   private void losePulses() {
     scene.cluster.addTap(
         new Tap() {

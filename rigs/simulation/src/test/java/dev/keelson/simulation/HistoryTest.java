@@ -12,9 +12,11 @@ import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Request;
+import dev.keelson.server.host.Tuning;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Cluster;
+import dev.keelson.simulation.world.Conditions;
 import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Tap;
@@ -327,6 +329,39 @@ class HistoryTest {
     keeper.start();
     settle();
     assertThat(scan(snapshot)).containsExactly((byte) 0, (byte) 0, (byte) 0);
+  }
+
+  @Test
+  void theLastSecondsOutlastAFullShareSoThatAPinCanArrive() {
+    Tuning tiny =
+        new Tuning(
+            1 << 10,
+            100_000,
+            1 << 10,
+            100_000,
+            16,
+            1 << 20,
+            16 << 20,
+            1 << 20,
+            1 << 30,
+            300 * SECONDS,
+            64,
+            0,
+            1);
+    Scene small = new Scene(3, Conditions.CALM, tiny);
+    small.cluster.limitHistory(Long.MAX_VALUE, 1 << 10);
+    User writer = small.connect(small.leader());
+    long id = writer.create(1)[0];
+    small.world.run(15 * SECONDS);
+    long number = writer.increment(id);
+    for (int i = 0; i < 10; i++) {
+      writer.call(db -> db.write(tx -> tx.overwrite(id, new byte[5000])));
+      small.world.run(SECONDS / 5);
+    }
+
+    assertThat(writer.<Long>call(db -> db.history().oldest())).isLessThanOrEqualTo(number);
+    small.world.run(10 * SECONDS);
+    assertThat(writer.<Long>call(db -> db.history().oldest())).isGreaterThan(number);
   }
 
   @Test

@@ -245,10 +245,14 @@ public final class Raft {
     awaitedIndex = appliedIndex;
   }
 
-  /** Stops leading, and leaves the next election to the others. */
+  /**
+   * Stops leading, and leaves the next election to the others, however far they have backed off.
+   */
   public void abdicate() {
+    handOver();
     dropRole();
-    campaignIn(RaftLimits.ABDICATION_MICROS);
+    long othersMicros = patience.stretch(2 * RaftLimits.ELECTION_TIMEOUT_MICROS);
+    campaignIn(Math.max(RaftLimits.ABDICATION_MICROS, othersMicros));
   }
 
   /**

@@ -273,8 +273,7 @@ final class Retention {
 
   private boolean mayDrop(Span span) {
     return !pinned.spans.contains(span)
-        && (span.generation == null
-            || context.now() - span.closedMicros > YOUNG_MICROS
+        && (context.now() - span.closedMicros > YOUNG_MICROS
             || context.host().diskSpace().overdrawn());
   }
 

@@ -136,8 +136,10 @@ final class Span {
     return HistoryFile.bytesOf(files);
   }
 
+  /** A shard that arrived later begins at a commit that had not been made when the span opened. */
   Stretch stretch(int shard) {
-    return new Stretch(from.get(shard), through.get(shard), openedMillis, closedMillis);
+    long reachedMillis = from.get(shard) <= from.get(CommitLog.SHARD) ? openedMillis : closedMillis;
+    return new Stretch(from.get(shard), through.get(shard), reachedMillis, closedMillis);
   }
 
   boolean isDamaged() {

@@ -30,8 +30,14 @@ public final class ClusterClock {
   /** No message is taken to have been on its way for longer. */
   private static final long LATEST_MILLIS = 30_000;
 
-  /** A peer's time of day, and the steady time at which it arrived. */
-  private record Reading(long millis, long atMillis) {}
+  /** A peer's time of day, the steady time at which it arrived, and how late it may have been. */
+  private record Reading(long millis, long atMillis, long lateMillis) {
+    /** What the peer's clock may show now that is nearest to this node's own. */
+    long nearestTo(long ownMillis, long steadyMillis) {
+      long least = millis + steadyMillis - atMillis;
+      return Math.clamp(ownMillis, least, least + lateMillis);
+    }
+  }
 
   private final Host host;
 
@@ -64,12 +70,12 @@ public final class ClusterClock {
    * @param transitMicros the longest that it can have been on its way, or MAX_VALUE if unknown
    */
   public void onReading(int peer, long millis, long transitMicros) {
-    Reading reading = new Reading(millis, steadyMillis());
+    boolean isQuick = transitMicros <= TOLERANCE_MILLIS * 1000;
+    Reading reading = new Reading(millis, steadyMillis(), isQuick ? transitMicros / 1000 : 0);
     // A first reading counts however long it took, unless that alone could put it so far behind.
     long behindMillis = host.wallMillis() - millis;
     boolean mayOnlyBeLate = behindMillis > TOLERANCE_MILLIS && behindMillis <= LATEST_MILLIS;
-    boolean counts =
-        transitMicros <= TOLERANCE_MILLIS * 1000 || !(readings.containsKey(peer) || mayOnlyBeLate);
+    boolean counts = isQuick || !(readings.containsKey(peer) || mayOnlyBeLate);
     if (counts && readings.put(peer, reading) == null) {
       believe(); // A new vote may move the time, though no clock has been set.
     }
@@ -115,7 +121,7 @@ public final class ClusterClock {
     long[] times = new long[readings.size() + 1];
     int count = 0;
     for (Reading reading : readings.values()) {
-      times[count++] = reading.millis + steady - reading.atMillis;
+      times[count++] = reading.nearestTo(own, steady);
     }
     times[count] = own;
     Arrays.sort(times);

@@ -230,11 +230,10 @@ public record Timeline(PastReads reads) {
    * one before it is given in its place.
    */
   private static long confirmed(long number, Instant time, Reply.Earliest earliest, Reply.Now now) {
-    long byAge =
-        number == 0 || now.setBackAt() < number
-            ? now.presentMillis() - earliest.ageMillis()
-            : Long.MAX_VALUE;
-    boolean mayBeLater = time.isBefore(Instant.ofEpochMilli(Math.min(earliest.millis(), byAge)));
+    boolean goesByAge =
+        earliest.millis() == Long.MAX_VALUE && (number == 0 || now.setBackAt() < number);
+    long madeByMillis = goesByAge ? now.presentMillis() - earliest.ageMillis() : earliest.millis();
+    boolean mayBeLater = time.isBefore(Instant.ofEpochMilli(madeByMillis));
     return number == earliest.number() && mayBeLater ? number - 1 : number;
   }
 
