@@ -13,6 +13,7 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Connection;
 import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Network;
@@ -106,7 +107,7 @@ class SnapshotsTest {
       for (int i = 0; i < greedy.size(); i++) {
         long first = 1_000_000L * (i + 1);
         long[] pins = LongStream.range(first, first + Limits.HEARTBEAT_PINS - 1).toArray();
-        scene.ask(greedy.get(i), new Request.Heartbeat(0, new long[0], pins, i + 1, second));
+        scene.ask(greedy.get(i), new Request.Heartbeat(0, new long[0], pins, i + 1, second, false));
       }
       age(1);
     }
@@ -181,6 +182,42 @@ class SnapshotsTest {
     age(20);
     reader.workstation.program().thaw();
     assertThat(reader.<Byte>call(_ -> snapshot.get(x)[0])).isZero();
+  }
+
+  @Test
+  void aSnapshotOutlastsALinkThatItsClientGivesUp() {
+    scene.cluster.keepSilentPinsFor(Long.MAX_VALUE);
+    Snapshot snapshot = reader.call(Database::snapshot);
+    age(2);
+    int site = reader.workstation.site();
+    boolean[] isCut = {true};
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public void onRequest(Connection connection, Request request) {
+            if (isCut[0] && request instanceof Request.Open) {
+              connection.reset(); // A real handshake needs answers.
+            }
+          }
+        });
+    scene.cluster.network().cut(gateway.id(), site, Network.Cut.STALLS);
+    scene.world.run(scene.cluster.tuning().deadNodeMicros());
+    age(20);
+    isCut[0] = false;
+    scene.cluster.network().mendAll();
+    assertThat(reader.<Byte>call(_ -> snapshot.get(x)[0])).isZero();
+  }
+
+  @Test
+  void theSnapshotOfAProcessThatHasEndedIsLetGo() {
+    scene.cluster.keepSilentPinsFor(Long.MAX_VALUE);
+    reader.call(Database::snapshot);
+    age(6);
+    reader.workstation.program().freeze();
+    scene.cluster.connections(reader.workstation.site()).forEach(Connection::reset);
+    assertThat(scene.total("pinned_snapshots")).isPositive();
+    scene.world.run(scene.cluster.tuning().deadNodeMicros());
+    scene.await("release", () -> scene.total("pinned_snapshots") == 0);
   }
 
   @Test

@@ -23,7 +23,7 @@ final class Heartbeats {
   private static final int MAX_GATHERED_PINS = 1 << 14;
 
   /** What a session last said of its pins. The lists may be long, so they are not kept. */
-  record Pinning(long holder, long turn, long digest, boolean isEmpty) {}
+  record Pinning(long holder, long turn, long digest, boolean isEmpty, boolean mayLeave) {}
 
   private final AgentContext context;
   private final LedgerView feed;
@@ -74,9 +74,12 @@ final class Heartbeats {
     }
   }
 
-  /** Its client has closed the connection, or its process has ended. */
+  /** The other end has closed. Unless the client had said that it might, its process has ended. */
   void onHungUp(Session session) {
-    if (!session.closed && session.pinning instanceof Pinning last && !last.isEmpty) {
+    if (!session.closed
+        && session.pinning instanceof Pinning last
+        && !last.isEmpty
+        && !last.mayLeave) {
       feed.members()
           .forEach(node -> context.send(node, new PeerMessage.HungUp(last.holder, last.turn)));
     }
@@ -100,7 +103,9 @@ final class Heartbeats {
     long[] pins = Arrays.stream(heartbeat.pins()).sorted().distinct().toArray();
     long digest = Arrays.stream(pins).reduce(1, (sum, pin) -> HashCommon.mix(sum) + pin);
     boolean changed = session.pinning == null || session.pinning.digest != digest;
-    session.pinning = new Pinning(heartbeat.holder(), heartbeat.turn(), digest, pins.length == 0);
+    session.pinning =
+        new Pinning(
+            heartbeat.holder(), heartbeat.turn(), digest, pins.length == 0, heartbeat.mayLeave());
     PinHold hold =
         new PinHold(
             heartbeat.holder(),

@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
  * The snapshots that clients have open. Every node knows them all, and stores them in its
  * checkpoints.
  *
- * <p>A pin ends when its client says so. Otherwise it outlasts a closed connection by as long as a
- * node may be silent, and mere silence by far longer, since the workstation may be asleep. That
- * time is the log's, which stands still while the cluster does not serve. Nodes compare the holds
- * that are not being renewed, so one that was away learns of those that began and ended meanwhile.
+ * <p>A pin ends when its client says so. Otherwise it outlasts its process by as long as a node may
+ * be silent, and mere silence by far longer, since the workstation may be asleep. That time is the
+ * log's, which stands still while the cluster does not serve. Nodes compare the holds that are not
+ * being renewed, so one that was away learns of those that began and ended meanwhile.
  */
 final class Pins {
   /** Longer than short reads take, and than a few heartbeats. */

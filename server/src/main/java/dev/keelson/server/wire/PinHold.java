@@ -7,7 +7,8 @@ package dev.keelson.server.wire;
  * @param turn rises with each of its heartbeats
  * @param snapshots in ascending order. None if it has closed them all, or they have expired
  * @param andLater whether it has too many to list, and the last stands for every later commit too
- * @param hungUp whether its connection was closed after this turn, as when its process ends
+ * @param hungUp whether its connection was closed unannounced after this turn, as when its process
+ *     ends
  * @param silentMillis how long the cluster has been serving since this turn
  */
 public record PinHold(

@@ -23,6 +23,7 @@ public final class Leases {
 
   private long holder;
   private long turn;
+  private boolean saidMayLeave;
   private int ticksSinceHeartbeat;
   private int ticksSinceCall;
 
@@ -53,13 +54,13 @@ public final class Leases {
   }
 
   /** Whether a heartbeat is due. */
-  boolean tick(long[] pins) {
+  boolean tick(long[] pins, boolean mayLeave) {
     ticksSinceCall++;
     ticksSinceHeartbeat++;
     idle |= ticksSinceCall >= IDLE_TICKS;
     return ticksSinceCall >= IDLE_TICKS
         || (!reservations.isEmpty() && ticksSinceHeartbeat >= RESERVING_TICKS)
-        || (hasAnnouncedPins() && !Arrays.equals(pins, announced))
+        || (hasAnnouncedPins() && (!Arrays.equals(pins, announced) || (mayLeave && !saidMayLeave)))
         || ((pins.length > 0 || lockingClient != 0) && ticksSinceHeartbeat >= HOLDING_TICKS);
   }
 
@@ -80,13 +81,14 @@ public final class Leases {
     return announced.length > 0;
   }
 
-  Request.Heartbeat heartbeat(long[] pins, LongSupplier random) {
+  Request.Heartbeat heartbeat(long[] pins, boolean mayLeave, LongSupplier random) {
     if (holder == 0 && pins.length > 0) {
       holder = random.getAsLong() | 1;
     }
     announced = pins;
+    saidMayLeave = mayLeave;
     ticksSinceHeartbeat = 0;
     long[] held = reservations.stream().limit(Limits.HEARTBEAT_ITEMS).mapToLong(id -> id).toArray();
-    return new Request.Heartbeat(lockingClient, held, pins, holder, ++turn);
+    return new Request.Heartbeat(lockingClient, held, pins, holder, ++turn, mayLeave);
   }
 }

@@ -344,7 +344,8 @@ public final class Session {
   private void postHeartbeat() {
     send(
         new Exchange(
-            leases.heartbeat(cache.pins(platform.nanoTime()), platform::randomLong),
+            leases.heartbeat(
+                cache.pins(platform.nanoTime()), liveness.mayLeave(), platform::randomLong),
             null,
             null,
             null));
@@ -392,13 +393,13 @@ public final class Session {
     }
   }
 
-  /** If this does not arrive, the servers keep them for some minutes more. */
+  /** If this does not arrive, the servers keep them until they expire. */
   private void releasePins() {
     try (var held = lock()) {
       if (!leases.hasAnnouncedPins()) {
         return;
       }
-      post(leases.heartbeat(new long[0], platform::randomLong), null);
+      post(leases.heartbeat(new long[0], false, platform::randomLong), null);
     }
     flush();
   }
@@ -868,7 +869,7 @@ public final class Session {
       drop(current, failure, false);
       return;
     }
-    if (leases.tick(cache.pins(platform.nanoTime())) || liveness.wantsPing()) {
+    if (leases.tick(cache.pins(platform.nanoTime()), liveness.mayLeave()) || liveness.wantsPing()) {
       postHeartbeat();
     }
     if (current.open) {
