@@ -89,6 +89,7 @@ final class BulkStager {
     private final Map<Integer, Target> targets = new TreeMap<>();
     private List<Part> parts;
     private boolean sending;
+    private boolean isStaged;
     private long expiryMillis = StagePiece.UNSEALED;
     private long renewMicros = context.now() + RENEW_MICROS;
 
@@ -136,6 +137,12 @@ final class BulkStager {
                   target -> !target.leftOut && !isIdleFor(target, GatewayLimits.STAGING_MICROS));
     }
 
+    /** It may now wait for a reservation whose holder needs the credit. */
+    void onStaged() {
+      isStaged = true;
+      renew();
+    }
+
     /** It has committed. Sends the rest to those for which that is cheaper than a repair. */
     void finish() {
       for (Target target : targets.values()) {
@@ -160,10 +167,14 @@ final class BulkStager {
 
     private void tick() {
       if (context.now() >= renewMicros) {
-        renewMicros = context.now() + RENEW_MICROS;
-        targets.values().stream().filter(target -> target.asked).forEach(this::ask);
+        renew();
       }
       advance();
+    }
+
+    private void renew() {
+      renewMicros = context.now() + RENEW_MICROS;
+      targets.values().stream().filter(target -> target.asked).forEach(this::ask);
     }
 
     private void onResult(int from, PeerMessage.Result result) {
@@ -213,7 +224,7 @@ final class BulkStager {
     }
 
     private void request(Target target, long bytes) {
-      context.send(target.node, new PeerMessage.StageCredit(call, key, id, bytes));
+      context.send(target.node, new PeerMessage.StageCredit(call, key, id, bytes, isStaged));
     }
 
     private boolean isSilent(int node) {

@@ -478,6 +478,7 @@ final class Commits {
       } else if (durable) {
         phase = Phase.STAGED;
         if (upload != null) {
+          upload.onStaged();
           expiryMillis = upload.expiryMillis();
           deadlineMicros = Math.max(deadlineMicros, context.now() + GatewayLimits.STAGING_MICROS);
         }

@@ -127,6 +127,9 @@ final class StageCredits {
       leases.put(request.key(), lease);
     }
     lease.renewedMicros = context.now();
+    if (request.isStaged()) {
+      giveBack(lease);
+    }
     long untilMicros = context.now() + GatewayLimits.STAGE_LIFE_MILLIS * 1000;
     undecided.put(request.key(), new Undecided(request.id(), untilMicros));
     boolean stuck = context.now() > roomMicros + STUCK_MICROS;
@@ -141,7 +144,10 @@ final class StageCredits {
     if (hasRoom) {
       roomMicros = context.now();
       credits.grant(() -> credits.usedBytes() < BURST_BYTES + throughput.lately(context.now()));
-      overdraftBytes = credits.usedBytes();
+      overdraftBytes = 0;
+      for (Lease lease : leases.values()) {
+        overdraftBytes += lease.claim.isHeld() || lease.admitted ? lease.bytes : 0;
+      }
     }
   }
 
@@ -171,12 +177,16 @@ final class StageCredits {
     }
   }
 
+  private void giveBack(Lease lease) {
+    if (lease.admitted && lease.claim.isHeld()) {
+      throughput.onPassed(lease.bytes, lease.admittedMicros, context.now());
+    }
+    lease.claim.release();
+  }
+
   private void end(long key) {
     if (leases.remove(key) instanceof Lease lease) {
-      if (lease.admitted) {
-        throughput.onPassed(lease.bytes, lease.admittedMicros, context.now());
-      }
-      lease.claim.release();
+      giveBack(lease);
       staging.dropPieces(key);
     }
   }

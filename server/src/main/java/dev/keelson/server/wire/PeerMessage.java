@@ -352,9 +352,10 @@ public sealed interface PeerMessage {
    * and again when it is granted.
    *
    * @param bytes 0 ends it, unanswered, and drops the commit's pieces if some are missing
+   * @param isStaged whether a majority has the commit, which now only waits for its decision
    */
   @Tag(40)
-  record StageCredit(long call, long key, TxId id, long bytes) implements ToShards {
+  record StageCredit(long call, long key, TxId id, long bytes, boolean isStaged) implements ToShards {
     @Override
     public boolean bulk() {
       return true; // It must stay in order with the pieces.
