@@ -168,13 +168,7 @@ public final class Client implements Database {
   public OpenTransaction begin() {
     bodies.checkOutside("begin");
     return inOneHistory(
-        cache ->
-            new Tx(
-                transactions,
-                cache,
-                fetcher.readIndex(cache, fetcher.newDeadline()),
-                Tx.Start.FRESH,
-                true));
+        cache -> new Tx(transactions, cache, runner.readIndexToBegin(cache), Tx.Start.FRESH, true));
   }
 
   @Override

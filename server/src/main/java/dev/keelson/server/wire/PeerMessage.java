@@ -355,7 +355,8 @@ public sealed interface PeerMessage {
    * @param isStaged whether a majority has the commit, which now only waits for its decision
    */
   @Tag(40)
-  record StageCredit(long call, long key, TxId id, long bytes, boolean isStaged) implements ToShards {
+  record StageCredit(long call, long key, TxId id, long bytes, boolean isStaged)
+      implements ToShards {
     @Override
     public boolean bulk() {
       return true; // It must stay in order with the pieces.

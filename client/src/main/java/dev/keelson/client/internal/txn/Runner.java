@@ -53,17 +53,33 @@ public final class Runner {
   // Apart, so that reads do not wait behind updates of a busy object.
   private final ConcurrencyLimiter readLimiter;
   private final ConcurrencyLimiter updateLimiter;
+  private final ConcurrencyLimiter beginLimiter;
 
   public Runner(Transactions shared) {
     this.shared = shared;
     this.session = shared.session;
     readLimiter = new ConcurrencyLimiter(session);
     updateLimiter = new ConcurrencyLimiter(session);
+    beginLimiter = new ConcurrencyLimiter(session);
     underWay = new CommitsUnderWay(session.platform, shared.hotUsage);
     crowding = new Crowding(session.platform);
     session.addTenant(crowding);
     session.addTenant(readLimiter);
     session.addTenant(updateLimiter);
+    session.addTenant(beginLimiter);
+  }
+
+  /**
+   * An open transaction may last for hours, so it has a place only until its thread runs again.
+   * That is enough to start them no faster than the threads get through their work.
+   */
+  public long readIndexToBegin(Cache cache) {
+    Deadline deadline = shared.fetcher.newDeadline();
+    try (Permit permit = beginLimiter.enter(deadline)) {
+      long present = shared.fetcher.readIndex(cache, deadline);
+      beginLimiter.onCommitted(false);
+      return present;
+    }
   }
 
   public <T extends @Nullable Object> T read(Cache cache, Function<View, T> body) {
