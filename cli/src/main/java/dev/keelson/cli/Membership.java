@@ -46,6 +46,10 @@ final class Membership {
     this.progress = command.progress();
   }
 
+  boolean hasMemberAt(Site site) {
+    return health().nodes().stream().anyMatch(one -> site.isAt(one.address()));
+  }
+
   boolean isRevoked(int node) {
     try (AdminClient admin = AdminClient.connect(cluster)) {
       return admin.describe().revoked().contains(CertificateAuthority.nodeName(node));
@@ -173,7 +177,7 @@ final class Membership {
     boolean isUnfinished =
         local != null
             ? local.nodes().contains(node) || UnfinishedChange.exists(local, node)
-            : isCertified && !folder.revoked().contains(CertificateAuthority.nodeName(node));
+            : isCertified;
     boolean left = isUnfinished && health().node(node).isEmpty();
     if (left) {
       awaitGone(node);

@@ -32,6 +32,9 @@ final class ReplaceNodeCommand extends Subcommand {
     Membership membership = new Membership(connection, folder, this);
     if (!membership.finishLeaving(old)) {
       replace(membership);
+    } else if (site != null && !membership.hasMemberAt(site)) {
+      throw new CommandException(
+          "Node %d has left already. Use `add-node` for %s.".formatted(old, site.address()));
     }
     membership.awaitBalance();
     membership.finish(old);

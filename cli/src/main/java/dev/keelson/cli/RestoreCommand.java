@@ -37,7 +37,7 @@ final class RestoreCommand extends Subcommand {
     Restore restore = Restore.of(files, progress().meter("Checked"));
     boolean rehearsal = restore.into(cluster, progress().meter("Restored"));
     restore.chain().forEach(each -> out().println("Restored " + BackupCommand.describe(each)));
-    noteRevoked(cluster);
+    noteInFolder(cluster, restore.highestNode());
     if (promote) {
       out().println(PromoteCommand.promote(cluster, folder.get(), false));
     } else if (rehearsal) {
@@ -49,8 +49,8 @@ final class RestoreCommand extends Subcommand {
     return 0;
   }
 
-  /** Keeps the new cluster's folder from issuing a name that only the backup has revoked. */
-  private void noteRevoked(ClientOptions cluster) throws IOException {
+  /** Keeps the new cluster's folder from issuing a name or a number that the backup rules out. */
+  private void noteInFolder(ClientOptions cluster, int highestNode) throws IOException {
     Path own = cluster.credentials();
     if (own != null) {
       try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind()) {
@@ -58,6 +58,9 @@ final class RestoreCommand extends Subcommand {
         for (ClusterFolder one : List.of(folder.get(), new ClusterFolder(own.resolve("..")))) {
           if (one.hasIssued(own) && one.isFor(database.identity())) {
             one.noteRevoked(database.revoked());
+            if (highestNode > one.highestNode()) {
+              one.noteNodesTaken(highestNode);
+            }
           }
         }
       }

@@ -112,7 +112,8 @@ final class SalvageCommand extends Subcommand {
     Section.Members members =
         new Section.Members(
             salvage.nodes().stream().map(Topology.Node::id).toList(),
-            salvage.nodes().stream().map(Topology.Node::address).toList());
+            salvage.nodes().stream().map(Topology.Node::address).toList(),
+            "");
     try (BackupWriter writer =
         new BackupWriter(file, header, salvage.revoked(), members, progress().meter("Salvaged"))) {
       salvage.forEach(

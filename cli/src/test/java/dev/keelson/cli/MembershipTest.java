@@ -45,6 +45,10 @@ class MembershipTest {
       keelson("replace-node", 3, cluster.address(3), at(cluster)).failsWith("another address");
       keelson("replace-node", 3, cluster.address(4), at(cluster)).succeeds();
       assertThat(members(cluster, 1)).map(NodeStatus.Member::zone).containsExactly("", "", "west");
+
+      keelson("credentials", "revoke", "node-3", through(cluster, 1)).succeeds();
+      keelson("replace-node", 3, cluster.address(4), through(cluster, 1)).succeeds();
+      keelson("replace-node", 3, cluster.address(3), through(cluster, 1)).failsWith("add-node");
     }
   }
 

@@ -487,6 +487,22 @@ class RestoreTest {
   }
 
   @Test
+  void aStandbyTakesTheBackupOfAClusterThatHasGrownPastItsNumbers() throws IOException {
+    Cluster old = cluster(1);
+    Cluster standby = successor(old, addresses(1));
+    keelson("add-node", addresses(1), "--no-wait", "--folder", old.folder.path(), old.at())
+        .succeeds();
+    keelson("restore", backup(old), standby.at()).succeeds();
+    assertThat(standby.folder.highestNode()).isEqualTo(3);
+  }
+
+  @Test
+  void numbersUnderAnotherAuthorityDoNotClash() throws IOException {
+    Cluster old = cluster(3);
+    keelson("restore", backup(old), successor(cluster(1), addresses(1)).at()).succeeds();
+  }
+
+  @Test
   void aRestoreIsNotPromotedWhileItsOriginalAnswers() throws IOException {
     Cluster old = cluster(3);
     Cluster target = successor(old, addresses(1));

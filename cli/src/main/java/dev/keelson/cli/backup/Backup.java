@@ -92,7 +92,10 @@ public final class Backup {
               header,
               ledger.revoked(),
               new Section.Origin(epoch, since),
-              new Section.Members(ledger.nodes(), ledger.gateways())));
+              new Section.Members(
+                  ledger.nodes(),
+                  ledger.gateways(),
+                  Section.Members.authorityOf(cluster.credentials()))));
       return copy(snapshot, header, ledger);
     }
   }

@@ -21,7 +21,6 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +77,11 @@ public final class Restore {
   /** What each backup holds, in order. */
   public List<Contents> chain() {
     return List.copyOf(chain);
+  }
+
+  /** The highest number among the nodes that the last backup names as members, or 0. */
+  public int highestNode() {
+    return contents().preamble().members().nodes().stream().reduce(0, Math::max);
   }
 
   private Contents contents() {
@@ -144,21 +148,21 @@ public final class Restore {
     }
   }
 
-  /** Only a new authority starts with node 1, and the old one's revocations mean nothing to it. */
+  /** The backup's names mean nothing to another authority. Only a new one starts with node 1. */
   private List<String> revocationsFor(Reply.Described target, @Nullable Path credentials)
       throws IOException {
     int firstNode = Collections.min(target.nodes());
-    if (firstNode == 1) {
+    Section.Members members = contents().preamble().members();
+    if (firstNode == 1
+        || !List.of("", Section.Members.authorityOf(credentials)).contains(members.authority())) {
       return List.of();
     }
     List<String> names = new ArrayList<>(contents().revoked());
     names.removeAll(target.revoked());
-    List<Integer> certified =
-        credentials == null ? List.of() : contents().preamble().members().nodes();
-    int highest =
-        Stream.concat(certified.stream(), ClusterFolder.nodeNumbers(names.stream()))
-            .reduce(0, Math::max);
-    if (highest >= firstNode) {
+    int highestRevoked = ClusterFolder.nodeNumbers(names.stream()).reduce(0, Math::max);
+    if (highestRevoked >= firstNode
+        || (credentials != null && !Collections.disjoint(members.nodes(), target.nodes()))) {
+      int highest = Math.max(highestRevoked, highestNode());
       throw new IllegalArgumentException(
           "The backup's cluster has had a node %d, and this cluster numbers its nodes from %d. Make it again with `keelson init --first-node %d`."
               .formatted(highest, firstNode, highest + 1));

@@ -1,10 +1,14 @@
 package dev.keelson.cli.backup;
 
 import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Tag;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A part of a backup file. The file is {@link #MAGIC}, four bytes of {@link #FORMAT}, one {@link
@@ -53,10 +57,20 @@ public sealed interface Section {
     }
   }
 
-  /** The database's nodes: their numbers, and the addresses at which they served. */
+  /**
+   * The database's nodes: their numbers, and the addresses at which they served.
+   *
+   * @param authority names the one that certified them, or is empty if that is not known
+   */
   @Tag(7)
-  record Members(List<Integer> nodes, List<String> addresses) implements Section {
-    public static final Members UNKNOWN = new Members(List.of(), List.of());
+  record Members(List<Integer> nodes, List<String> addresses, String authority) implements Section {
+    public static final Members UNKNOWN = new Members(List.of(), List.of(), "");
+
+    static String authorityOf(@Nullable Path credentials) throws IOException {
+      return credentials == null
+          ? "none"
+          : Credentials.load(credentials).authorities().getFirst().getSerialNumber().toString(16);
+    }
   }
 
   /** Objects and, in an incremental backup, deletions. Each shard's ids ascend through the file. */
