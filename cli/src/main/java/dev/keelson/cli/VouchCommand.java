@@ -47,7 +47,15 @@ final class VouchCommand extends Subcommand {
         progress()
             .await(cluster, cluster.timeout(), now -> now.state() != Health.State.UNAVAILABLE);
     StatusCommand.print(after, out());
-    return after.state() == Health.State.UNAVAILABLE ? StatusCommand.exitCode(after) : 0;
+    if (after.state() != Health.State.UNAVAILABLE) {
+      return 0;
+    }
+    out()
+        .println(
+            "If all of a shard's replicas go on fetching or copying, they lack writes that only"
+                + " the missing disks had. Bring such a disk back, or stop the nodes and run"
+                + " `keelson salvage` on their folders, or restore a backup.");
+    return StatusCommand.exitCode(after);
   }
 
   private static Health.Member running(Health health, int node) {

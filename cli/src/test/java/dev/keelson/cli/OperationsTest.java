@@ -123,6 +123,8 @@ class OperationsTest {
       assertThat(keelson("status", at(cluster)).exitsWith(4)).contains("Node 2 has restarted");
 
       keelson("vouch", 1, 3, at(cluster)).failsWith("Node 3 is no running member");
+      assertThat(keelson("vouch", 1, "--timeout", "5s", at(cluster)).exitsWith(4))
+          .contains("keelson salvage");
       keelson("vouch", 1, 2, at(cluster)).succeeds();
       try (Database database = Database.connect(cluster.clientOptions())) {
         assertThat(database.read(Bank::audit)).isGreaterThanOrEqualTo(transfers);
