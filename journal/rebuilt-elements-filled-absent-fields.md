@@ -12,6 +12,9 @@ would refuse every list that holds points from before and after a field was adde
 
 The first fix missed the second half of its own test. Two shortcuts took a stored null, which marks an absent number, for exactly the empty value that the tool wrote, and so stored that instead.
 
+**What stays.** A later tester showed that mixed case: the absent numbers become 0. And a point that is added with 0 beside absent ones is stored as absent. The write is call for call the same whether the points
+kept their order or not, so keeping each exactly takes a guess. Refusing it would stop a program that has only ever added an `int` field, which the manual says works. `AbsentBesideZeroIsFilledIn` in `rigs/known-bugs` shows it.
+
 **Test.** `FaithfulWritesTest.aFieldThatNobodySetStaysAbsentInElementsThatAreRebuilt`.
 
 **Cost.** A write that rebuilds elements looks once more at each number of those that left. An object that holds such a null is written by the full merge.
