@@ -82,6 +82,79 @@ class GrowthTest {
     assertThat(scene.connect(added).read(id)).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void twoNodesOfThreeAreDrainedThoughOneOfThemIsDead(int dead) {
+    Scene scene = founded(List.of(""), 1);
+    Machine staying = add(scene);
+    awaitCopies(scene, 2);
+    add(scene);
+    awaitCopies(scene, 3);
+    User user = scene.connect(staying);
+    long id = user.create(1)[0];
+    scene.cluster.machine(dead).crash();
+    user.increment(id);
+    scene.world.run(5 * SECONDS);
+
+    scene.order(staying, new Request.Admin.DrainNode(1));
+    scene.order(staying, new Request.Admin.DrainNode(3));
+    scene.await("drain", () -> staying.status().members().size() == 1);
+    scene.cluster.machine(4 - dead).crash();
+
+    assertThat(scene.connect(staying).read(id)).isEqualTo(1);
+  }
+
+  @Test
+  void aShardWithTwoCopiesGetsItsThirdThoughOneIsDead() {
+    Scene scene = founded(List.of(""), 1);
+    Machine first = scene.leader();
+    Machine second = add(scene);
+    awaitCopies(scene, 2);
+    User user = scene.connect(first);
+    long id = user.create(1)[0];
+    user.increment(id);
+    boolean[] mayCopy = {false};
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            return mayCopy[0] || from != 3 || !(message instanceof PeerMessage.Read);
+          }
+        });
+    add(scene);
+    scene.await("third vote", () -> voters(scene) == 3);
+    scene.world.run(SECONDS);
+    assertThat(first.status().shards()).allMatch(one -> one.replicas().size() == 2);
+    second.crash();
+    scene.world.run(10 * SECONDS);
+    mayCopy[0] = true;
+
+    scene.await(
+        "third copies",
+        () -> first.status().shards().stream().allMatch(one -> one.replicas().size() == 3));
+    user.increment(id);
+    assertThat(user.read(id)).isEqualTo(2);
+  }
+
+  @Test
+  void aDeadNodeIsDrainedOfShardsWithTwoCopies() {
+    Scene scene = new Scene(cluster -> cluster.found(3, 3, 2));
+    Machine leader = scene.leader();
+    User user = scene.connect(leader);
+    long[] ids = user.create(6);
+    Machine dead = scene.followers().getFirst();
+    dead.crash();
+    scene.world.run(10 * SECONDS);
+
+    scene.order(leader, new Request.Admin.DrainNode(dead.id()));
+    scene.await("drain", () -> leader.status().members().size() == 2);
+
+    for (long id : ids) {
+      user.increment(id);
+      assertThat(user.read(id)).isEqualTo(1);
+    }
+  }
+
   @Test
   void writesInTheLogAreNotCommittedByVotersThatAreNotTheirReplicas() {
     Scene scene = new Scene(cluster -> cluster.found(2, 1, 2));
