@@ -32,7 +32,7 @@ since they do that only when a majority is full.
 **Tests.** `FullLinksAndDisksTest`, all of whose cases fail without the fix, and `JudgeTest`. The simulation can now narrow a workstation's link and a disk.
 `LoggedWritesTest` reaches the sequencer's own bound with commits that have reserved a hot object, since a gateway now stages the others by itself.
 
-**Cost.** After a pause, a burst of over 64 KiB at a gateway takes a few round trips to get up to speed, and so do bulk commits of over 1 MiB together. One flag in the pulse of protocol 6.
+**Cost.** After a pause, a burst of over 64 KiB at a gateway takes a few round trips to get up to speed, and so do bulk commits of over 1 MiB together. Disks whose fsyncs come to take well over 100 ms get little more than that burst from each gateway for each fsync. One flag in the pulse of protocol 6.
 While the cluster is overloaded, a node that really has a slow link or disk is not named.
 
 **What remains.** Each client and each gateway may always have one call under way, so thirty clients on 3.5 Mbit/s still queue for seconds. A leader whose own link alone is full of the log

@@ -49,6 +49,7 @@ public final class Sequencer {
   private final LongOpenHashSet heardLockHolders = new LongOpenHashSet();
   private final Period expiring = new Period(50_000);
   private final Period renewing = new Period(250_000);
+  private long waitingReadPages;
 
   public Sequencer(CoreContext context, Raft raft, Feed feed) {
     this.context = context;
@@ -146,6 +147,9 @@ public final class Sequencer {
     if (objection == null && !hasWaited) {
       objection = checkNeedOfReservation(request);
     }
+    if (objection == null && !hasWaited && lacksRoomToWait(request)) {
+      objection = busy();
+    }
     if (objection != null) {
       turnAway(from, request, objection);
     } else if (hasWaited || admit(from, request)) {
@@ -175,6 +179,12 @@ public final class Sequencer {
     return held.pageCount() == 0 ? null : new Reply.MustReserve(held);
   }
 
+  private boolean lacksRoomToWait(Decide request) {
+    return waitingReadPages + request.reads().pageCount() > SequencerLimits.MAX_WAITING_READ_PAGES
+        && reservations.longestWaitMicros(request.commit().written(), request.commit().deleted())
+            > 0;
+  }
+
   private void turnAway(int from, Decide request, Reply objection) {
     reservations.release(request.name(), request.reservation());
     if (objection instanceof Reply.Conflict || objection instanceof Reply.MustReserve) {
@@ -186,7 +196,13 @@ public final class Sequencer {
   }
 
   private boolean admit(int from, Decide request) {
-    Runnable endWait = loggedWrites.whileWaiting(request);
+    Runnable endWritesWait = loggedWrites.whileWaiting(request);
+    waitingReadPages += request.reads().pageCount();
+    Runnable endWait =
+        () -> {
+          endWritesWait.run();
+          waitingReadPages -= request.reads().pageCount();
+        };
     boolean goesAtOnce =
         reservations.admitCommit(
             request.name(),
