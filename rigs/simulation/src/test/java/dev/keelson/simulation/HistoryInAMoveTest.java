@@ -123,6 +123,31 @@ class HistoryInAMoveTest implements Tap {
   }
 
   @Test
+  void theOnlyHolderOfTheHistoryIsWaitedForThoughItPausesWhileItIsDrained() {
+    Scene scene = new Scene(cluster -> cluster.found(List.of(""), 1, 1), 1000);
+    Machine holder = scene.leader();
+    User user = scene.connect(holder);
+    long counter = user.create(1)[0];
+    overwrite(user, counter, 9);
+    scene.cluster.addTap(this);
+    fetches = false;
+    for (int i = 0; i < 3; i++) {
+      Machine added = scene.cluster.addMachine();
+      added.start();
+      scene.order(holder, new Request.Admin.AddNode(added.id(), added.address(), ""));
+    }
+    scene.order(scene.cluster.machine(2), new Request.Admin.DrainNode(holder.id()));
+    scene.await("copy", () -> !replicas(scene, counter).contains(holder));
+    scene.world.run(5 * SECONDS);
+    holder.program().freeze();
+    scene.world.run(6 * SECONDS);
+    holder.program().thaw();
+    fetches = true;
+
+    assertWholeOnceDrained(scene, counter, 10);
+  }
+
+  @Test
   void historyThatDoesNotFitASmallDiskHoldsUpNoMove() {
     Scene scene = new Scene(cluster -> cluster.found(4, 1, 3), 1000);
     long counter = scene.connect(scene.leader()).create(1)[0];
@@ -161,6 +186,10 @@ class HistoryInAMoveTest implements Tap {
     old.forEach(each -> scene.order(gateway, new Request.Admin.DrainNode(each.id())));
     scene.world.run(30 * SECONDS);
     fetches = true;
+    if (isCut) {
+      // The dead node may have older history than any other, so it gets its time to return.
+      scene.world.run(scene.cluster.tuning().deadNodeMicros());
+    }
 
     scene.await(
         "drain",

@@ -263,14 +263,15 @@ public final class Ledger {
         : OptionalLong.empty();
   }
 
-  /**
-   * Whether a holder of this shard is not expected back. A silent one that is being drained counts
-   * as dead, unless the shard has no second copy.
-   */
-  public boolean isGone(int node, Topology.Placement shard, long deadNodeMicros) {
+  /** Whether a node is revoked, or has been silent for longer than any is waited for. */
+  public boolean isDead(int node, long deadNodeMicros) {
+    return isRevoked(node) || 1000 * silenceMillis(node).orElse(0) > deadNodeMicros;
+  }
+
+  /** Whether it is not expected back: dead, or silent while it is being drained. */
+  public boolean isGone(int node, long deadNodeMicros) {
     boolean isDraining = topology.node(node).map(Topology.Node::draining).orElse(true);
-    long patienceMicros = isDraining && shard.replicas().size() > 1 ? 0 : deadNodeMicros;
-    return isRevoked(node) || 1000 * silenceMillis(node).orElse(0) > patienceMicros;
+    return isDead(node, isDraining ? 0 : deadNodeMicros);
   }
 
   public boolean isRevoked(String name) {

@@ -256,7 +256,7 @@ final class Backfill {
 
   private Attempt attempt(Want want) {
     Attempt last = attempts.getOrDefault(want, UNTRIED);
-    return last.unasked.isEmpty() || peers.goneInAMove(want.shard().shard).containsAll(last.unasked)
+    return last.unasked.isEmpty() || peers.unawaited(want.shard().shard).containsAll(last.unasked)
         ? last
         : UNTRIED;
   }

@@ -96,7 +96,7 @@ final class Fetch {
     this.neededBytes = neededBytes;
     this.then = then;
     shard = want.shard();
-    unasked = peers.goneInAMove(shard.shard);
+    unasked = peers.unawaited(shard.shard);
     nextId = Ids.firstOf(shard.shard);
     base = want instanceof Pinned pinned ? pinned.base(pins) : null;
   }

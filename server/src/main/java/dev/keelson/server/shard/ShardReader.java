@@ -91,18 +91,22 @@ public final class ShardReader {
     start(shard, query, PeerMessage.Read.ANY_SIZE, likelyBytes(query, 0), unasked, then);
   }
 
-  /** While a shard's move waits only to let the leaver go, its replicas that will not return. */
-  List<Integer> goneInAMove(int shard) {
+  /**
+   * The peers whose word on the history no move should wait for. For the commit log those are the
+   * dead. For a shard that waits only to let its leaver go, they are its replicas that are gone.
+   */
+  List<Integer> unawaited(int shard) {
     Ledger ledger = feed.ledger();
-    if (!ledger.topology().hasShard(shard)) {
+    long deadMicros = context.tuning().deadNodeMicros();
+    if (shard == CommitLog.SHARD) {
+      return feed.members().stream().filter(node -> ledger.isDead(node, deadMicros)).toList();
+    } else if (!ledger.topology().hasShard(shard)) {
       return List.of();
     }
     Topology.Placement now = ledger.topology().shards().get(shard);
     return now.leaving() == 0 || now.joining() != 0
         ? List.of()
-        : now.replicas().stream()
-            .filter(node -> ledger.isGone(node, now, context.tuning().deadNodeMicros()))
-            .toList();
+        : now.replicas().stream().filter(node -> ledger.isGone(node, deadMicros)).toList();
   }
 
   /** The same for an answer that is known to have about so many bytes at least. */

@@ -325,7 +325,8 @@ public sealed interface PeerMessage {
    *
    * @param starved whether it lacks writes because its disk had no room for them
    * @param highestFloor how far the shard's floor may rise for its sake
-   * @param awaitsRoom whether it lacks history for which it ran out of room only a moment ago
+   * @param mayWantMore whether it ran out of room for history only a moment ago, or has yet to hear
+   *     whether a node has more of the commit log
    */
   record ReplicaReport(
       int shard,
@@ -335,7 +336,7 @@ public sealed interface PeerMessage {
       long highestFloor,
       long bytes,
       boolean fetchingHistory,
-      boolean awaitsRoom) {}
+      boolean mayWantMore) {}
 
   /** For a node's shard replicas. Nothing is done for a node of another database. */
   sealed interface ToShards extends PeerMessage {}

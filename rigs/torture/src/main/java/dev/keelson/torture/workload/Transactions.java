@@ -76,8 +76,8 @@ final class Transactions {
     } else if (dice < 480) {
       change(reads[0], "");
     } else if (dice < 490) {
-      long key = pick(data.hot());
-      long[] others = pick(data.cold(), 4);
+      long key = pick(Arrays.copyOf(data.hot(), 4 * PLANS));
+      long[] others = pick(data.cold(), 8);
       recorder.update((attempt, tx) -> buildOnNestedRead(attempt, tx, key, others));
     } else if (dice < 540) {
       recorder.read((attempt, view) -> readFamily(attempt, view, parent));
@@ -189,7 +189,8 @@ final class Transactions {
             view -> {
               Value seen = new Value(Objects.requireNonNull(view.get(key)));
               view.commitNumber();
-              var _ = tx.getMany(others);
+              LockSupport.parkNanos(PLAN_READING_NANOS);
+              Arrays.stream(others).forEach(tx::get);
               return seen;
             });
     attempt.saw(key, list, 0);
