@@ -312,6 +312,8 @@ final class Strike {
     cluster.start(other);
     rig.awaitWhole();
     disks.remove();
+    // Deleted cargo counts twice, and its few commits can push out any number of earlier ones.
+    crowdsOutHistory |= rig.isHistoryNearItsShare();
   }
 
   // Clocks
