@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Grants gateways the credit to stage bulk commits on this node, as fast as its checkpoints store
@@ -31,6 +32,9 @@ final class StageCredits {
   private static final long QUEUE_MICROS = 500_000;
 
   private static final long BURST_BYTES = 512 << 10;
+
+  /** A commit that sends nothing for this long is waiting for another node. */
+  private static final long IDLE_MICROS = 200_000;
 
   /** A claim that its gateway has not repeated for this long is given up. */
   private static final long LEASE_MICROS = 3_000_000;
@@ -48,6 +52,12 @@ final class StageCredits {
     long renewedMicros;
     boolean admitted;
     long admittedMicros;
+
+    /** When it was granted, or a piece last became durable. */
+    long movedMicros;
+
+    long arrivedBytes;
+    long durableBytes;
 
     Lease(int gateway, Claim claim, long bytes) {
       this.gateway = gateway;
@@ -121,14 +131,18 @@ final class StageCredits {
     }
     Lease lease = leases.get(request.key());
     if (lease == null) {
-      Runnable onGranted = () -> context.send(from, new CreditResult(request.call(), true, false));
+      Runnable onGranted =
+          () -> {
+            Objects.requireNonNull(leases.get(request.key())).movedMicros = context.now();
+            context.send(from, new CreditResult(request.call(), true, false));
+          };
       Credits.Account account = accounts.computeIfAbsent(from, _ -> credits.newAccount());
       lease = new Lease(from, account.await(request.bytes(), onGranted), request.bytes());
       leases.put(request.key(), lease);
     }
     lease.renewedMicros = context.now();
     if (request.isStaged()) {
-      giveBack(lease);
+      lease.claim.release();
     }
     long untilMicros = context.now() + GatewayLimits.STAGE_LIFE_MILLIS * 1000;
     undecided.put(request.key(), new Undecided(request.id(), untilMicros));
@@ -140,10 +154,42 @@ final class StageCredits {
     context.send(from, new CreditResult(request.call(), lease.claim.isHeld() || stuck, backedUp));
   }
 
+  /** A piece has arrived, whether or not it was kept. */
+  void onPiece(long key, long weight) {
+    if (leases.get(key) instanceof Lease lease) {
+      lease.arrivedBytes += weight;
+      context.whenDurable(
+          () -> {
+            lease.durableBytes += weight;
+            lease.movedMicros = context.now();
+            if (lease.admitted
+                && lease.durableBytes - weight < lease.bytes
+                && lease.durableBytes >= lease.bytes) {
+              throughput.onPassed(lease.bytes, lease.admittedMicros, context.now());
+            }
+          });
+    }
+  }
+
+  /**
+   * What this node's link and disk have yet to take. A commit that waits elsewhere uses neither.
+   */
+  private long bytesOnTheirWay() {
+    long bytes = 0;
+    for (Lease lease : leases.values()) {
+      if (lease.claim.isHeld()
+          && (lease.durableBytes < lease.arrivedBytes
+              || context.linkNow(lease.gateway) < lease.movedMicros + IDLE_MICROS)) {
+        bytes += Math.max(0, lease.bytes - lease.durableBytes);
+      }
+    }
+    return bytes;
+  }
+
   void step(boolean hasRoom) {
     if (hasRoom) {
       roomMicros = context.now();
-      credits.grant(() -> credits.usedBytes() < BURST_BYTES + throughput.lately(context.now()));
+      credits.grant(() -> bytesOnTheirWay() < BURST_BYTES + throughput.lately(context.now()));
       overdraftBytes = 0;
       for (Lease lease : leases.values()) {
         overdraftBytes += lease.claim.isHeld() || lease.admitted ? lease.bytes : 0;
@@ -177,16 +223,9 @@ final class StageCredits {
     }
   }
 
-  private void giveBack(Lease lease) {
-    if (lease.admitted && lease.claim.isHeld()) {
-      throughput.onPassed(lease.bytes, lease.admittedMicros, context.now());
-    }
-    lease.claim.release();
-  }
-
   private void end(long key) {
     if (leases.remove(key) instanceof Lease lease) {
-      giveBack(lease);
+      lease.claim.release();
       staging.dropPieces(key);
     }
   }

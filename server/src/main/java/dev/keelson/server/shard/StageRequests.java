@@ -80,6 +80,7 @@ final class StageRequests {
       Staged whole = Objects.requireNonNullElse(staging.get(staged.shard(), staged.key()), staged);
       answer(from, staged, message.makesRoom() || addsOnlyRoots(whole), status);
     }
+    credits.onPiece(staged.key(), staged.weight());
     PeerMessage result = new PeerMessage.PieceResult(message.call(), staged.weight());
     context.whenDurable(() -> context.send(from, result));
   }
