@@ -257,7 +257,10 @@ public final class Client implements Database {
   @Override
   public Outcome resolve(String transactionId) {
     Doubt doubt = Doubt.parse(transactionId);
-    return inOneHistory(cache -> transactions.committer.resolve(cache, doubt));
+    Deadline deadline = fetcher.newDeadline();
+    Outcome outcome = inOneHistory(cache -> transactions.committer.resolve(cache, doubt));
+    refiller.awaitPicture(deadline);
+    return outcome;
   }
 
   @Override

@@ -568,7 +568,7 @@ public final class Cache {
    * @param wasEmpty tells the pages that held nothing before this commit
    */
   public void committed(long number, List<Write> writes, LongPredicate wasEmpty) {
-    picture.onOwnWork(number);
+    picture.onOwnCommit(number);
     for (int from = 0, to = 0; from < writes.size() && number <= through; from = to) {
       long pageId = Ids.page(writes.get(from).id());
       long slots = 0;
@@ -585,6 +585,27 @@ public final class Cache {
         add(pageId, number, wasEmpty.test(pageId) ? Ids.ALL_SLOTS : slots, versions).uses = 1;
       }
     }
+  }
+
+  /** Like {@link #committed}, for one that was in doubt. Its values are fetched like any others. */
+  public void committedWithoutValues(long number, ObjectSet written) {
+    picture.onOwnCommit(number);
+    for (int i = 0; i < written.pageCount() && picture.isKept() && number <= through; i++) {
+      long pageId = written.page(i);
+      Page page = pages.get(pageId);
+      if (page == null && !unloaded.contains(pageId)) {
+        List<Version> versions = new ArrayList<>();
+        for (long rest = written.mask(i); rest != 0; rest &= rest - 1) {
+          versions.add(Version.withheld(Ids.of(pageId, Long.numberOfTrailingZeros(rest)), number));
+        }
+        page = add(pageId, number, written.mask(i), versions);
+      }
+      if (page != null) {
+        page.want(written.mask(i));
+        settle(page);
+      }
+    }
+    trim();
   }
 
   /** Adds a page that is not there, from the versions of its used slots at the verified number. */

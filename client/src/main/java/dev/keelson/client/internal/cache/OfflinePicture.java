@@ -42,6 +42,9 @@ public final class OfflinePicture {
   /** A picture from before this would hide the workstation's own work, so it counts for nothing. */
   private long ownWork;
 
+  /** The last commit that the workstation knows for its own. At most {@link #ownWork}. */
+  private long ownCommit;
+
   /** A picture from before this is out of date, and no longer just catching up. */
   private long overdue;
 
@@ -75,6 +78,14 @@ public final class OfflinePicture {
   /** Where an offline view starts. A listener that redraws must find the change it was told of. */
   public long numberForView(boolean isOnline) {
     return isOnline && !reaches(lastWatchedChange) ? cache.through() : number();
+  }
+
+  /**
+   * The earliest commit that a new offline view may show. Without a picture pages go cold, and stay
+   * readable as they were.
+   */
+  public long floor() {
+    return isKept ? ownCommit : 0;
   }
 
   /** The wanted objects of a page whose values as of this commit are not cached. */
@@ -124,7 +135,13 @@ public final class OfflinePicture {
     saving = NONE;
   }
 
-  /** The workstation has made this commit, or an unsaved edit that rests on it. */
+  /** The workstation has made this commit, however it has learnt that. */
+  public void onOwnCommit(long number) {
+    ownCommit = Math.max(ownCommit, number);
+    onOwnWork(number);
+  }
+
+  /** The workstation has done something that rests on this commit, such as an unsaved edit. */
   public void onOwnWork(long number) {
     ownWork = Math.max(ownWork, number);
     whole = whole < ownWork ? NONE : whole;

@@ -2,7 +2,6 @@ package dev.keelson.client.internal.cache;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongConsumer;
@@ -13,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  * who read at a number in that range.
  */
 final class OldCopies {
-  /** Who needs a version, the easiest to disappoint first. An open view can fetch it again. */
+  /**
+   * Who needs a version. If several do, the last of them counts. An open view can fetch it again.
+   */
   enum Need {
     NOBODY,
     OPEN_VIEW,
@@ -43,6 +44,9 @@ final class OldCopies {
   private ArrayDeque<Entry> oldestFirst = new ArrayDeque<>();
   private long bytes;
   private long sweptBytes;
+
+  /** What only the picture needed when the limit was last passed. */
+  private long pictureBytes;
 
   /**
    * @param onLost is told of each object of which a version had to go although it was needed
@@ -92,18 +96,28 @@ final class OldCopies {
     sweptBytes = Math.min(sweptBytes, bytes);
   }
 
-  /** Gets within the limit. A version goes only after all those that are needed less. */
+  /**
+   * Gets within the limit, which the views and the picture have each, so that neither pushes out
+   * the other's versions. Those of open views go before those of offline ones.
+   */
   void shrinkTo(long limitBytes) {
-    if (bytes <= limitBytes) {
+    if (bytes <= limitBytes + Math.min(pictureBytes, limitBytes)) {
       return;
     }
     long targetBytes = limitBytes - limitBytes / SLACK_SHARE;
     drop(Need.NOBODY, 0);
-    drop(Need.OPEN_VIEW, targetBytes);
-    for (Need need : List.of(Need.PICTURE, Need.OFFLINE_VIEW)) {
-      if (bytes > limitBytes) {
-        drop(need, targetBytes);
-      }
+    long viewBytes =
+        oldestFirst.stream()
+            .filter(entry -> needOf(entry) != Need.PICTURE)
+            .mapToLong(Entry::weight)
+            .sum();
+    if (bytes - viewBytes > limitBytes) {
+      drop(Need.PICTURE, viewBytes + targetBytes);
+    }
+    pictureBytes = bytes - viewBytes;
+    drop(Need.OPEN_VIEW, pictureBytes + targetBytes);
+    if (bytes > pictureBytes + limitBytes) {
+      drop(Need.OFFLINE_VIEW, pictureBytes + targetBytes);
     }
   }
 

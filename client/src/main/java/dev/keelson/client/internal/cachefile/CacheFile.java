@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class CacheFile {
   private static final System.Logger LOG = System.getLogger(CacheFile.class.getName());
   private static final long PERIOD_NANOS = 2_000_000_000;
+  private static final long LONGEST_PERIOD_NANOS = 30_000_000_000L;
   private static final int ROUNDS_A_FORCED_SAVE = 15;
 
   /** Each save lists every page, so a cache of very many is saved less often. */
@@ -55,6 +56,7 @@ public final class CacheFile {
   private volatile boolean holdsWholePicture;
   private volatile long periodNanos = PERIOD_NANOS;
   private int rounds;
+  private int roundsSinceSave;
   private boolean closed;
 
   private CacheFile(Path path, Session session, FileChannel lock) throws IOException {
@@ -167,6 +169,7 @@ public final class CacheFile {
 
   private void load() {
     saving.picture.keepFrom(log.picture());
+    saving.picture.onOwnCommit(log.floor());
     PageLog.Stamp stamp = log.stamp();
     saving.moveTo(stamp.identity(), stamp.epoch(), stamp.through());
     long[] ids = log.pageIds();
@@ -230,6 +233,7 @@ public final class CacheFile {
     try (var held = fileLock.acquire()) {
       if (!closed) {
         try {
+          roundsSinceSave++;
           save(++rounds % ROUNDS_A_FORCED_SAVE == 0);
         } finally {
           schedule(this::round);
@@ -263,8 +267,12 @@ public final class CacheFile {
   private @Nullable Save beginSave(Cache cache, boolean forced) {
     Save save = new Save(cache, log.picture());
     // A whole picture stays in the file for a while, if all that could replace it has gaps.
+    boolean mayWait = (roundsSinceSave + 1) * periodNanos <= LONGEST_PERIOD_NANOS;
     boolean isDue =
-        forced || (save.isWhole == holdsWholePicture ? !save.changed.isEmpty() : save.isWhole);
+        forced
+            || (save.isWhole == holdsWholePicture
+                ? !save.changed.isEmpty()
+                : save.isWhole || !mayWait);
     if (cache.through() == 0 || !isDue) {
       return null;
     }
@@ -278,11 +286,11 @@ public final class CacheFile {
       append(save, page);
     }
     SavedPages.Index index = save.index();
-    log.appendCheckpoint(index, save.picture);
+    log.appendCheckpoint(index, save.picture, save.floor);
     holdsWholePicture = save.isWhole;
+    roundsSinceSave = 0;
     periodNanos =
-        Math.clamp(
-            index.pages().length * NANOS_A_PAGE, PERIOD_NANOS, ROUNDS_A_FORCED_SAVE * PERIOD_NANOS);
+        Math.clamp(index.pages().length * NANOS_A_PAGE, PERIOD_NANOS, LONGEST_PERIOD_NANOS);
     if (log.isMostlyGarbage()) {
       log.compact();
     }

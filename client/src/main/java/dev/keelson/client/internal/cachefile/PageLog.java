@@ -61,6 +61,8 @@ final class PageLog implements AutoCloseable {
   /** The commit as of which the pages were last saved. */
   private long picture;
 
+  private long floor;
+
   /** Values that could not be read, and must be written again when they have been fetched. */
   private final Set<SavedPages.Place> damaged = new HashSet<>();
 
@@ -99,6 +101,10 @@ final class PageLog implements AutoCloseable {
 
   long picture() {
     return picture;
+  }
+
+  long floor() {
+    return floor;
   }
 
   /** The pages' ids, the most recently used first. */
@@ -142,7 +148,8 @@ final class PageLog implements AutoCloseable {
   }
 
   /** Ends a save. The file keeps the pages in memory, and as many others as its capacity allows. */
-  void appendCheckpoint(SavedPages.Index inMemory, long picture) throws IOException {
+  void appendCheckpoint(SavedPages.Index inMemory, long picture, long floor) throws IOException {
+    this.floor = floor;
     this.picture = picture;
     stamp = stampOf(inMemory);
     promote(inMemory, file.size());
@@ -234,6 +241,7 @@ final class PageLog implements AutoCloseable {
   private boolean adopt(SavedPages record) {
     if (record instanceof SavedPages.Checkpoint checkpoint) {
       adopt(checkpoint.directory(), checkpoint.picture());
+      floor = checkpoint.floor();
       return true;
     } else if (record instanceof SavedPages.Directory directory) {
       adopt(directory, directory.through());
@@ -352,7 +360,7 @@ final class PageLog implements AutoCloseable {
   }
 
   private byte[] checkpoint(SequencedMap<Long, Located> of) {
-    return CODEC.encode(new SavedPages.Checkpoint(picture, directory(of)));
+    return CODEC.encode(new SavedPages.Checkpoint(picture, floor, directory(of)));
   }
 
   private SavedPages.Directory directory(SequencedMap<Long, Located> of) {

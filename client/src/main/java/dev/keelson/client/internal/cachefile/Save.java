@@ -18,6 +18,7 @@ final class Save {
   private record Entry(long page, long lastUsed, long fingerprint, long verified) {}
 
   final long picture;
+  final long floor;
   final boolean isWhole;
   final List<Page> changed;
 
@@ -32,6 +33,7 @@ final class Save {
     this.cache = cache;
     stamp = new PageLog.Stamp(cache.identity(), cache.epoch(), cache.through());
     picture = cache.picture.number();
+    floor = Math.min(cache.picture.floor(), picture);
     isWhole = cache.picture.reaches(picture);
     long agreed = picture == lastPicture ? Long.MAX_VALUE : Math.min(picture, lastPicture);
     changed = cache.pages().stream().filter(page -> !page.saved || page.newest() > agreed).toList();

@@ -166,9 +166,10 @@ public sealed interface SavedPages {
    * Ends each save, since format 4. Records after the last one are of a save that was cut short.
    *
    * @param picture the commit as of which the pages were saved
+   * @param floor no offline view may show an earlier commit, which would hide the client's own
    */
   @Tag(CHECKPOINT_TAG)
-  record Checkpoint(long picture, Directory directory) implements SavedPages {
+  record Checkpoint(long picture, long floor, Directory directory) implements SavedPages {
     @Override
     public long identity() {
       return directory.identity();

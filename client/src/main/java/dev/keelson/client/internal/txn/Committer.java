@@ -34,6 +34,7 @@ public final class Committer {
   private final Registrar registrar;
   private final Locks locks;
   private final long timeoutNanos;
+  private final Doubts doubts = new Doubts();
 
   Committer(Session session, Registrar registrar, Locks locks, long timeoutNanos) {
     this.session = session;
@@ -137,12 +138,20 @@ public final class Committer {
       return new Outcome.Unknown();
     }
     return switch (new Caller(session, timeoutNanos).call(cache, new Request.Resolve(doubt.id()))) {
-      case Reply.Committed(long number) -> new Outcome.Committed(number);
+      case Reply.Committed(long number) -> {
+        session.runInOrder(() -> doubts.onCommitted(cache, doubt, number));
+        yield new Outcome.Committed(number);
+      }
       case Reply.Fenced fenced -> new Outcome.Aborted();
       case Refused refused when refused.reason() != Reason.UNKNOWN_CLIENT ->
           throw Caller.exceptionFor(refused);
       default -> new Outcome.Unknown();
     };
+  }
+
+  /** The number of a commit in doubt, if {@link #resolve} has found it. Asks no server. */
+  OptionalLong resolvedNumber(Doubt doubt) {
+    return session.callInOrder(() -> doubts.numberOf(doubt));
   }
 
   /** Returns a final outcome, or throws. Only {@link InDoubtException} leaves it open. */
@@ -156,7 +165,7 @@ public final class Committer {
     credit.close();
     Reply reply = session.await(exchange, caller.deadlineNanos());
     if (exchange.sent && (reply == null || reply instanceof Reply.Unknown)) {
-      reply = settle(incarnation, commit.id(), exchange, onReply, caller);
+      reply = settle(incarnation, commit, exchange, onReply, caller);
     }
     incarnation.settle(commit.id());
     if (reply == null) {
@@ -166,13 +175,17 @@ public final class Committer {
   }
 
   private Reply settle(
-      Incarnation incarnation, TxId id, Exchange commit, Consumer<Reply> onReply, Caller caller) {
+      Incarnation incarnation,
+      Request.Commit request,
+      Exchange commit,
+      Consumer<Reply> onReply,
+      Caller caller) {
     long grace = Math.min(timeoutNanos / 2, LONGEST_GRACE_NANOS);
     Caller resolver = new Caller(session, Math.max(caller.remainingNanos(), grace));
     RuntimeException failure = null;
     Reply resolved = null;
     try {
-      Request resolve = new Request.Resolve(id);
+      Request resolve = new Request.Resolve(request.id());
       resolved = resolver.finish(session.submit(incarnation.cache, resolve, onReply));
     } catch (RuntimeException e) {
       failure = e;
@@ -186,8 +199,9 @@ public final class Committer {
       return resolved;
     }
     incarnation.retireLane();
-    InDoubtException inDoubt =
-        new InDoubtException(new Doubt(session.identityOf(incarnation.cache), id).text());
+    Doubt doubt = new Doubt(session.identityOf(incarnation.cache), request.id());
+    session.runInOrder(() -> doubts.add(doubt, request.writes()));
+    InDoubtException inDoubt = new InDoubtException(doubt.text());
     inDoubt.initCause(failure);
     throw inDoubt;
   }

@@ -42,6 +42,9 @@ public final class Editor implements EditingSession {
   private static final int REDO_ATTEMPTS = 10;
   private static final long POLL_NANOS = 1_000_000;
 
+  /** How long an offline view that can show nothing without a save's outcome waits for it. */
+  private static final long OUTCOME_PATIENCE_NANOS = 1_000_000_000;
+
   /** The body of a save that has none. */
   @SuppressWarnings("UnnecessaryLambda") // It is recognised by its identity.
   private static final Consumer<Transaction> NO_BODY = tx -> {};
@@ -186,6 +189,8 @@ public final class Editor implements EditingSession {
 
   @Override
   public View offline() {
+    Platform platform = shared.session.platform;
+    long giveUpNanos = platform.nanoTime() + OUTCOME_PATIENCE_NANOS;
     while (true) {
       SaveAttempt save = lastSave;
       boolean undecided = save.mayHaveWritten();
@@ -195,12 +200,31 @@ public final class Editor implements EditingSession {
       OfflineView cached = new OfflineView(shared.session, cacheOf(shown), earliest);
       if (undecided && !shown.isEmpty()) {
         cached.stayBeforeChangeOf(save.witness, save.after);
+        // A later own commit, most often this very save, rules out a view from before the save.
+        if (cached.showsNothing() && isDecidedSoon(save, giveUpNanos)) {
+          continue;
+        }
       }
       if (save.equals(lastSave)) {
         Display.Notes notes = (id, version) -> displayed.put(id, version, version, save);
         return new Display(cached, shown, overlay, displayed, notes);
       }
     }
+  }
+
+  /** Asks no server: the save's answer may be on its way, or the application have resolved it. */
+  private boolean isDecidedSoon(SaveAttempt save, long giveUpNanos) {
+    Platform platform = shared.session.platform;
+    while (save.state instanceof SaveAttempt.Sent
+        && shared.session.isOpen()
+        && platform.nanoTime() - giveUpNanos < 0
+        && !Thread.currentThread().isInterrupted()) {
+      platform.newSignal().await(platform.nanoTime() + POLL_NANOS);
+    }
+    if (save.state instanceof SaveAttempt.InDoubt(String id)) {
+      shared.committer.resolvedNumber(Doubt.parse(id)).ifPresent(number -> onSaved(save, number));
+    }
+    return !save.isUndecided();
   }
 
   @Override
@@ -360,7 +384,10 @@ public final class Editor implements EditingSession {
   /** Edits of a database that was replaced can never be saved, so no doubt about them matters. */
   private void settle() {
     if (!log.cache.isVoid()) {
-      resolve(lastSave);
+      if (lastSave.state instanceof SaveAttempt.InDoubt) {
+        resolve(lastSave);
+        shared.refiller.awaitPicture(shared.fetcher.newDeadline());
+      }
     } else if (log.isEmpty()) {
       untold.clear();
       lastSave = new SaveAttempt();

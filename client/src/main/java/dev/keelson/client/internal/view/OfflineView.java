@@ -21,7 +21,8 @@ public final class OfflineView extends BaseView {
   private long latest;
 
   /**
-   * @param earliest the view refuses what it could show only as of an earlier commit
+   * @param earliest the view refuses what it could show only as of an earlier commit, or of one
+   *     before the picture's floor
    */
   public OfflineView(Session session, Cache cache, long earliest) {
     super(session, cache);
@@ -54,7 +55,13 @@ public final class OfflineView extends BaseView {
         });
   }
 
+  /** Whether the view must stay before a commit that it may not hide, and so refuses everything. */
+  public boolean showsNothing() {
+    return latest < earliest;
+  }
+
   private void pinStart() {
+    earliest = Math.max(earliest, cache.picture.floor());
     latest = cache.picture.numberForView(session.isOpen());
     cache.offlinePins.renew(latest);
   }
@@ -83,7 +90,7 @@ public final class OfflineView extends BaseView {
   @Override
   public long commitNumber() {
     try (var guard = viewLock.acquire()) {
-      earliest = latest;
+      earliest = Math.max(earliest, latest);
       return latest;
     }
   }

@@ -34,6 +34,7 @@ public final class Refiller implements Session.Tenant {
   private final Revalidator revalidator;
   private final List<Waiter> waiters = new ArrayList<>();
   private @Nullable Refill refill;
+  private long openedNanos;
   private long beganNanos;
   private long nextDueNanos;
 
@@ -51,6 +52,7 @@ public final class Refiller implements Session.Tenant {
 
   /** Waits until the cache is whole at the present, but not past this time. */
   public void awaitPresent(long deadlineNanos) {
+    awaitCheck(deadlineNanos);
     await(session.cache().through(), deadlineNanos);
   }
 
@@ -63,8 +65,14 @@ public final class Refiller implements Session.Tenant {
       return;
     }
     long now = session.platform.nanoTime();
+    long patienceNanos = Math.min(PATIENCE_NANOS, deadline.endNanos() - now);
+    // The check of a new session can take long, so only its first transactions wait for it.
+    awaitCheck(
+        now
+            + Math.min(
+                patienceNanos, PATIENCE_NANOS - (now - session.callInOrder(() -> openedNanos))));
     if (session.callInOrder(() -> isWorthWaiting(now))) {
-      await(0, now + Math.min(PATIENCE_NANOS, deadline.endNanos() - now));
+      await(0, now + patienceNanos);
     }
   }
 
@@ -76,7 +84,8 @@ public final class Refiller implements Session.Tenant {
       refill = null;
     }
     isBehind = false;
-    nextDueNanos = session.platform.nanoTime();
+    openedNanos = session.platform.nanoTime();
+    nextDueNanos = openedNanos;
     mark();
     session.cache().picture.expect(markNumber);
   }
@@ -102,6 +111,16 @@ public final class Refiller implements Session.Tenant {
   @Override
   public boolean isRelying() {
     return session.cache().picture.isKept();
+  }
+
+  /** After an own commit, pages that are not yet checked cannot be read offline. */
+  private void awaitCheck(long deadlineNanos) {
+    OfflinePicture picture = session.cache().picture;
+    long patienceNanos = deadlineNanos - session.platform.nanoTime();
+    if (patienceNanos > 0
+        && session.callInOrder(() -> picture.floor() > 0 && !picture.reaches(0))) {
+      revalidator.await(patienceNanos);
+    }
   }
 
   private boolean isWorthWaiting(long nowNanos) {

@@ -1,0 +1,42 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Write;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
+
+/**
+ * The client's latest commits that were left in doubt, so that the cache can take one in when it is
+ * resolved. It keeps no values. Guarded by the client's lock.
+ */
+final class Doubts {
+  private record Entry(ObjectSet written, OptionalLong number) {}
+
+  private final SequencedMap<Doubt, Entry> entries = new LinkedHashMap<>();
+
+  void add(Doubt doubt, List<Write> writes) {
+    long[] ids =
+        writes.stream()
+            .filter(write -> write.kind() != Write.Kind.DELETE)
+            .mapToLong(Write::id)
+            .toArray();
+    entries.put(doubt, new Entry(ObjectSet.of(ids), OptionalLong.empty()));
+    if (entries.size() > Limits.LANES) {
+      entries.pollFirstEntry();
+    }
+  }
+
+  /** The doubt may be one of an earlier run, of which only the number is known. */
+  void onCommitted(Cache cache, Doubt doubt, long number) {
+    Entry entry = entries.replace(doubt, new Entry(ObjectSet.EMPTY, OptionalLong.of(number)));
+    cache.committedWithoutValues(number, entry == null ? ObjectSet.EMPTY : entry.written);
+  }
+
+  OptionalLong numberOf(Doubt doubt) {
+    return entries.get(doubt) instanceof Entry entry ? entry.number : OptionalLong.empty();
+  }
+}
