@@ -8,6 +8,6 @@
 
 **Fix.** Only bytes that are on their way to this node's disk count: not those that are durable, nor those of a commit that has sent nothing for 200 ms. The longest such save now takes 0.1 s.
 
-**Test.** `DeadShardCreditTest`.
+**Test.** `StuckCreditTest`.
 
 **What remains.** Doomed commits still count against a node's 16 MiB of credit, as they always have.

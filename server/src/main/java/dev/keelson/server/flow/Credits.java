@@ -3,9 +3,11 @@ package dev.keelson.server.flow;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.QueueOrder;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,15 +65,23 @@ public final class Credits {
 
   /** Like {@link #grant()}, but bulk claims are granted only while the condition holds. */
   public void grant(BooleanSupplier mayGrantBulk) {
-    while (small.grantNext() || (mayGrantBulk.getAsBoolean() && bulk.grantNext())) {
+    while (small.grantNext(_ -> true)
+        || (mayGrantBulk.getAsBoolean() && bulk.grantNext(_ -> true))) {
       // A callback may release or claim in either budget.
+    }
+  }
+
+  /** Grants bulk claims, and passes over the accounts that may not have a turn now. */
+  public void grantBulkTo(Predicate<Account> mayHaveTurn) {
+    while (bulk.grantNext(mayHaveTurn)) {
+      // Each grant may change who else may.
     }
   }
 
   /** One sender's claims. */
   public final class Account {
-    private final Holding smallHolding = new Holding(small);
-    private final Holding bulkHolding = new Holding(bulk);
+    private final Holding smallHolding = new Holding(this, small);
+    private final Holding bulkHolding = new Holding(this, bulk);
 
     public long heldBytes() {
       return smallHolding.held + bulkHolding.held;
@@ -159,6 +169,7 @@ public final class Credits {
 
   /** One account's part in one budget. */
   private static final class Holding {
+    final Account account;
     final Budget budget;
     final ArrayDeque<Claim> waiting = new ArrayDeque<>(0);
     long held;
@@ -168,7 +179,8 @@ public final class Credits {
 
     boolean hasTurn;
 
-    Holding(Budget budget) {
+    Holding(Account account, Budget budget) {
+      this.account = account;
       this.budget = budget;
     }
 
@@ -246,16 +258,32 @@ public final class Credits {
       return next != null || !newcomers.isEmpty() || !backlogged.isEmpty();
     }
 
+    private @Nullable Holding take(ArrayDeque<Holding> queue, Predicate<Account> mayHaveTurn) {
+      Iterator<Holding> each = isNewestFirst() ? queue.descendingIterator() : queue.iterator();
+      while (each.hasNext()) {
+        Holding holding = each.next();
+        if (mayHaveTurn.test(holding.account)) {
+          each.remove();
+          return holding;
+        }
+      }
+      return null;
+    }
+
     /** Returns false if there is nothing more to do for now. */
-    boolean grantNext() {
-      if (!hasQueue()) {
-        return false;
-      } else if (next == null) {
-        newcomerWasLast = backlogged.isEmpty() || (!newcomerWasLast && !newcomers.isEmpty());
-        ArrayDeque<Holding> queue = newcomerWasLast ? newcomers : backlogged;
-        next = isNewestFirst() ? queue.removeLast() : queue.removeFirst();
+    boolean grantNext(Predicate<Account> mayHaveTurn) {
+      if (next == null && hasQueue()) {
+        next = take(newcomerWasLast ? backlogged : newcomers, mayHaveTurn);
+        if (next != null) {
+          newcomerWasLast = !newcomerWasLast;
+        } else {
+          next = take(newcomerWasLast ? newcomers : backlogged, mayHaveTurn);
+        }
       }
       Holding holding = next;
+      if (holding == null) {
+        return false;
+      }
       Claim claim = holding.wantsTurn() ? holding.nextClaim() : null;
       if (claim != null && !fits(claim.bytes)) {
         return false;

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 
 /**
  * Grants gateways the credit to stage bulk commits on this node, as fast as its checkpoints store
@@ -174,10 +175,11 @@ final class StageCredits {
   /**
    * What this node's link and disk have yet to take. A commit that waits elsewhere uses neither.
    */
-  private long bytesOnTheirWay() {
+  private long bytesOnTheirWay(IntPredicate fromGateway) {
     long bytes = 0;
     for (Lease lease : leases.values()) {
       if (lease.claim.isHeld()
+          && fromGateway.test(lease.gateway)
           && (lease.durableBytes < lease.arrivedBytes
               || context.linkNow(lease.gateway) < lease.movedMicros + IDLE_MICROS)) {
         bytes += Math.max(0, lease.bytes - lease.durableBytes);
@@ -189,7 +191,11 @@ final class StageCredits {
   void step(boolean hasRoom) {
     if (hasRoom) {
       roomMicros = context.now();
-      credits.grant(() -> bytesOnTheirWay() < BURST_BYTES + throughput.lately(context.now()));
+      credits.grant(
+          () -> bytesOnTheirWay(_ -> true) < BURST_BYTES + throughput.lately(context.now()));
+      // What is slow may be the line of one gateway, so each of the others still gets a commit.
+      credits.grantBulkTo(
+          account -> bytesOnTheirWay(gateway -> account.equals(accounts.get(gateway))) == 0);
       overdraftBytes = 0;
       for (Lease lease : leases.values()) {
         overdraftBytes += lease.claim.isHeld() || lease.admitted ? lease.bytes : 0;
