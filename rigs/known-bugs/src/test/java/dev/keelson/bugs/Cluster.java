@@ -52,6 +52,11 @@ public final class Cluster {
     return cluster;
   }
 
+  /** The files of three nodes on free ports. Not started. */
+  public static Cluster ofThree(String name) throws Exception {
+    return init(name, Stream.generate(() -> "127.0.0.1:" + Rig.freePort()).limit(3).toList());
+  }
+
   /** Nodes called db1.test and so on, which this process reaches only through the cables. */
   public static Cluster behind(String name, List<Cable> cables) throws Exception {
     List<String> addresses = new ArrayList<>();

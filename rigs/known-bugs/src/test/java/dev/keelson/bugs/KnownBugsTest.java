@@ -14,6 +14,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -45,6 +47,7 @@ class KnownBugsTest {
 
   @ParameterizedTest(name = "{0} is expected to fail")
   @MethodSource("listed")
+  @Execution(ExecutionMode.CONCURRENT)
   void failsAsExpected(String name, @TempDir Path folder) throws Exception {
     install(folder);
     Path output = folder.resolve("output");
@@ -59,7 +62,7 @@ class KnownBugsTest {
     Cluster.killAllIn(folder);
 
     String said = Files.readString(output);
-    System.out.println(said);
+    System.out.println(name + ":\n" + said);
     assertThat(hasEnded).as(said).isTrue();
     assertThat(process.exitValue()).as(said).isIn(Rig.WRONG, Rig.RIGHT_BY_LUCK);
   }
