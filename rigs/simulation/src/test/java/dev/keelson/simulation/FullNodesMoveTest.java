@@ -23,6 +23,21 @@ class FullNodesMoveTest {
   private final User user = scene.connect(scene.leader());
 
   @Test
+  void nodesThatAreNotFullButHaveNoRoomForACommitGiveUpReplicas() {
+    long id = user.call(db -> db.update(tx -> tx.create(new byte[VALUE_BYTES])));
+    scene.world.run(3 * SECONDS);
+    List<Integer> before = shardOf(id).replicas();
+    scene.followers().stream()
+        .filter(one -> before.contains(one.id()))
+        .limit(2)
+        .forEach(machine -> machine.setCapacity(20 * VALUE_BYTES));
+
+    user.call(db -> db.write(tx -> tx.overwrite(id, new byte[15 * VALUE_BYTES])));
+
+    assertThat(shardOf(id).replicas()).isNotEqualTo(before);
+  }
+
+  @Test
   void aMoveEndsThoughAReplicaThatStaysStarvesMeanwhile() {
     long id = user.call(db -> db.update(tx -> tx.create(new byte[VALUE_BYTES])));
     scene.world.run(3 * SECONDS);

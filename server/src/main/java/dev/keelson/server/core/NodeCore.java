@@ -389,7 +389,7 @@ public final class NodeCore implements NodeLogic {
             raft.leader(),
             new PeerMessage.Report(
                 feed.identity(),
-                context.host().diskIsFull(),
+                shards.lacksRoom(),
                 context.host().diskSpace().spareBytes(),
                 shards.isBusy(),
                 shards.reports()));

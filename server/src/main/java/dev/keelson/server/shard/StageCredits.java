@@ -43,6 +43,9 @@ final class StageCredits {
   /** After this long without room, gateways are told to go on without this node. */
   private static final long STUCK_MICROS = 5_000_000;
 
+  /** A commit that did not fit is expected again for this long. */
+  private static final long RETRY_MICROS = 5_000_000;
+
   /** A commit whose writes may be staged here, until they expire. */
   private record Undecided(TxId id, long untilMicros) {}
 
@@ -83,6 +86,10 @@ final class StageCredits {
   private long roomMicros;
   private long overdraftBytes;
 
+  // What the last commit that did not fit would have taken, and until when it is expected again.
+  private long wantedBytes;
+  private long wantedUntilMicros = Long.MIN_VALUE;
+
   StageCredits(CoreContext context, Feed feed, Staging staging) {
     this.context = context;
     this.feed = feed;
@@ -114,6 +121,8 @@ final class StageCredits {
               .mapToLong(each -> each.bytes)
               .sum();
       if (makesRoom ? 2 * lease.bytes > space.workingBytes() : !space.couldHold(2 * lease.bytes)) {
+        wantedBytes = 2 * lease.bytes;
+        wantedUntilMicros = context.now() + RETRY_MICROS;
         return Status.DISK_FULL;
       } else if (!space.hasRoomBeside(Math.max(unstoredBytes, others), makesRoom)) {
         return Status.BUSY;
@@ -122,6 +131,11 @@ final class StageCredits {
       lease.admittedMicros = context.now();
     }
     return Status.OK;
+  }
+
+  /** Whether it has lately declined a commit that would still not fit. */
+  boolean lacksRoom() {
+    return context.now() < wantedUntilMicros && !context.host().diskSpace().couldHold(wantedBytes);
   }
 
   void onRequest(int from, StageCredit request) {
