@@ -53,6 +53,11 @@ public final class ClusterClock {
   private long believedMillis;
   private long believedAtMillis;
 
+  // How long ago that was, as counted up to this reading and its steady time.
+  private long waitedMillis;
+  private long countedMillis;
+  private long countedAtMillis;
+
   private long steadyMillis;
   private long lastMonotonicMillis;
   private long lastWallMillis;
@@ -104,9 +109,8 @@ public final class ClusterClock {
     if (wasInTouch) {
       wasOutvoted = Math.abs(millis() - host.wallMillis()) > TOLERANCE_MILLIS;
     }
-    if (regainsTouch
-        || Math.abs(jumpMillis()) <= STEP_MILLIS
-        || steadyMillis() - believedAtMillis > SETTLING_MILLIS) {
+    countWait();
+    if (regainsTouch || Math.abs(jumpMillis()) <= STEP_MILLIS || waitedMillis > SETTLING_MILLIS) {
       believe();
     }
   }
@@ -154,8 +158,20 @@ public final class ClusterClock {
     return millis() - believedMillis - (steadyMillis() - believedAtMillis);
   }
 
+  /** By the time of day, except where that is set, since steady time may run slow or fast. */
+  private void countWait() {
+    long passed = millis() - countedMillis;
+    long steadyPassed = steadyMillis() - countedAtMillis;
+    waitedMillis += Math.abs(passed - steadyPassed) <= TOLERANCE_MILLIS ? passed : steadyPassed;
+    countedMillis += passed;
+    countedAtMillis += steadyPassed;
+  }
+
   private void believe() {
     believedMillis = millis();
     believedAtMillis = steadyMillis();
+    waitedMillis = 0;
+    countedMillis = believedMillis;
+    countedAtMillis = believedAtMillis;
   }
 }

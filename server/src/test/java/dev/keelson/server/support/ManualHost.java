@@ -17,6 +17,7 @@ import java.util.random.RandomGenerator;
 /** A host with a clock that the test moves, for parts that need nothing else. */
 public final class ManualHost implements Host {
   public long now;
+  public long wallAheadMillis;
   public DiskSpace space = DiskSpace.ENOUGH;
   public HistoryStore history = HistoryStore.NONE;
   private final SplittableRandom random = new SplittableRandom(1);
@@ -28,6 +29,11 @@ public final class ManualHost implements Host {
   @Override
   public long nowMicros() {
     return now;
+  }
+
+  @Override
+  public long wallMillis() {
+    return Host.super.wallMillis() + wallAheadMillis;
   }
 
   @Override
