@@ -7,3 +7,5 @@
 **Cause.** `Placer.advanceMove` lets the leaver go only once a majority of the replicas has checkpointed, which one of two never is. `startMove` passes over a shard that has a leaver, so the mend from half of the copies never begins.
 
 **To try.** Let that mend begin beside a leaver, or put the leaver back in the dead replica's place. Either must keep the leaver's history until another node has it.
+
+`TwoCopiesAndADeathInAMove` in `rigs/known-bugs` shows it.
