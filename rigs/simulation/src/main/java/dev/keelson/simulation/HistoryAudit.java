@@ -85,7 +85,7 @@ final class HistoryAudit {
           } catch (IllegalArgumentException e) {
             now = e.toString();
           }
-          if (!now.equals(Long.toString(number)) && !oracle.wasRewound()) {
+          if (!now.equals(Long.toString(number))) {
             throw new Violation("time", time + " led to commit " + number + ", and now to " + now);
           }
         });
