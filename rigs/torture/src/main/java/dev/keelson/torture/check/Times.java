@@ -88,10 +88,14 @@ final class Times {
 
   /**
    * Wrong clocks spoil all that is asked meanwhile, the times that they skipped or showed, those of
-   * later outages, and for half a minute the times since they were set.
+   * later outages, and for half a minute the times since they were set. They spoil nothing that was
+   * asked before.
    */
   private boolean explains(Event.ClocksWrong wrong, Event.TimeRefused refused) {
     Span spell = wrong.span().narrowed(-TOLERANCE_MICROS);
+    if (refused.span().to() < spell.from()) {
+      return false;
+    }
     Span shown = new Span(spell.from() + wrong.aheadMicros(), spell.to() + wrong.aheadMicros());
     Span time = around(refused.millis());
     return refused.span().overlaps(spell)

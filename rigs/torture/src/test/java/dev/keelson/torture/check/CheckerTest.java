@@ -376,6 +376,14 @@ class CheckerTest {
   }
 
   @Test
+  void clocksThatAreSetBackLaterExcuseNoRefusal() {
+    add("bob", new Event.Supervised());
+    add("ann", new Event.TimeRefused(12_000, new Span(15 * SECOND, 16 * SECOND), "early"));
+    add("bob", new Event.ClocksWrong(new Span(310 * SECOND, 320 * SECOND), -300 * SECOND));
+    assertThat(audit(SETUP, SETUP).anomalies()).isEqualTo(Map.of(Anomaly.WRONG_TIME, 1L));
+  }
+
+  @Test
   void findsACommitThatWasCalledTooOldButIsKept() {
     add("bob", new Event.Supervised());
     add("bob", new Event.HistoryBegins(5));
