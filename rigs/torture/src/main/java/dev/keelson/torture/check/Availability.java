@@ -5,6 +5,7 @@ import dev.keelson.torture.history.Event.Fault;
 import dev.keelson.torture.history.Event.Span;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,20 +30,39 @@ final class Availability {
     if (history.events(Event.Supervised.class).isEmpty()) {
       return;
     }
-    boolean wasCut =
-        history.events(Event.HistoryBegins.class).stream().anyMatch(begins -> begins.commit() > 0);
     for (History.Recorded<Event.Ended> error : history.recorded(Event.Ended.class)) {
       Span call = new Span(error.event().called(), error.event().to());
-      List<Fault> during = during(call);
-      // Once history has been dropped, a node that is down may have the last copy of a commit.
-      boolean mayBeOnOneNode =
-          wasCut && error.event().detail().matches(".* that has .* answered.*");
-      if (during.stream().noneMatch(fault -> mayBeOnOneNode || excuses(fault, error.client()))) {
-        findings.add(
-            Anomaly.CALLER_ERROR,
-            () -> error.client() + " in " + call + ": " + error.event().detail() + " " + during);
+      checkError(findings, error.client(), call, error.event().detail());
+    }
+    for (var error : history.recorded(Event.PastUnavailable.class)) {
+      if (!mayBeOnANodeThatIsAway(error.event())) {
+        checkError(findings, error.client(), error.event().span(), error.event().detail());
       }
     }
+  }
+
+  private void checkError(Findings findings, String client, Span call, String detail) {
+    List<Fault> during = during(call);
+    if (during.stream().noneMatch(fault -> excuses(fault, client))) {
+      findings.add(
+          Anomaly.CALLER_ERROR, () -> client + " in " + call + ": " + detail + " " + during);
+    }
+  }
+
+  /** Once history has been dropped, a node that is away may have the last copy of a commit. */
+  private boolean mayBeOnANodeThatIsAway(Event.PastUnavailable error) {
+    return error.detail().matches(".* that has .* answered.*")
+        && history.events(Event.NodeAway.class).stream()
+            .anyMatch(away -> away.span().overlaps(error.span()) && wasCutBy(away.span().to()));
+  }
+
+  /** By the first audit from then on. One follows each fault. */
+  private boolean wasCutBy(long time) {
+    return history.events(Event.HistoryBegins.class).stream()
+        .filter(begins -> begins.at() >= time)
+        .min(Comparator.comparingLong(Event.HistoryBegins::at))
+        .filter(begins -> begins.commit() > 0)
+        .isPresent();
   }
 
   /** For each fault, the longest time in which one client had no update acknowledged. */

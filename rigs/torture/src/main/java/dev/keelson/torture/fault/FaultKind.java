@@ -83,6 +83,15 @@ public enum FaultKind {
     return target == Target.DISK || target == Target.MEMBERSHIP;
   }
 
+  /** Whether it always stops a node, or cuts one off from another. */
+  boolean takesNodeAway() {
+    return switch (this) {
+      case KILL, RESTART, KILL_ALL, PAUSE, HUNG_DISK, BACKUP, REPLACE_DISKS, SMALL_DISKS -> true;
+      case ISOLATE, SPLIT, ONE_WAY, CUT_LINK -> true;
+      default -> mayLoseDisk();
+    };
+  }
+
   /** Callers are promised no error while only one fault does. */
   boolean hindersNodes() {
     return target != Target.CLIENT && this != CLOCK_SKEW;

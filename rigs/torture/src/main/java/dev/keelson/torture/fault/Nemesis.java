@@ -215,6 +215,9 @@ public final class Nemesis {
     scene
         .history()
         .add(new Event.Fault(strike.kind.label(), detail, span, tolerated, strike.client));
+    if (strike.takesNodeAway) {
+      scene.history().add(new Event.NodeAway(span));
+    }
     log.printf(
         "%s %5.1f s  %-13s %s%n",
         Clock.format(span.from()), span.micros() / 1e6, strike.kind.label(), detail);

@@ -49,6 +49,9 @@ final class Strike {
   /** Whether callers are promised no error, if no other fault overlaps. */
   boolean tolerated = true;
 
+  /** Whether a node is stopped, or cut off from another. */
+  boolean takesNodeAway;
+
   /** Whether most of a shard's replicas may have had no room for its history. */
   boolean crowdsOutHistory;
 
@@ -72,6 +75,7 @@ final class Strike {
     this.rig = scene.rig;
     this.cluster = rig.cluster;
     this.kind = kind;
+    this.takesNodeAway = kind.takesNodeAway();
     this.victim = victim;
     this.random = random;
     this.node = Network.node(victim);
@@ -320,10 +324,10 @@ final class Strike {
 
   /** One wrong clock excuses no wrong time. */
   private void stepClock() throws IOException, InterruptedException {
-    boolean kills = choose("then killed");
+    takesNodeAway = choose("then killed");
     long pid = setClockWrong(victim, Clocks.drawError(random));
     Thread.sleep(shortWhile());
-    if (kills) {
+    if (takesNodeAway) {
       cluster.kill(victim);
     }
     rig.clocks.setRight(pid);

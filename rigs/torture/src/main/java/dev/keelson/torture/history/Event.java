@@ -115,7 +115,15 @@ public sealed interface Event {
 
   /** What {@code oldest} gave on a whole cluster. The last is asked for when the work is over. */
   @Tag(38)
-  record HistoryBegins(long commit) implements Event {}
+  record HistoryBegins(long commit, long at) implements Event {}
+
+  /** A question about old commits ended as unavailable. */
+  @Tag(39)
+  record PastUnavailable(Span span, String detail) implements Event {}
+
+  /** The span of a fault that stopped a node, or cut it off from another. */
+  @Tag(40)
+  record NodeAway(Span span) implements Event {}
 
   /** The moments before and after the calls that end a claim. */
   enum ClaimStep {

@@ -7,7 +7,9 @@ import dev.keelson.client.Database;
 import dev.keelson.client.History;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.torture.history.Event;
+import dev.keelson.torture.history.Event.Span;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -48,7 +50,17 @@ final class Historian {
       follow(history);
       past.findCommitAt(recorder.history.now());
       undo(history);
-      needed = 0;
+    } catch (SnapshotTooOldException e) {
+      noteTooOld(needed);
+      return;
+    }
+    askAboutOldCommits(history);
+  }
+
+  private void askAboutOldCommits(History history) {
+    long called = recorder.history.now();
+    long needed = 0;
+    try {
       listVersions(history, data.hot()[random.nextInt(data.hot().length)]);
       long number = random.nextLong(past.birth, position + 1);
       needed = number - 1;
@@ -57,9 +69,16 @@ final class Historian {
       past.findCommitAt(random.nextLong(started, recorder.history.now()));
       past.askAgain(random);
     } catch (SnapshotTooOldException e) {
-      recorder.history.add(new Event.TooOld(needed));
-      position = -1;
+      noteTooOld(needed);
+    } catch (UnavailableException e) {
+      Span span = new Span(called, recorder.history.now());
+      recorder.history.add(new Event.PastUnavailable(span, e.toString()));
     }
+  }
+
+  private void noteTooOld(long needed) {
+    recorder.history.add(new Event.TooOld(needed));
+    position = -1;
   }
 
   private void follow(History history) {

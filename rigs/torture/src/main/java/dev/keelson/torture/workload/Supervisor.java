@@ -127,7 +127,7 @@ public final class Supervisor implements AutoCloseable {
     try {
       long oldest = kept.oldest();
       long newest = kept.newest();
-      history.add(new Event.HistoryBegins(oldest));
+      history.add(new Event.HistoryBegins(oldest, history.now()));
       long allowed =
           switch (room) {
             case AMPLE -> keptFrom;
@@ -169,7 +169,7 @@ public final class Supervisor implements AutoCloseable {
     try (Database fresh = Database.connect(optionsFor("auditor", addresses))) {
       transactions(fresh).audit();
       transactions(fresh).scan();
-      history.add(new Event.HistoryBegins(fresh.history().oldest()));
+      history.add(new Event.HistoryBegins(fresh.history().oldest(), history.now()));
       Keelson.of(fresh)
           .read(
               view -> {

@@ -386,7 +386,7 @@ class CheckerTest {
   @Test
   void findsACommitThatWasCalledTooOldButIsKept() {
     add("bob", new Event.Supervised());
-    add("bob", new Event.HistoryBegins(5));
+    add("bob", new Event.HistoryBegins(5, 0));
     add("ann", new Event.TooOld(4));
     assertThat(audit(SETUP, SETUP).violations()).isZero();
     add("ann", new Event.TooOld(5));
@@ -415,6 +415,26 @@ class CheckerTest {
     new Tx(4).ends(FAILED, 52, 58);
     new Tx(5).by("bob").ends(FAILED, 52, 58);
     assertThat(audit(SETUP, SETUP).anomalies()).isEqualTo(Map.of(Anomaly.CALLER_ERROR, 2L));
+  }
+
+  @Test
+  void aCutExcusesOnlyQuestionsAboutOldCommitsWhileANodeIsAway() {
+    String error = "No node that has that commit answered";
+    add("bob", new Event.Supervised());
+    add("bob", new Event.Fault("kill", "", new Span(10, 20), true, ""));
+    add("bob", new Event.NodeAway(new Span(10, 20)));
+    add("bob", new Event.HistoryBegins(0, 21));
+    add("bob", new Event.Fault("kill", "", new Span(30, 40), true, ""));
+    add("bob", new Event.NodeAway(new Span(30, 40)));
+    add("bob", new Event.HistoryBegins(1, 41));
+    add("bob", new Event.Fault("delay", "", new Span(50, 60), true, ""));
+    add("bob", new Event.HistoryBegins(1, 61));
+    add("ann", new Event.PastUnavailable(new Span(32, 38), error));
+    assertThat(audit(SETUP, SETUP).violations()).isZero();
+    add("ann", new Event.PastUnavailable(new Span(12, 18), error));
+    add("ann", new Event.PastUnavailable(new Span(52, 58), error));
+    add("ann", new Event.Ended(0, FAILED, 32, 32, 38, 0, error));
+    assertThat(check(Duration.ZERO).anomalies()).isEqualTo(Map.of(Anomaly.CALLER_ERROR, 3L));
   }
 
   @Test
