@@ -105,6 +105,7 @@ public final class Nemesis {
         record(strike, span, leader, strikes);
       }
     }
+    strikes.forEach(strike -> scene.supervisor().excuseHistoryUntil(strike.cargoPushesOutUntil));
     scene.supervisor().auditHistory(roomForHistory(strikes));
   }
 
@@ -114,7 +115,9 @@ public final class Nemesis {
         .anyMatch(strike -> strike.kind.fillsDisks() && (losesDisk || strike.crowdsOutHistory))) {
       return Supervisor.Room.NONE;
     }
-    return rig.isHistoryNearItsShare() ? Supervisor.Room.SHORT : Supervisor.Room.AMPLE;
+    // What cargo pushed out is excused already, and all since must be there.
+    boolean isCargo = strikes.stream().anyMatch(strike -> strike.cargoPushesOutUntil > 0);
+    return !isCargo && rig.isHistoryNearItsShare() ? Supervisor.Room.SHORT : Supervisor.Room.AMPLE;
   }
 
   /** Takes each fault's victim from the list, which leaves the bystanders. */

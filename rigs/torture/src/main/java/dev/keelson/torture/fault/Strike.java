@@ -55,6 +55,9 @@ final class Strike {
   /** Whether most of a shard's replicas may have had no room for its history. */
   boolean crowdsOutHistory;
 
+  /** The commit up to which cargo may have pushed history out of the shares, or 0. */
+  long cargoPushesOutUntil;
+
   /** Whether a node may be killed while it drains, which loses one more disk. */
   boolean mayKillForGood;
 
@@ -303,7 +306,7 @@ final class Strike {
     disks.install();
     Cargo cargo = scene.supervisor.cargo(rig.addresses(), random);
     notes.add(disks.overfill(cargo));
-    crowdsOutHistory = !tolerated || disks.hasFilledShares();
+    crowdsOutHistory = !tolerated;
     Rig.await("deletions to pass", cargo::delete);
     Rig.await("the small disks to have room", disks::full);
     rig.awaitWhole();
@@ -317,7 +320,9 @@ final class Strike {
     rig.awaitWhole();
     disks.remove();
     // Deleted cargo counts twice, and its few commits can push out any number of earlier ones.
-    crowdsOutHistory |= rig.isHistoryNearItsShare();
+    if (disks.hasFilledShares() || rig.isHistoryNearItsShare()) {
+      cargoPushesOutUntil = cargo.goneBy();
+    }
   }
 
   // Clocks

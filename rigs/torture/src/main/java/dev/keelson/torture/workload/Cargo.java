@@ -25,6 +25,8 @@ public final class Cargo {
   /** The objects of each run of a body, whether or not it committed. */
   private final List<List<Long>> groups = new ArrayList<>();
 
+  private long goneBy;
+
   Cargo(ClientOptions options, Database database, RandomGenerator random) {
     this.options = options;
     this.database = database;
@@ -64,10 +66,16 @@ public final class Cargo {
       for (; !groups.isEmpty(); groups.removeLast()) {
         delete(groups.getLast());
       }
+      goneBy = database.history().newest();
       return List.of();
     } catch (KeelsonException e) {
       return List.of(groups.size() + " groups are left: " + e);
     }
+  }
+
+  /** The newest commit when all had been deleted. */
+  public long goneBy() {
+    return goneBy;
   }
 
   private void delete(List<Long> group) {

@@ -121,6 +121,11 @@ public final class Supervisor implements AutoCloseable {
         optionsFor("loader", addresses).withTimeout(LOADING_TIMEOUT), database, random);
   }
 
+  /** Lets the history begin as late as this commit. */
+  public void excuseHistoryUntil(long commit) {
+    keptFrom = Math.max(keptFrom, commit);
+  }
+
   /** Checks, on a whole cluster, how far back the history goes, and reads it from end to end. */
   public void auditHistory(Room room) {
     History kept = database.history();
