@@ -86,10 +86,7 @@ class LoggedWritesTest {
       for (int i = 0; i < 3; i++) {
         writer.commit(blind(roomy.a, "hot"));
       }
-      Client reader = roomy.connect(1, "reader");
-      reader.ask(
-          new Request.Reserve(
-              1, ObjectSet.of(roomy.a), ObjectSet.EMPTY, 900, 2000, List.of(), false));
+      Client reader = reserveA(roomy);
       List<CompletableFuture<Reply>> waiting = new ArrayList<>();
       for (int i = 0; i < 100; i++) {
         // A gateway sends the log any number of commits that have reserved a hot object.
@@ -102,8 +99,24 @@ class LoggedWritesTest {
       var _ = reader.send(new Request.Release(1));
 
       assertThat(waiting).allMatch(one -> writer.await(one) instanceof Reply.Committed);
-      assertThat(roomy.sent(Append.class, 1, 2).stream().flatMap(one -> one.entries().stream()))
-          .allMatch(entry -> entry.weight() < 2 << 20);
+      assertNoHugeEntry(roomy);
+    }
+
+    @Test
+    void plainCommitsThatHaveWaitedTogetherMakeNoHugeEntry() {
+      Cluster roomy = new Cluster(3, 64 << 10);
+      Client reader = reserveA(roomy);
+      Client writer = roomy.connect(2);
+      List<CompletableFuture<Reply>> waiting = new ArrayList<>();
+      for (int i = 0; i < 100; i++) {
+        waiting.add(writer.send(writer.transaction(blind(roomy.a, "x".repeat(60_000)))));
+      }
+      roomy.runUntil(() -> roomy.measure(1, "commits_parked") == waiting.size());
+
+      var _ = reader.send(new Request.Release(1));
+
+      assertThat(waiting).allMatch(one -> writer.await(one) instanceof Reply.Committed);
+      assertNoHugeEntry(roomy);
     }
 
     @Test
@@ -111,6 +124,19 @@ class LoggedWritesTest {
       cluster.nodes().forEach(node -> node.diskFull = true);
       cluster.run(300);
       assertRefused(ann.ask(ann.transaction(put(a, "1"))), Reply.Reason.OVERLOADED);
+    }
+
+    private static Client reserveA(Cluster roomy) {
+      Client reader = roomy.connect(1, "reader");
+      reader.ask(
+          new Request.Reserve(
+              1, ObjectSet.of(roomy.a), ObjectSet.EMPTY, 900, 2000, List.of(), false));
+      return reader;
+    }
+
+    private static void assertNoHugeEntry(Cluster roomy) {
+      assertThat(roomy.sent(Append.class, 1, 2).stream().flatMap(one -> one.entries().stream()))
+          .allMatch(entry -> entry.weight() < 2 << 20);
     }
 
     /** Node 3 holds an entry, falls far behind, and then can get nothing from other replicas. */
