@@ -156,6 +156,7 @@ class WholeCacheTest extends LaptopTest {
     change(LARGE, far, MESHES[0]);
     Database db = cluster.connect(options());
     db.read(view -> view.getMany(far, MESHES[0]));
+    List<Version> served = new CopyOnWriteArrayList<>();
     cluster.always(
         Request.Fetch.class,
         fetch -> {
@@ -164,12 +165,16 @@ class WholeCacheTest extends LaptopTest {
                   .queries().stream().anyMatch(query -> query.page() == Ids.page(far));
           if (dead) {
             fetch.refuse(Reply.Reason.OUT_OF_REACH);
+          } else {
+            Reply.Pages reply = (Reply.Pages) fetch.carryOut();
+            fetch.answer(reply);
+            reply.pages().forEach(image -> served.addAll(image.versions()));
           }
-          return dead;
+          return true;
         });
-    change(LARGE, far, MESHES[0]);
-    long received = db.stats().bytesReceived();
-    passTimeUntil(() -> db.stats().bytesReceived() > received);
+    long number = change(LARGE, far, MESHES[0]);
+    byte[] value = cluster.model.at(MESHES[0], number).bytes();
+    passTimeUntil(() -> served.stream().anyMatch(version -> Arrays.equals(version.bytes(), value)));
   }
 
   @Test
