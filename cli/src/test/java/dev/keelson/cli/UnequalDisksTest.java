@@ -205,7 +205,9 @@ class UnequalDisksTest {
     try (Survey survey = new Survey(cluster.clientOptions())) {
       Health now = survey.take();
       for (; !wanted.test(now); now = survey.take()) {
-        assertThat(System.nanoTime() - deadline).as(now.summary()).isNegative();
+        assertThat(System.nanoTime() - deadline)
+            .as("%s %s", now.summary(), now.nodes())
+            .isNegative();
         Thread.sleep(Duration.ofMillis(100));
       }
       return now;
