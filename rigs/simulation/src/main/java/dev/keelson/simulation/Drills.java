@@ -66,7 +66,6 @@ final class Drills {
     Machine holder = cluster.machine(replicas.get(1));
     DeferralInAMove meeting = new DeferralInAMove(cluster, shard, leaving, holder);
     cluster.addTap(meeting);
-    workload.historyDue().setTooManyLack(true);
     var operator = cluster.addWorkstation();
     Probe.ask(operator, holder, new Request.Admin.DrainNode(leaving.id()), _ -> {});
     workload.resume();

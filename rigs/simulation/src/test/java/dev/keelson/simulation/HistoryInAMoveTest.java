@@ -12,6 +12,7 @@ import dev.keelson.simulation.world.Conditions;
 import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Tap;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HistoryInAMoveTest implements Tap {
   private final Set<Integer> withoutLog = new HashSet<>();
   private boolean fetches = true;
+  private int withoutWrites;
 
   @Test
   void theOnlyReplicaCrashesAfterItWasCopiedAndLosesNoVersion() {
@@ -98,6 +100,36 @@ class HistoryInAMoveTest implements Tap {
     fetches = true;
 
     assertWholeOnceDrained(scene, counter, 84);
+  }
+
+  @Test
+  void theLastReplicaWithSomeWritesKeepsThemThoughItMustCopyTheShard() {
+    Scene scene = new Scene(5, 1 << 12, Conditions.CALM, 1000);
+    long counter = scene.connect(scene.leader()).create(1)[0];
+    List<Machine> others = new ArrayList<>(replicas(scene, counter));
+    Machine holder = others.stream().filter(scene.followers()::contains).findFirst().orElseThrow();
+    others.remove(holder);
+    Machine wiped = others.stream().filter(scene.followers()::contains).findFirst().orElseThrow();
+    others.remove(wiped);
+    User user = scene.connect(stranger(scene, counter));
+    scene.world.run(5 * SECONDS);
+    scene.cluster.addTap(this);
+
+    withoutLog.add(holder.id());
+    overwrite(user, counter, 40);
+    scene.world.run(5 * SECONDS);
+    withoutWrites = others.getFirst().id();
+    overwrite(user, counter, 3);
+    holder.crash();
+    wiped.replaceDisk(new Disk());
+    withoutLog.clear();
+    holder.start();
+    wiped.start();
+    scene.world.run(15 * SECONDS);
+    withoutWrites = 0;
+
+    scene.world.run(10 * SECONDS);
+    assertWhole(scene, counter, 44);
   }
 
   @Test
@@ -204,6 +236,10 @@ class HistoryInAMoveTest implements Tap {
     int nodes = scene.cluster.machines().size();
     scene.world.run(10 * SECONDS);
     scene.await("drain", () -> scene.leader().status().members().size() < nodes);
+    assertWhole(scene, counter, versions);
+  }
+
+  private static void assertWhole(Scene scene, long counter, int versions) {
     User reader = scene.connect(scene.leader());
     assertThat(reader.<Long>call(db -> db.history().oldest())).isZero();
     assertThat(reader.<Long>call(db -> db.history().versions(counter).count())).isEqualTo(versions);
@@ -237,6 +273,9 @@ class HistoryInAMoveTest implements Tap {
     return switch (message) {
       case PeerMessage.Append _, PeerMessage.Install _ -> !withoutLog.contains(to);
       case PeerMessage.Read read when read.query() instanceof PeerMessage.Past -> fetches;
+      case PeerMessage.Read read when read.query() instanceof PeerMessage.Exactly ->
+          from != withoutWrites;
+      case PeerMessage.Stage _ -> to != withoutWrites;
       default -> true;
     };
   }

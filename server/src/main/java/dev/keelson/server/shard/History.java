@@ -82,7 +82,8 @@ final class History {
     private final long name = context.randomId();
     private final HistoryImage before;
     private final SpanImage spanImage;
-    private final Int2LongOpenHashMap through;
+    private final Int2LongOpenHashMap through = new Int2LongOpenHashMap();
+    private final Int2LongOpenHashMap followedAfter = new Int2LongOpenHashMap(copiesFollowAfter);
     private final List<HistoryFile> needless = List.copyOf(replaced);
     private volatile @Nullable List<HistoryFile.Image> written;
     private volatile @Nullable Generation made;
@@ -91,7 +92,7 @@ final class History {
       this.span = span;
       generation = Objects.requireNonNull(span.generation);
       spanImage = span.image();
-      through = new Int2LongOpenHashMap();
+      followedAfter.defaultReturnValue(Long.MAX_VALUE);
       spanImage.coverage().forEach(each -> through.put(each.shard(), each.through()));
       before =
           new HistoryImage(
@@ -108,7 +109,7 @@ final class History {
       HistoryImage without = skip();
       List<HistoryFile.Image> files = List.of();
       if (generation.pages() > 0) {
-        HistoryFile.Image file = HistoryFileWriter.write(store, name, this::forEachCovered);
+        HistoryFile.Image file = HistoryFileWriter.write(store, name, this::forEachApplied);
         if (file == null) {
           return without;
         }
@@ -118,12 +119,15 @@ final class History {
       return before.with(spanImage.with(files));
     }
 
-    /** Leaves out a shard's copy, which is no history and may be many times its share. */
-    private void forEachCovered(ObjectVisitor visitor) {
+    /**
+     * Leaves out a shard's copy, which is no history and may be many times its share. What the
+     * replica applied meanwhile stays, since it may be the last that has those writes.
+     */
+    private void forEachApplied(ObjectVisitor visitor) {
       generation.forEachVersion(
-          through::containsKey,
+          shard -> through.containsKey(shard) || followedAfter.containsKey(shard),
           (id, number, bytes, offset, length) ->
-              number > through.get(Ids.shard(id))
+              (number > through.get(Ids.shard(id)) && number <= followedAfter.get(Ids.shard(id)))
                   || visitor.visit(id, number, bytes, offset, length));
     }
 
@@ -156,6 +160,12 @@ final class History {
   private final HistoryStore store;
   private final Map<Integer, ShardHistory> shards = new TreeMap<>();
   private final Set<Integer> copying = new TreeSet<>();
+
+  /**
+   * For each shard that was copied in this generation, the number after which it applied writes.
+   */
+  private final Map<Integer, Long> copiesFollowAfter = new TreeMap<>();
+
   private final ChunkSupply chunks;
   private final long originMillis;
   private Span current;
@@ -260,6 +270,7 @@ final class History {
   void dropShard(int shard) {
     Objects.requireNonNull(shards.remove(shard)).patchesAndCopies().forEach(Patch::release);
     copying.remove(shard);
+    copiesFollowAfter.remove(shard);
     for (Span span : spans) {
       span.from.remove(shard);
       span.through.remove(shard);
@@ -271,9 +282,14 @@ final class History {
     shard(shard).gaps.add(from, until);
   }
 
-  /** A copy begins. No span covers the shard after the number up to which it was whole. */
-  void onCopying(int shard, long wholeThrough) {
+  /**
+   * A copy begins. No span covers the shard after the number up to which it was whole.
+   *
+   * @param applied the number after which the replica follows the feed
+   */
+  void onCopying(int shard, long wholeThrough, long applied) {
     copying.add(shard);
+    copiesFollowAfter.putIfAbsent(shard, applied);
     spans.forEach(span -> span.endAtCopy(shard, wholeThrough));
   }
 
@@ -323,7 +339,7 @@ final class History {
     Span later = span.saved ? spans.get(index + 1) : span;
     List<HistoryFile> patched = patches.stream().flatMap(each -> each.files().stream()).toList();
     List<HistoryFile> files = List.copyOf(span.files.reversed());
-    Span newest = current.hasStoreSnapshot() ? current : spans.get(spans.size() - 2);
+    Span newest = newestStored();
     List<RefCount> held = new ArrayList<>();
     Stream.of(span, later, newest).forEach(each -> held.add(each.storeSnapshotReferences()));
     Stream.concat(patched.stream(), files.stream()).forEach(file -> held.add(file.references()));
@@ -338,6 +354,32 @@ final class History {
             span.storeSnapshot(),
             span.from.get(shard)),
         held);
+  }
+
+  /**
+   * Has what this number's commit wrote, if the replica applied that and has kept it, also where
+   * the shard cannot be read as a whole. Other objects may be outdated or missing.
+   */
+  ReadView writesOf(int shard, long number) {
+    if (at(shard, number) instanceof ReadView whole) {
+      return whole;
+    }
+    List<HistoryFile> files =
+        spans.reversed().stream()
+            .flatMap(span -> span.files.reversed().stream())
+            .filter(file -> !file.isDamaged())
+            .filter(
+                file ->
+                    file.mayHold(Ids.firstOf(shard), Ids.firstOf(shard + 1), number - 1, number))
+            .toList();
+    StoredObjects stored = newestStored().storeSnapshot();
+    return new ReadView(
+        generations(),
+        new PastObjects(number, stored, stored, files, List.of(), stored, number),
+        Stream.concat(
+                Stream.of(newestStored().storeSnapshotReferences()),
+                files.stream().map(HistoryFile::references))
+            .toList());
   }
 
   /** The view with every object's newest version. */
@@ -385,8 +427,12 @@ final class History {
     spare = null;
     current = begin(closed.last + 1, closed.closedMillis, generation);
     current.from.putAll(applied);
-    copying.forEach(shard -> current.from.remove((int) shard));
-    return new Cut(closed);
+    Cut cut = new Cut(closed);
+    copiesFollowAfter.clear();
+    for (int shard : copying) {
+      copiesFollowAfter.put(shard, current.from.remove(shard));
+    }
+    return cut;
   }
 
   List<HistoryFile> open(List<HistoryFile.Image> files) {
@@ -395,6 +441,10 @@ final class History {
 
   private static List<HistoryFile> open(HistoryStore store, List<HistoryFile.Image> files) {
     return files.stream().map(file -> new HistoryFile(store, file)).toList();
+  }
+
+  private Span newestStored() {
+    return current.hasStoreSnapshot() ? current : spans.get(spans.size() - 2);
   }
 
   private Span begin(long number, long millis, Generation generation) {

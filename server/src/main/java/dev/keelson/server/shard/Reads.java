@@ -26,7 +26,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -224,9 +223,7 @@ final class Reads {
     History.ReadView newest = history.newest();
     Map<Long, History.ReadView> views = new LinkedHashMap<>(Map.of(Long.MAX_VALUE, newest));
     Function<Long, History.ReadView> open =
-        number ->
-            Objects.requireNonNullElseGet(
-                history.at(request.read.shard(), number), history::newest);
+        number -> history.writesOf(request.read.shard(), number);
     List<Sources> sources = new ArrayList<>();
     for (int i = 0; i < wanted.ids().length; i++) {
       long page = Ids.page(wanted.ids()[i]);

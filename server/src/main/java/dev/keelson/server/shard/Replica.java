@@ -430,7 +430,7 @@ final class Replica {
     }
     if (copySince != WHOLE) {
       state = State.COPYING;
-      history.onCopying(shard, copySince);
+      history.onCopying(shard, copySince, Math.max(applied, floor));
       copyFromId = Ids.firstOf(shard);
       shrinkage.restart(copySince);
     } else if (state == State.SAVING) {

@@ -270,7 +270,7 @@ class HistoryTest {
   @Test
   void aGenerationThatEndedDuringACopyServesOnlyWhatCameBeforeIt() {
     writeGenerations(1);
-    history.onCopying(0, 5);
+    history.onCopying(0, 5, 7);
     number = 7;
     checkpoint();
     write(ID, 1);
@@ -286,9 +286,10 @@ class HistoryTest {
   @Test
   void aCopyTakesNoneOfTheShareAndLeavesNoStoreSnapshotBehind() {
     disk.budget = new HistoryStore.Budget(ROOMY, 200_000, 0, ROOMY);
-    history.onCopying(0, 0);
+    number = 20;
+    history.onCopying(0, 0, number);
     for (int slot = 0; slot < 20; slot++) {
-      write(Ids.of(2, slot), 100_000);
+      add(Ids.of(2, slot), 1 + slot, 100_000);
       checkpoint();
       collect();
     }
@@ -304,11 +305,24 @@ class HistoryTest {
   }
 
   @Test
+  void whatIsAppliedDuringACopyOutlastsARestart() {
+    history.onCopying(0, 0, 0);
+    writeGenerations(3);
+    restart();
+    for (long applied = 1; applied <= number; applied++) {
+      History.ReadView view = history.writesOf(0, applied);
+      assertThat(describe(view.page(Ids.page(ID)).findExactly(ID, applied)))
+          .isEqualTo(describe(model.get(ID).get(applied)));
+      view.close();
+    }
+  }
+
+  @Test
   void aShardThatComesBackIsNotReadFromItsEarlierStay() {
     writeGenerations(1);
     history.dropShard(0);
     history.startShard(0, 0, 0);
-    history.onCopying(0, 0);
+    history.onCopying(0, 0, 6);
     write(ID, 1);
     history.onCopied(0);
     checkpoint();
@@ -330,8 +344,12 @@ class HistoryTest {
 
   /** A length of -1 deletes. */
   private void write(long id, int length) {
+    add(id, ++number, length);
+  }
+
+  private void add(long id, long number, int length) {
     byte[] value = new byte[Math.max(0, length)];
-    Arrays.fill(value, (byte) ++number);
+    Arrays.fill(value, (byte) number);
     history.add(id, number, length < 0, value);
     model
         .computeIfAbsent(id, _ -> new TreeMap<>())
