@@ -1,10 +1,17 @@
 # A node that had been full did not finish copying
 
-**Found by** the project's own `UnequalDisksTest.deletionsPassWhileOneNodeIsFullAndAnotherIsDown`, once, in a full test run on a heavily loaded machine. It is still open, and its cause is unknown. The test saw no lost data.
+**Found by** the project's own `UnequalDisksTest.deletionsPassWhileOneNodeIsFullAndAnotherIsDown`, once, in a full test run. It then passed 100 repeats. No data was lost.
 
 **How it showed.** Node 3 was full and node 1 down while most objects were deleted. Two minutes after node 1 had returned, node 3 still said of two shards that they were "being copied from another replica".
 
-**Tried.** The unchanged steps passed 72 times of 72, 12 and 16 at once. So it is rare, and a run of the tests that passes does not show that it is gone.
+**Cause.** It had nothing to do with room. `PageHeads`, the table of a generation's pages, is read by other threads without a lock, and a search ends at a free cell. It grew only after an insertion,
+and so its first two sizes, of two and four cells, were filled to the last cell before they were replaced. A reader that still had such a table searched it for ever.
+A starved replica looks for shrinkage on a reader's thread. That call never came back, and a node copies one range at a time. A gateway on a thread of its own reads the same table, and could have hung in the same way.
 
-**To try.** The words mean that node 3 was not both full and starved. `Replica.copyNextRange` does nothing if the disk is not full and `Shards.mayFetch` is false, so a disk that stays overdrawn while it clears would stall in just this way.
-The test now prints every node's measures when it gives up.
+**Wrong guesses.** That the disk stayed overdrawn without being full: the clearing ends with room or with `FULL`. A leaked store snapshot, and a read that still waited for the dead node, were also ruled out by reading.
+
+**Fix.** The table grows before the insertion. The client's `PageTable` does that already.
+
+**Test.** `PageHeadsTest.aLookupOnAnotherThreadEndsWhileItGrows`. A build whose readers paused for 20 ms with the table in hand showed the same two shards in the first run of the test's steps, with a reader's thread in `PageHeads.find`.
+
+**Cost.** None.

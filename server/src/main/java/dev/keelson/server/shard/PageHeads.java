@@ -16,7 +16,11 @@ final class PageHeads {
 
   private static final int CELL_LONGS = 3;
 
-  /** For each page its complement, which is never 0, its place and its slots. */
+  /**
+   * For each page its complement, which is never 0, its place and its slots. Every table keeps a
+   * free cell, at which a search ends. That goes for a replaced one too, which readers may still
+   * have.
+   */
   private volatile long[] cells;
 
   private int size;
@@ -58,12 +62,14 @@ final class PageHeads {
       CELL.setRelease(table, at + 1, place);
       return;
     }
+    if (++size > table.length / CELL_LONGS * 3L / 4) {
+      table = doubled(table);
+      cells = table;
+      at = find(table, page);
+    }
     table[~at + 1] = place;
     table[~at + 2] = Ids.bit(id);
     CELL.setRelease(table, ~at, ~page);
-    if (++size > table.length / CELL_LONGS * 3L / 4) {
-      cells = doubled(table);
-    }
   }
 
   /** The page's cell, or the complement of the free one where it belongs. */

@@ -3,9 +3,11 @@ package dev.keelson.server.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Ids;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 class PageHeadsTest {
@@ -25,5 +27,29 @@ class PageHeadsTest {
       expected.put(page, place);
     }
     assertThat(heads.size()).isEqualTo(expected.size());
+  }
+
+  @Test
+  void aLookupOnAnotherThreadEndsWhileItGrows() throws InterruptedException {
+    long absentPage = 1000;
+    AtomicReference<PageHeads> growing = new AtomicReference<>(new PageHeads(0));
+    Thread reader =
+        Thread.ofPlatform()
+            .daemon()
+            .start(
+                () -> {
+                  while (!Thread.currentThread().isInterrupted()) {
+                    var _ = growing.get().get(absentPage);
+                  }
+                });
+    for (int round = 0; round < 2_000_000; round++) {
+      PageHeads heads = new PageHeads(0);
+      growing.set(heads);
+      for (long page = 0; page < 4; page++) {
+        heads.put(Ids.of(page, 0), page);
+      }
+    }
+    reader.interrupt();
+    assertThat(reader.join(Duration.ofMinutes(1))).as("the lookup has ended").isTrue();
   }
 }
