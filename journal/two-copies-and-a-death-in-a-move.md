@@ -1,11 +1,16 @@
-# A shard with two copies stops if one dies during a move
+# A shard with two copies stopped if one died during a move
 
-**Found by** an independent model tester. It is still open, and no fix has been tried. No data is lost.
+**Found by** an independent model tester. No data was lost.
 
-**How it shows.** With `--replication 2`, a shard is being moved, and the replica that stays dies for good. The shard never commits again, and no drain ends, although two live nodes hold all of it.
+**How it showed.** With `--replication 2`, a shard was being moved, and the replica that stayed died for good. The shard never committed again, and no drain ended, although two live nodes held all of it.
 
-**Cause.** `Placer.advanceMove` lets the leaver go only once a majority of the replicas has checkpointed, which one of two never is. `startMove` passes over a shard that has a leaver, so the mend from half of the copies never begins.
+**Cause.** `Placer.advanceMove` let the leaver go only once a majority of the replicas had checkpointed, which one of two never is. No other move starts beside a leaver.
 
-**To try.** Let that mend begin beside a leaver, or put the leaver back in the dead replica's place. Either must keep the leaver's history until another node has it.
+**Fix.** When half of the replicas are ready and the others are lost and silent, a leaver that is ready takes a dead one's place. The dead one becomes the leaver, so no node drops anything.
+If the leaver is dead or starved too, the live half's checkpoint is enough to let it go, with the usual wait for its history. The usual mend from half of the copies follows.
 
-`TwoCopiesAndADeathInAMove` in `rigs/known-bugs` shows it.
+**Option not taken.** Always letting the leaver go is less code, but would drop one of the last two copies before a new one is made.
+
+**Tests.** In `GrowthTest`: `aShardWithTwoCopiesOutlivesTheDeathOfEitherInAMove` and `aShardWithTwoCopiesOutlivesBothOldOnesOnceTheNewOneIsWhole`.
+
+**Cost.** A drained node that is put back has to be replaced a second time.

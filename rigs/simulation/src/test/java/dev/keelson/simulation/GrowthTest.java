@@ -3,6 +3,8 @@ package dev.keelson.simulation;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.client.Database;
+import dev.keelson.client.Snapshot;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage;
@@ -152,6 +154,68 @@ class GrowthTest {
     for (long id : ids) {
       user.increment(id);
       assertThat(user.read(id)).isEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aShardWithTwoCopiesOutlivesTheDeathOfEitherInAMove(int place) {
+    Scene scene = new Scene(cluster -> cluster.found(5, 1, 2));
+    Machine watcher = scene.cluster.machine(5);
+    User user = scene.connect(watcher);
+    long id = user.create(1)[0];
+    long first = user.increment(id);
+    user.increment(id);
+    Machine leaver = moveUntilReplicasChange(scene, watcher);
+    Machine dead = scene.cluster.machine(replicas(watcher).get(place));
+    dead.crash();
+
+    scene.order(watcher, new Request.Admin.DrainNode(dead.id()));
+    user.increment(id);
+    scene.await("drains", () -> watcher.status().members().size() == 3);
+    leaver.crash();
+
+    assertThat(user.read(id)).isEqualTo(3);
+    assertThat(user.<Byte>call(db -> valueAt(db, id, first))).isEqualTo((byte) 1);
+  }
+
+  @Test
+  void aShardWithTwoCopiesOutlivesBothOldOnesOnceTheNewOneIsWhole() {
+    Scene scene = new Scene(cluster -> cluster.found(5, 1, 2));
+    Machine watcher = scene.cluster.machine(5);
+    User user = scene.connect(watcher);
+    long id = user.create(1)[0];
+    user.increment(id);
+    Machine staying = scene.cluster.machine(replicas(watcher).getLast());
+    Machine leaver = moveUntilReplicasChange(scene, watcher);
+    staying.crash();
+    scene.world.run(SECONDS);
+    leaver.crash();
+    scene.world.run(5 * SECONDS);
+
+    scene.order(watcher, new Request.Admin.DrainNode(staying.id()));
+    scene.await("drains", () -> watcher.status().members().size() == 3);
+    user.increment(id);
+
+    assertThat(user.read(id)).isEqualTo(2);
+  }
+
+  /** Drains the first replica of the only shard, and returns it while it is still the leaver. */
+  private static Machine moveUntilReplicasChange(Scene scene, Machine watcher) {
+    int leaver = replicas(watcher).getFirst();
+    scene.order(watcher, new Request.Admin.DrainNode(leaver));
+    scene.await("new replicas", () -> !replicas(watcher).contains(leaver));
+    assertThat(watcher.status().shards().getFirst().moving()).isEqualTo(leaver);
+    return scene.cluster.machine(leaver);
+  }
+
+  private static List<Integer> replicas(Machine watcher) {
+    return watcher.status().shards().getFirst().replicas();
+  }
+
+  private static byte valueAt(Database db, long id, long commit) {
+    try (Snapshot past = db.history().asOf(commit)) {
+      return past.get(id)[0];
     }
   }
 
