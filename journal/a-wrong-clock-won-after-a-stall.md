@@ -11,7 +11,7 @@ The sibling: where a peer's clock ran fast, a quick round trip came out below ze
 
 **A second sibling,** also from the simulation. Readings that had waited out a short pause outvoted a right clock, and dated a commit a third of a second early. A reading now stands for any time within its round trip.
 
-**What stays.** A leader that has yet to hear its peers' clocks, as in a new cluster's first 0.2 s, has only its own. Commits do not wait for clocks.
+**What stayed.** A leader that had yet to hear its peers' clocks had only its own. See [a-wrong-clock-won-a-tie.md](a-wrong-clock-won-a-tie.md).
 
 **Tests.** `oneWrongClockMisdatesNothingWhileItsPeersPulsesStayAway` and `readingsThatWaitedInAShortPauseOutvoteNoRightClock` in `ClocksTest`.
 

@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A time gives the right commit or an error, whatever the nodes' clocks do. */
@@ -57,6 +58,63 @@ class ClocksTest {
     truth.putAll(work());
     truth.putAll(work());
     truth.forEach(this::assertGives);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {60 * MINUTE, -60 * MINUTE, 1500, -1500})
+  void ofTwoClocksTheOneThatIsSetLosesWhoeverLeads(long error) {
+    work();
+    restartTwoAfter(10 * SECONDS);
+    for (Machine wrong : scene.cluster.running()) {
+      scene.world.run(SECONDS);
+      wrong.setClockError(error);
+      assertDatesRightly();
+      scene.world.run(40 * SECONDS);
+      assertDatesRightly();
+      wrong.setClockError(0);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3600000", "2, 3600000", "1, 5000", "2, 5000", "1, -15000", "2, -15000"})
+  void ofTwoClocksOneThatCameBackAheadOrBehindTheLogLoses(int wrong, long error) {
+    work();
+    scene.cluster.machines().forEach(Machine::crash);
+    scene.cluster.machine(wrong).setClockError(error);
+    restartTwoAfter(10 * SECONDS);
+    assertDatesRightly();
+    work().forEach(this::assertGives);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 10000", "3, -10000", "3, 3600000", "5, 10000", "5, -3600000"})
+  void oneWrongClockDoesNotMisdateANewDatabasesFirstCommit(int nodes, long error) {
+    Scene young =
+        new Scene(
+            cluster -> {
+              cluster.found(nodes, 2, 3);
+              cluster.machine(1).setClockError(error);
+            });
+    User writer = young.connect(young.leader());
+    writer.create(1);
+    assertThat(writer.<Instant>call(db -> db.history().commit(1).time()))
+        .isBetween(Instant.ofEpochMilli(Cluster.START_MILLIS - 1000), now(young).plusSeconds(1));
+  }
+
+  private void restartTwoAfter(long outageMicros) {
+    scene.cluster.running().forEach(Machine::crash);
+    scene.world.run(outageMicros);
+    List<Machine> two = scene.cluster.machines().subList(0, 2);
+    two.forEach(Machine::start);
+    scene.world.run(SECONDS / 2);
+    two.forEach(Machine::vouch);
+  }
+
+  private void assertDatesRightly() {
+    Instant began = now();
+    long number = user.increment(counter);
+    assertThat(user.<Instant>call(db -> db.history().commit(number).time()))
+        .isBetween(began.minusMillis(500), now().plusMillis(500));
   }
 
   @Test
@@ -367,6 +425,10 @@ class ClocksTest {
   }
 
   private Instant now() {
+    return now(scene);
+  }
+
+  private static Instant now(Scene scene) {
     return Instant.ofEpochMilli(Cluster.START_MILLIS + scene.world.nowMicros() / 1000);
   }
 }

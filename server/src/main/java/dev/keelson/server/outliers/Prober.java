@@ -93,7 +93,11 @@ final class Prober {
       traffic.add(context.host().bytesPerSecond());
     }
     choosePeers(feed.ledger().topology());
-    context.clock.tick(peers.keySet());
+    // A node that is no member yet has no peers, and nobody to bear its clock out.
+    if (feed.members().contains(context.node())) {
+      context.clock.onLogged(feed.ledger().times().lastMillis());
+      context.clock.tick(peers.keySet());
+    }
     long wallMillis = context.host().wallMillis();
     Vitals vitals =
         new Vitals(

@@ -100,6 +100,9 @@ public final class Raft {
    */
   private long countedIn;
 
+  /** When this node last asked for votes, other than pre-votes. */
+  private long stoodMicros;
+
   // On the clock of patience.
   private long campaignMicros;
   private long stickyUntilMicros = Long.MIN_VALUE;
@@ -593,6 +596,10 @@ public final class Raft {
     if (current == null) {
       return;
     }
+    if (!current.isPreVote() && vote.ballot() == current.ballot()) {
+      // The winner dates commits at once, and a voter may have sent no pulse yet.
+      context.clock.onReading(from, vote.wallMillis(), context.now() - stoodMicros);
+    }
     current.count(from, vote, !vote.rejoining() || machine.hasPassedThrough(vote.countedIn()));
     if (!current.isWon(rejoining, isWhole())) {
       return;
@@ -622,6 +629,7 @@ public final class Raft {
             log.voterChanges());
     if (!started.isPreVote()) {
       context.count(Counter.CAMPAIGNS);
+      stoodMicros = context.now();
       enter(started.term());
       campaignIn(patience.stretch(2 * RaftLimits.CAMPAIGN_MICROS));
     }
@@ -669,7 +677,8 @@ public final class Raft {
         boot,
         rejoining,
         countedIn,
-        log.voterChanges());
+        log.voterChanges(),
+        context.host().wallMillis());
   }
 
   private void observe(long term) {

@@ -16,6 +16,7 @@ final class CommitStamps {
   /** {@code last} is the last time in the log, or 0. */
   CommitStamps(ClusterClock clock, long last) {
     this.clock = clock;
+    clock.onLogged(last);
     // The last leader's clock may have been a little ahead of this one.
     long read = clock.millis();
     millis = last - read > ClusterClock.STEP_MILLIS ? read : Math.max(last, read);

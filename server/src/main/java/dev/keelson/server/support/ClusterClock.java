@@ -8,8 +8,8 @@ import java.util.Set;
 
 /**
  * The time of day as most of this node's peers have it, so that a leader with a wrong clock still
- * dates commits rightly. Every node hears their times with their pulses, and so knows it as soon as
- * it leads.
+ * dates commits rightly. Every node hears their times with their pulses and votes, and so knows it
+ * as soon as it leads.
  */
 public final class ClusterClock {
   /** Clocks that are this close agree. A reading that took longer to arrive says too little. */
@@ -43,6 +43,11 @@ public final class ClusterClock {
 
   private final Map<Integer, Reading> readings = new HashMap<>();
 
+  private Set<Integer> peers = Set.of();
+
+  /** A time of day that is known to have come, less the steady time at which it had. */
+  private long reachedOffsetMillis;
+
   /** Whether most readings were fresh at the last tick. */
   private boolean wasInTouch;
 
@@ -75,6 +80,9 @@ public final class ClusterClock {
    * @param transitMicros the longest that it can have been on its way, or MAX_VALUE if unknown
    */
   public void onReading(int peer, long millis, long transitMicros) {
+    if (!peers.contains(peer)) {
+      return;
+    }
     boolean isQuick = transitMicros <= TOLERANCE_MILLIS * 1000;
     Reading reading = new Reading(millis, steadyMillis(), isQuick ? transitMicros / 1000 : 0);
     // A first reading counts however long it took, unless that alone could put it so far behind.
@@ -83,6 +91,15 @@ public final class ClusterClock {
     boolean counts = isQuick || !(readings.containsKey(peer) || mayOnlyBeLate);
     if (counts && readings.put(peer, reading) == null) {
       believe(); // A new vote may move the time, though no clock has been set.
+    }
+  }
+
+  /** Notes the last time in the log, which is all that a restarted node knows to have come. */
+  public void onLogged(long millis) {
+    long before = millis();
+    reachedOffsetMillis = Math.max(reachedOffsetMillis, millis - steadyMillis());
+    if (Math.abs(millis() - before) > STEP_MILLIS) {
+      believe(); // It has broken a tie the other way.
     }
   }
 
@@ -103,11 +120,15 @@ public final class ClusterClock {
 
   /** Called several times a second, with the nodes that are its peers now. */
   public void tick(Set<Integer> peers) {
+    this.peers = Set.copyOf(peers);
     readings.keySet().retainAll(peers);
     boolean regainsTouch = !wasInTouch && isInTouch();
     wasInTouch = isInTouch();
     if (wasInTouch) {
       wasOutvoted = Math.abs(millis() - host.wallMillis()) > TOLERANCE_MILLIS;
+      if (2 * readings.size() >= peers.size()) {
+        reachedOffsetMillis = millis() - steadyMillis();
+      }
     }
     countWait();
     if (regainsTouch || Math.abs(jumpMillis()) <= STEP_MILLIS || waitedMillis > SETTLING_MILLIS) {
@@ -129,8 +150,16 @@ public final class ClusterClock {
     }
     times[count] = own;
     Arrays.sort(times);
-    long median = Math.clamp(own, times[count / 2], times[(count + 1) / 2]);
+    long median = breakTie(times[count / 2], times[(count + 1) / 2], reachedOffsetMillis + steady);
     return Math.abs(median - own) <= TOLERANCE_MILLIS ? own : median;
+  }
+
+  /**
+   * Of the middle two of an even number of clocks, the one that goes on from the time that has been
+   * reached. That is the nearer, unless it would set the time back.
+   */
+  private static long breakTie(long earlier, long later, long reached) {
+    return reached - earlier > Math.min(STEP_MILLIS, later - reached) ? later : earlier;
   }
 
   /**

@@ -64,6 +64,7 @@ public sealed interface PeerMessage {
    * @param boot names this incarnation of the voter
    * @param rejoining whether the vote counts only if every voter gives one
    * @param countedIn an epoch in which this incarnation counted, or 0
+   * @param wallMillis the voter's time of day
    */
   @Tag(2)
   record Vote(
@@ -74,7 +75,8 @@ public sealed interface PeerMessage {
       long boot,
       boolean rejoining,
       long countedIn,
-      long voterChanges)
+      long voterChanges,
+      long wallMillis)
       implements Counted {}
 
   /**

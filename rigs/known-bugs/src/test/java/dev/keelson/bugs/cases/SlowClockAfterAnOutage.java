@@ -1,0 +1,52 @@
+package dev.keelson.bugs.cases;
+
+import dev.keelson.bugs.Cluster;
+import dev.keelson.bugs.Rig;
+import dev.keelson.client.Database;
+import dev.keelson.server.node.WallClock;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+
+/** Two nodes of three are back after an outage, in which one's clock has lost part of that time. */
+final class SlowClockAfterAnOutage {
+  private static final Duration LOST = Duration.ofSeconds(4);
+
+  public static void main(String[] args) {
+    Rig.run(
+        () -> {
+          Cluster cluster = Cluster.local("a");
+          try (Database db = Database.connect(cluster.via(1))) {
+            db.write(tx -> tx.create(new byte[1]));
+          }
+          cluster.cli("local", "stop");
+          Thread.sleep(LOST);
+          Path clocks = Files.createDirectory(Rig.FOLDER.resolve("clocks"));
+          for (int node = 1; node <= 2; node++) {
+            cluster.must(
+                """
+                export KEELSON_JAVA_OPTS+=' -D%s=%s'; cd %s/node-%d
+                echo -n %d > lost
+                (mv lost %2$s/$BASHPID && exec $K node --config $PWD/keelson.toml) > output 2>&1 &
+                echo $! > pid
+                """
+                    .formatted(
+                        WallClock.PROPERTY,
+                        clocks,
+                        cluster.folder,
+                        node,
+                        node == 1 ? -LOST.toMillis() : 0));
+          }
+          String vouch = "$K vouch 1 2 --cluster " + cluster.address(1);
+          Rig.within(180, () -> cluster.sh(vouch).code() == 0);
+          Database db = Database.connect(cluster.via(1).withTimeout(Duration.ofMinutes(3)));
+          db.update(tx -> tx.create(new byte[1]));
+
+          Instant began = Instant.now();
+          long number = db.write(tx -> tx.create(new byte[1]));
+          Duration early = Duration.between(db.history().commit(number).time(), began);
+          Rig.expect(early.toMillis() < 1000, "the commit is dated by the right clock", early);
+        });
+  }
+}
