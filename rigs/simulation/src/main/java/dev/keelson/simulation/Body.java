@@ -111,7 +111,6 @@ final class Body {
 
   /** Builds on what a nested read sees, whose body also reads through the transaction. */
   void buildOnNestedRead(Database database, Transaction tx, long id) {
-    run.nestRead();
     byte[] seen =
         database.<byte @Nullable []>read(
             view -> {

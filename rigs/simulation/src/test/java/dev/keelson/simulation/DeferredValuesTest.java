@@ -157,10 +157,10 @@ final class DeferredValuesTest {
   }
 
   @Test
-  void aNestedReadOfTheOldValueIsNotCommitted() {
+  void aNestedReadNeverShowsTheOldValueBesideADeferredOne() {
     List<Integer> nested = new ArrayList<>();
     onSeeingTheChange((db, _) -> nested.add((int) db.read(view -> view.get(plan)[0])));
-    assertThat(nested).containsExactly(1, 2);
+    assertThat(nested).containsExactly(2);
   }
 
   @Test

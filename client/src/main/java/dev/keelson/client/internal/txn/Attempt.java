@@ -18,6 +18,7 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,9 @@ class Attempt extends OnlineView {
 
   /** The hot objects among those read. */
   final PageMasks hotReads = new PageMasks();
+
+  /** How many nested reads have shown the snapshot's number, and may still read. */
+  final AtomicInteger nestedAtNumber = new AtomicInteger();
 
   /** A number that covers every commit acknowledged before the caller's call began (I3). */
   private long present;
@@ -314,9 +318,18 @@ class Attempt extends OnlineView {
     return !isKnownStale();
   }
 
+  /** Whether one of these objects, which it has read, has been replaced since the snapshot. */
+  final boolean findsChangeTo(PageMasks objects) {
+    List<Version> newer = new ArrayList<>();
+    fetcher.changes(cache, snapshot(), objects, this::deadline, newer::add);
+    newer.removeIf(version -> version.number() <= snapshot() || !objects.contains(version.id()));
+    newer.forEach(this::noteConflict);
+    return !newer.isEmpty();
+  }
+
   /** Whether the body has been told the snapshot's number, and may still read. */
   final boolean standsStill() {
-    return numberShown && !hasEnded();
+    return (numberShown || nestedAtNumber.get() > 0) && !hasEnded();
   }
 
   /** Whether a read had to throw because the attempt is doomed. */
@@ -390,8 +403,13 @@ class Attempt extends OnlineView {
     } else if (!mayRunAgain) {
       return false;
     }
+    throw interrupt();
+  }
+
+  /** What a read throws to cut a doomed attempt short. It is lost even if the body catches that. */
+  final KeelsonException interrupt() {
     interrupted = true;
-    throw stuck();
+    return stuck();
   }
 
   private void locateSlowly(long id, Need need, boolean first) {
@@ -464,7 +482,7 @@ class Attempt extends OnlineView {
     }
   }
 
-  final void noteConflict(Version newer) {
+  private void noteConflict(Version newer) {
     if (conflicts.size() < MAX_CONFLICTS) {
       conflicts.add(Version.mark(newer.id(), newer.number(), newer.kind() == Version.Kind.DELETED));
     }

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Knows which threads are inside a transaction's body, and governs their nested calls to the same
- * client. A body may run again, so a nested call with a lasting effect is refused. A nested {@code
- * read} is a transaction of its own, but the update around it must validate what it read.
+ * client. A body may run again, so a nested call with a lasting effect is refused. A {@code read}
+ * in an update is a {@link NestedRead}, and one in another read is a transaction of its own.
  */
 public final class Bodies {
   /**
@@ -39,12 +39,9 @@ public final class Bodies {
     }
   }
 
-  /** Hands what a read has seen to the update around it, if there is one. */
-  void onReadEnded(Attempt read) {
-    if (running.get(platform.currentThread()) instanceof Tx update) {
-      read.endReading();
-      update.dependOn(read.reads, read.snapshot());
-    }
+  /** The update or edit in whose body this thread is, if any. */
+  @Nullable Tx updateAround() {
+    return running.get(platform.currentThread()) instanceof Tx update ? update : null;
   }
 
   boolean isInside() {

@@ -4,7 +4,6 @@ import dev.keelson.client.EditingSession;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
-import dev.keelson.protocol.ObjectSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -123,16 +122,6 @@ final class Draft extends Tx implements EditingSession.Structures {
   void onFirstRead(long id) {
     super.onFirstRead(id);
     versions.add(id).add(at.number());
-  }
-
-  /** The body may also read them at the snapshot, so the earlier of the two numbers counts. */
-  @Override
-  void dependOn(PageMasks objects, long number) {
-    try (var guard = viewLock.acquire()) {
-      ObjectSet added = number < snapshot() ? objects.toSet() : objects.without(reads);
-      super.dependOn(objects, number);
-      added.forEach(id -> versions.add(id).add(Math.min(number, snapshot())));
-    }
   }
 
   /** An edit has just asked for the present, and may stand unsaved for hours anyway. */

@@ -83,6 +83,9 @@ public final class Runner {
   }
 
   public <T extends @Nullable Object> T read(Cache cache, Function<View, T> body) {
+    if (shared.bodies.updateAround() instanceof Tx update) {
+      return NestedRead.<T>run(update, body);
+    }
     Deadline deadline = shared.fetcher.newDeadline();
     boolean isNested = shared.bodies.isInside();
     T value;
@@ -134,12 +137,7 @@ public final class Runner {
       }
       attempt.settleForPresentAtStart();
       earlier = attempt;
-      Returned<T> returned;
-      try {
-        returned = run(attempt, body, deadline);
-      } finally {
-        shared.bodies.onReadEnded(attempt);
-      }
+      Returned<T> returned = run(attempt, body, deadline);
       if (returned == null || attempt.wasInterrupted()) {
         present = retry(attempt);
         continue;

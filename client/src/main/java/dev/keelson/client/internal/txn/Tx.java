@@ -23,9 +23,7 @@ import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -49,9 +47,6 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
 
   private final Transactions shared;
   private final PageMasks overwritten = new PageMasks();
-
-  /** By number, what nested reads saw before the snapshot. Only the commit checks that gap. */
-  private final Map<Long, PageMasks> readEarlier = new HashMap<>();
 
   private final Start start;
   private boolean refreshed;
@@ -104,6 +99,18 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
       brokenBy = e;
       throw e;
     }
+  }
+
+  /** Reads an object as it is committed: beneath all writes, and never as a deferred value. */
+  final void locateCommitted(long id, Need need) {
+    change(
+        () -> {
+          if (deferred != null) {
+            locateBeside(deferred, id, Need.VERSION);
+          }
+          super.locate(id, need);
+          wantedNumbers |= hotReads.contains(id);
+        });
   }
 
   private void locateAndNote(long id, Need need) {
@@ -440,10 +447,6 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     OptionalLong number = OptionalLong.empty();
     try {
       checkIntact();
-      if (deferred != null) {
-        onReplacedBy(deferred); // A nested read sees only what has a number.
-      }
-      checkReadsBeforeSnapshot();
       if (writes.isEmpty()) {
         if (!isKnownStale() && !restsOnDeferredValues() && catchUp()) {
           if (reads.pageCount() > 0) {
@@ -564,37 +567,6 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     }
   }
 
-  /**
-   * Makes the commit depend on objects that another view has read at this number. The read set
-   * vouches only for the time since the snapshot, which may have moved past that number.
-   */
-  void dependOn(PageMasks objects, long number) {
-    change(
-        () -> {
-          checkOpen();
-          countReads(objects.without(reads).size());
-          reads.addAll(objects);
-          if (number < snapshot()) {
-            readEarlier.computeIfAbsent(number, unused -> new PageMasks()).addAll(objects);
-          }
-        });
-  }
-
-  private void checkReadsBeforeSnapshot() {
-    readEarlier.forEach(
-        (number, objects) ->
-            fetcher.changes(
-                cache,
-                number,
-                objects,
-                this::deadline,
-                version -> {
-                  if (version.number() > number && objects.contains(version.id())) {
-                    noteConflict(version);
-                  }
-                }));
-  }
-
   /** Tells of each id that the written objects hold, or that has been given a root's name. */
   void forEachReference(EditingSession.References references, LongConsumer told) {
     try (var guard = viewLock.acquire()) {
@@ -609,7 +581,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     }
   }
 
-  private void countReads(int more) {
+  void countReads(int more) {
     if (readCount + more > Limits.TRANSACTION_READS) {
       throw new LimitExceededException(
           "A transaction that can write reads at most %d objects. Use read or snapshot for more."

@@ -71,13 +71,17 @@ public class OverlayView extends BaseView {
       checkOpen();
       written.showIn(at);
     } else {
-      below.locate(id, need);
+      locateBelow(id, need);
       page = below.page;
     }
   }
 
+  protected void locateBelow(long id, Need need) {
+    below.locate(id, need);
+  }
+
   @Override
-  public final void checkOpen() {
+  public void checkOpen() {
     below.checkOpen();
   }
 

@@ -238,12 +238,8 @@ class CommitGuardsTest extends ScriptedTest {
 
   @Test
   void readsPastTheLimitAreRefusedAtOnce() {
-    PageMasks many = new PageMasks();
-    for (long page = 0; page < Limits.TRANSACTION_READS / Ids.SLOTS; page++) {
-      many.addAt(many.indexOf(100 + page), Ids.ALL_SLOTS);
-    }
     try (Tx tx = (Tx) db.begin()) {
-      tx.dependOn(many, tx.snapshot());
+      tx.countReads(Limits.TRANSACTION_READS);
       assertThatThrownBy(() -> tx.get(X)).isInstanceOf(LimitExceededException.class);
     }
   }

@@ -8,10 +8,13 @@ import dev.keelson.client.Database;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.Transaction;
+import dev.keelson.client.View;
 import dev.keelson.client.internal.ScriptedCluster;
 import dev.keelson.client.internal.ScriptedTest;
 import dev.keelson.protocol.Request;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -124,7 +127,7 @@ class NestedCallTest extends ScriptedTest {
     assertThat(runs).hasValue(1);
   }
 
-  /** The first time, a colleague sets X to 100 and the transaction moves past that commit. */
+  /** The first time, a colleague sets X to 100 and the transaction tries to move past that. */
   private long readXWhileMoving(Transaction tx, AtomicBoolean raced, boolean readsBeforeTheMove) {
     return db.read(
         view -> {
@@ -134,10 +137,133 @@ class NestedCallTest extends ScriptedTest {
           }
           if (!raced.getAndSet(true)) {
             set(100, X);
-            assertThat(((OpenTransaction) tx).isDoomed()).isFalse();
+            assertThat(((OpenTransaction) tx).isDoomed()).isEqualTo(readsBeforeTheMove);
           }
           return value(view, X);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noRunSeesOneStateThroughItsTransactionAndAnotherThroughANestedRead(boolean nestedFirst) {
+    List<List<Long>> sights = new ArrayList<>();
+    AtomicBoolean raced = new AtomicBoolean();
+    db.write(
+        tx -> {
+          long x = nestedFirst ? read(db, X) : value(tx, X);
+          if (!raced.getAndSet(true)) {
+            set(1, X, Y);
+          }
+          sights.add(List.of(x, nestedFirst ? value(tx, Y) : read(db, Y)));
+          tx.put(NEAR_X, bytes(x));
+        });
+    assertThat(sights).isSubsetOf(List.of(0L, 0L), List.of(1L, 1L)).endsWith(List.of(1L, 1L));
+  }
+
+  @Test
+  void anEditIsNotMadeOfTwoStates() {
+    EditingSession session = db.edit();
+    assertThatThrownBy(
+            () ->
+                session.write(
+                    "sum",
+                    tx -> {
+                      long x = value(tx, X);
+                      set(1, X, Y);
+                      tx.put(NEAR_X, bytes(x + read(db, Y)));
+                    }))
+        .isInstanceOf(ConflictException.class);
+    assertThat(session.edits()).isEmpty();
+  }
+
+  @Test
+  void aNestedReadSeesWhatWasCommittedAfterTheUpdateBegan() {
+    read(db, Y);
+    AtomicInteger runs = new AtomicInteger();
+    db.write(
+        tx -> {
+          value(tx, X);
+          db.read(View::commitNumber);
+          set(runs.incrementAndGet(), Y);
+          assertThat(read(db, Y)).isEqualTo(runs.get());
+        });
+    assertThat(runs).hasValue(1);
+  }
+
+  @Test
+  void aLostRunGoesOnThroughANestedReadOfWhatHasNotChanged() {
+    List<Long> seen = new ArrayList<>();
+    db.write(
+        tx -> {
+          long x = value(tx, X);
+          if (x == 0) {
+            set(1, X);
+          }
+          seen.add(x + read(db, Y));
+        });
+    assertThat(seen).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void aBodyCanWaitForAChangeByNestedReads() {
+    db.write(
+        tx -> {
+          for (int polls = 0; read(db, X) == 0; polls++) {
+            assertThat(polls).isZero();
+            set(1, X);
+          }
+          tx.put(Y, bytes(1));
+        });
+    assertThat(read(db, Y)).isEqualTo(1);
+  }
+
+  @Test
+  void aNestedReadThrowsNothingThatComesOfAReplacedValue() {
+    List<RuntimeException> caught = new ArrayList<>();
+    db.write(
+        tx -> {
+          if (value(tx, X) == 0) {
+            set(1, X, Y);
+          }
+          try {
+            db.read(view -> 1 / value(view, Y));
+          } catch (ArithmeticException e) {
+            caught.add(e);
+          }
+        });
+    assertThat(caught).isEmpty();
+  }
+
+  @Test
+  void aNestedViewEndsWithItsRead() {
+    db.write(
+        _ -> {
+          View ended = db.read(view -> view);
+          assertThatThrownBy(() -> ended.get(X)).isInstanceOf(IllegalStateException.class);
+        });
+  }
+
+  @Test
+  void aNestedReadInAnEditSeesNoEarlierEdit() {
+    EditingSession session = db.edit();
+    long created =
+        session.update(
+            "first",
+            tx -> {
+              tx.put(X, bytes(1));
+              tx.setRoot("x", X);
+              return tx.create(bytes(1));
+            });
+    session.write(
+        "second",
+        tx -> {
+          assertThat(read(db, X)).isZero();
+          assertThat(db.<Boolean>read(view -> view.get(created) == null)).isTrue();
+          assertThat(db.read(View::roots)).isEmpty();
+          tx.put(X, bytes(value(tx, X) + 1));
+        });
+    session.save();
+    assertThat(read(db, X)).isEqualTo(2);
   }
 
   @Test

@@ -152,9 +152,7 @@ class ReadGuardsTest extends ScriptedTest {
     read(db, X);
     set(1, X);
     try (Tx tx = (Tx) db.begin()) {
-      PageMasks reads = new PageMasks();
-      reads.add(X);
-      tx.dependOn(reads, tx.snapshot());
+      tx.reads.add(X);
       set(1, Y);
       assertThat(tx.isDoomed()).isFalse();
     }

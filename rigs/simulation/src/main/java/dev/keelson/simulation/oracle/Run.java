@@ -134,11 +134,6 @@ public final class Run {
     writesThroughLibrary = true;
   }
 
-  /** It nests a read. Like a save, it may see different snapshots unless it commits. */
-  public void nestRead() {
-    saves = true;
-  }
-
   public boolean isEdit() {
     return isEdit;
   }
