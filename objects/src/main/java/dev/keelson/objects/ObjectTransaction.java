@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public sealed class ObjectTransaction extends ObjectView permits OpenObjectTransaction {
   private final Transaction transaction;
   private final MoveGuard moves = new MoveGuard();
-  private volatile String message = "";
+  private String message = "";
   private int unfinishedChanges;
 
   ObjectTransaction(Transaction transaction) {
@@ -172,8 +172,10 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
 
   /** Says why, in up to 1,000 characters, for the history. */
   public final void setMessage(String message) {
-    transaction.setMessage(message);
-    this.message = message;
+    try (var held = guard.lock()) {
+      transaction.setMessage(message);
+      this.message = message;
+    }
   }
 
   final String message() {

@@ -3,10 +3,14 @@ package dev.keelson.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.client.Database;
 import dev.keelson.testkit.TestDatabase;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -63,6 +67,36 @@ class SharedTransactionTest {
     }
     assertThat(db.<List<Part>>read(tx -> tx.getAll(refs)))
         .isEqualTo(IntStream.range(0, PARTS).mapToObj(i -> new Part(-i * (2 - i % 2))).toList());
+  }
+
+  @Test
+  void aMessageThatIsSetWhileOverwritesCommitIsRefusedAndNotDropped() {
+    CompletableFuture<Runnable> afterWrite = new CompletableFuture<>();
+    InvocationHandler pausing =
+        (proxy, method, args) -> {
+          Object result = method.invoke(db.raw(), args);
+          if (method.getName().equals("write")) {
+            afterWrite.join().run();
+          }
+          return result;
+        };
+    var database =
+        (Database)
+            Proxy.newProxyInstance(
+                Database.class.getClassLoader(), new Class<?>[] {Database.class}, pausing);
+    try (var tx = Keelson.of(database).begin()) {
+      var setting = new FutureTask<>(() -> tx.setMessage("late"), true);
+      afterWrite.complete(
+          () -> {
+            Thread other = Thread.ofPlatform().start(setting);
+            while (other.isAlive() && other.getState() != Thread.State.WAITING) {
+              Thread.onSpinWait();
+            }
+          });
+      tx.overwrite(refs.getFirst(), new Part(-1));
+      tx.commit();
+      assertThatThrownBy(setting::get).hasCauseInstanceOf(IllegalStateException.class);
+    }
   }
 
   @Test
