@@ -113,7 +113,8 @@ public interface EditingSession {
    *
    * @throws ConflictException if there is a {@linkplain #clashes clash}
    * @throws InDoubtException if the outcome is not known. The session then resolves the commit
-   *     before it does anything else to its edits, so they are never saved twice.
+   *     before it does anything else to its edits, so they are never saved twice. If the cluster has
+   *     forgotten the outcome, and the edits may be in the database, they can only be discarded.
    */
   default long save() {
     return save(tx -> {});
@@ -128,7 +129,8 @@ public interface EditingSession {
    * seen only if its package is open to Keelson. Another thread's save leaves the number for the
    * repeat.
    *
-   * @throws KeelsonException once, if that next save has another body. It is not run.
+   * @throws KeelsonException once, if that next save has another body, or if the repeat comes after
+   *     another save on the first one's thread. The body is not run.
    */
   long save(Consumer<Transaction> last);
 }

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -44,6 +45,10 @@ public final class Editor implements EditingSession {
 
   /** How long an offline view that can show nothing without a save's outcome waits for it. */
   private static final long OUTCOME_PATIENCE_NANOS = 1_000_000_000;
+
+  private static final String FORGOTTEN =
+      "The cluster has forgotten whether the save %s committed, and it may well have. To go on,"
+          + " discard the session's edits and see what the database holds.";
 
   /** The body of a save that has none. */
   @SuppressWarnings("UnnecessaryLambda") // It is recognised by its identity.
@@ -106,6 +111,7 @@ public final class Editor implements EditingSession {
   public Edit write(String label, Consumer<Transaction> body) {
     Objects.requireNonNull(label, "label");
     return exclusively(
+        () -> log.isEmpty(),
         () -> {
           Deadline deadline = shared.fetcher.newDeadline();
           long present = shared.fetcher.readIndex(log.cache, deadline);
@@ -113,6 +119,7 @@ public final class Editor implements EditingSession {
             Edit edit =
                 deadline.excluding(() -> append(log, label, body, present, abandoned, Run.FIRST));
             untold.clear();
+            dropDoubt();
             shared.refiller.awaitPicture(deadline);
             return edit;
           } catch (NoSuchObjectException e) {
@@ -240,6 +247,7 @@ public final class Editor implements EditingSession {
   @Override
   public List<Edit> discard(Edit edit) {
     return exclusively(
+        () -> true,
         () -> {
           EditLog kept = new EditLog(log.cache);
           Set<RecordedEdit> dropped = new LinkedHashSet<>();
@@ -250,8 +258,13 @@ public final class Editor implements EditingSession {
               kept.add(each);
             }
           }
-          dropped.forEach(each -> abandoned.addAll(each.created));
+          if (!lastSave.isUndecided()) {
+            dropped.forEach(each -> abandoned.addAll(each.created));
+          }
           log = kept;
+          if (kept.isEmpty() && !dropped.isEmpty()) {
+            dropDoubt();
+          }
           return List.<Edit>copyOf(dropped);
         });
   }
@@ -298,16 +311,21 @@ public final class Editor implements EditingSession {
     Untold earlier = untold.take(shared.session.platform.currentThread(), isRepeated).orElse(null);
     if (earlier == null || !(earlier.save().state instanceof SaveAttempt.Committed done)) {
       return commit(last);
+    } else if (earlier.thread() == null) {
+      throw notRun(done, "it may be a repeat, although another save has told its thread of that");
     } else if (last.equals(NO_BODY) || isRepeated.test(earlier)) {
       return done.number();
     } else if (earlier.body().equals(NO_BODY)) {
       return commit(last);
     }
-    throw new KeelsonException(
+    throw notRun(done, "it is another, or its module hides what it has captured");
+  }
+
+  private static KeelsonException notRun(SaveAttempt.Committed earlier, String why) {
+    return new KeelsonException(
         ("The save that was in doubt is commit %d, with its edits and its body. This call's body"
-                + " was not run: it is another, or its module hides what it has captured. Save"
-                + " again only if it is new work.")
-            .formatted(done.number()));
+                + " was not run: %s. Save again only if it is new work.")
+            .formatted(earlier.number(), why));
   }
 
   private long commit(Consumer<Transaction> last) {
@@ -373,11 +391,20 @@ public final class Editor implements EditingSession {
         }
         case Outcome.Aborted aborted -> save.state = new SaveAttempt.Lost();
         case Outcome.Unknown unknown -> {
-          if (save.isUndecided()) {
-            throw new InDoubtException(id);
+          if (runner.read(cache, view -> save.isMissingFrom((Attempt) view))) {
+            save.state = new SaveAttempt.Lost();
+          } else if (save.isUndecided()) {
+            throw new InDoubtException(id, FORGOTTEN.formatted(id));
           }
         }
       }
+    }
+  }
+
+  /** A doubt that nobody can resolve matters only while the session has edits of that save. */
+  private void dropDoubt() {
+    if (lastSave.state instanceof SaveAttempt.InDoubt) {
+      lastSave.state = new SaveAttempt.Lost();
     }
   }
 
@@ -509,10 +536,23 @@ public final class Editor implements EditingSession {
   }
 
   private <T> T exclusively(Supplier<T> work) {
+    return exclusively(() -> false, work);
+  }
+
+  /**
+   * @param despiteDoubt whether the work may go on if the last save's outcome is forgotten
+   */
+  private <T> T exclusively(BooleanSupplier despiteDoubt, Supplier<T> work) {
     shared.bodies.checkOutside("An editing session");
     lock.lock();
     try {
-      settle();
+      try {
+        settle();
+      } catch (InDoubtException forgotten) {
+        if (!despiteDoubt.getAsBoolean()) {
+          throw forgotten;
+        }
+      }
       return work.get();
     } finally {
       unlock();

@@ -70,6 +70,14 @@ final class SaveAttempt {
     return shown;
   }
 
+  /** Whether a snapshot is sure to lack it, since something that it writes is still as it was. */
+  boolean isMissingFrom(Attempt view) {
+    try (var guard = view.viewLock.acquire()) {
+      view.prefetch(replaced.ids);
+      return Arrays.stream(replaced.ids).anyMatch(id -> view.committedVersion(id) <= after);
+    }
+  }
+
   boolean mayHaveWritten() {
     return witness != 0 && isUndecided();
   }

@@ -212,11 +212,58 @@ class EditorTest extends ScriptedTest {
   }
 
   @Test
-  void aThreadThatWasToldTheOutcomeCanSaveItsBodyAnew() {
+  void anAutosaveOnTheSameThreadDoesNotLetTheRepeatRunTheBodyAgain() {
     saveInDoubt(true, adding(1));
-    assertThat(session.save()).isEqualTo(cluster.current(Z).number());
+    long number = cluster.current(Z).number();
+    assertThat(session.save()).isEqualTo(number);
+    assertThat(session.save()).isZero();
+    assertThatThrownBy(() -> session.save(adding(1)))
+        .isExactlyInstanceOf(KeelsonException.class)
+        .hasMessageContaining("commit " + number);
+    assertThat(read(db, Z)).isEqualTo(1);
     session.save(adding(1));
     assertThat(read(db, Z)).isEqualTo(2);
+  }
+
+  @Test
+  void editsThatLeftNoTraceAreSavedOnceTheClusterHasForgottenTheDoubt() {
+    move(X, Y, 10);
+    saveInDoubt(false, adding(1));
+    forgetOutcomes();
+    set(5, X);
+    session.redo();
+    session.save(adding(1));
+    assertThat(List.of(read(db, X), read(db, Y), read(db, Z))).containsExactly(-5L, 10L, 1L);
+  }
+
+  @Test
+  void editsThatMayBeSavedCanOnlyBeDiscardedOnceTheClusterHasForgottenTheDoubt() {
+    EditingSession.Edit first = move(X, Y, 10);
+    long made = session.update("make", tx -> tx.create(bytes(1)));
+    saveInDoubt(true, _ -> {});
+    forgetOutcomes();
+    assertThatThrownBy(session::save).hasMessageContaining("discard");
+    assertThat(session.discard(first)).containsExactly(first);
+    assertThatThrownBy(session::save).isInstanceOf(InDoubtException.class);
+    assertThatThrownBy(session::redo).isInstanceOf(InDoubtException.class);
+    assertThatThrownBy(() -> move(X, Y, 1)).isInstanceOf(InDoubtException.class);
+
+    session.discard(session.edits().getFirst());
+    assertThat(session.save()).isZero();
+    session.write("name", tx -> tx.setRoot("deck", made));
+    move(X, Y, 1);
+    session.save();
+    assertThat(read(db, Y)).isEqualTo(11);
+  }
+
+  @Test
+  void aNewEditEndsAForgottenDoubtAboutABodyAlone() {
+    saveInDoubt(true, adding(1));
+    forgetOutcomes();
+    assertThatThrownBy(() -> session.save(adding(1))).isInstanceOf(InDoubtException.class);
+    move(X, Y, 10);
+    session.save();
+    assertThat(List.of(read(db, Y), read(db, Z))).containsExactly(10L, 1L);
   }
 
   @Test
@@ -358,6 +405,15 @@ class EditorTest extends ScriptedTest {
         });
     cluster.once(Request.Resolve.class, resolve -> resolve.answer(new Reply.Unknown()));
     assertThatThrownBy(() -> session.save(last)).isInstanceOf(InDoubtException.class);
+  }
+
+  private void forgetOutcomes() {
+    cluster.always(
+        Request.Resolve.class,
+        resolve -> {
+          resolve.answer(new Reply.Unknown());
+          return true;
+        });
   }
 
   private EditingSession.Edit move(long from, long to, long amount) {
