@@ -1,6 +1,6 @@
 # An autosave on the same thread let a repeated save run twice
 
-**Found by** an independent model tester, by reading the fix in [repeated-save-ran-twice.md](repeated-save-ran-twice.md).
+**Found by** a model, by reading the fix in [repeated-save-ran-twice.md](repeated-save-ran-twice.md).
 
 **How it showed.** `save(body)` was in doubt and had committed. A timer on the same thread, as on a user interface's, called `save()`. The repeat of `save(body)` then committed the body again.
 

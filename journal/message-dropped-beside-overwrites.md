@@ -1,6 +1,6 @@
 # A message that raced a commit of overwrites was dropped
 
-**Found by** an independent model tester, by reading the code.
+**Found by** a model, by reading the code.
 
 **How it showed.** One thread committed a `begin` that had only overwritten. Another called `setMessage` meanwhile, which returned, and the commit had no message.
 

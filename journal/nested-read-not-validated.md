@@ -14,3 +14,5 @@ The nested view ends before its reads are handed over, so a thread that still ho
 **Tests.** `NestedCallTest.aNestedReadIsValidatedAlthoughTheUpdateMovesOnMeanwhile` and the three after it.
 
 **Cost.** One more round trip at the commit for each nested read that the update overtook.
+
+A nested read has since become [a view of the run itself](nested-read-saw-another-state.md), which replaced this fix.

@@ -1,6 +1,6 @@
 # A session was stuck in a doubt that the cluster had forgotten
 
-**Found by** an independent model tester, by reading the code.
+**Found by** a model, by reading the code.
 
 **How it showed.** A save stayed in doubt until 50,000 other clients had committed. Every later call of the session threw `InDoubtException`, also `discard`.
 

@@ -113,8 +113,9 @@ public interface EditingSession {
    *
    * @throws ConflictException if there is a {@linkplain #clashes clash}
    * @throws InDoubtException if the outcome is not known. The session then resolves the commit
-   *     before it does anything else to its edits, so they are never saved twice. If the cluster has
-   *     forgotten the outcome, and the edits may be in the database, they can only be discarded.
+   *     before it does anything else to its edits, so they are never saved twice. If the cluster
+   *     has forgotten the outcome, and the edits may be in the database, they can only be
+   *     discarded.
    */
   default long save() {
     return save(tx -> {});

@@ -18,7 +18,6 @@ import dev.keelson.client.View;
 import dev.keelson.client.internal.Client;
 import dev.keelson.client.internal.ScriptedCluster;
 import dev.keelson.client.internal.ScriptedTest;
-import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
