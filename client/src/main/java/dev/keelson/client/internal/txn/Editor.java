@@ -46,10 +46,6 @@ public final class Editor implements EditingSession {
   /** How long an offline view that can show nothing without a save's outcome waits for it. */
   private static final long OUTCOME_PATIENCE_NANOS = 1_000_000_000;
 
-  private static final String FORGOTTEN =
-      "The cluster has forgotten whether the save %s committed, and it may well have. To go on,"
-          + " discard the session's edits and see what the database holds.";
-
   /** The body of a save that has none. */
   @SuppressWarnings("UnnecessaryLambda") // It is recognised by its identity.
   private static final Consumer<Transaction> NO_BODY = tx -> {};
@@ -394,7 +390,11 @@ public final class Editor implements EditingSession {
           if (runner.read(cache, view -> save.isMissingFrom((Attempt) view))) {
             save.state = new SaveAttempt.Lost();
           } else if (save.isUndecided()) {
-            throw new InDoubtException(id, FORGOTTEN.formatted(id));
+            throw new InDoubtException(
+                id,
+                ("The cluster has forgotten whether the save %s committed, and it may have. To go on,"
+                        + " discard the session's edits and see what the database holds.")
+                    .formatted(id));
           }
         }
       }
