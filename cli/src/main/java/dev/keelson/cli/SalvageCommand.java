@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "salvage",
     description = "Make a backup from stopped nodes' data folders, when a majority is lost.",
-    footer = "%nIt exits with 3 if the backup lacks objects that are damaged.")
+    footer = "%nIt exits with 3 if the backup lacks objects that are damaged, or is mixed.")
 final class SalvageCommand extends Subcommand {
   private static final int OBJECTS_LOST = 3;
 
@@ -39,6 +39,13 @@ final class SalvageCommand extends Subcommand {
       paramLabel = "FILE",
       description = "The backup to make.")
   Path file;
+
+  @Option(
+      names = "--mixed",
+      description =
+          "Take the newest version of each object, even if they are not of one commit."
+              + " This is the last resort.")
+  boolean mayBeMixed;
 
   @Override
   public Integer call() throws IOException {
@@ -57,10 +64,16 @@ final class SalvageCommand extends Subcommand {
           new Salvage(
               disks.stream()
                   .map(disk -> new Salvage.Remains(disk.recovered(), disk.history()))
-                  .toList());
+                  .toList(),
+              mayBeMixed);
       Finds finds = new Finds();
       report(salvage, write(salvage, finds), finds);
-      return finds.lostIds == 0 ? 0 : OBJECTS_LOST;
+      return finds.lostIds == 0 && !salvage.isMixed() ? 0 : OBJECTS_LOST;
+    } catch (Salvage.NoCommonCommit e) {
+      throw new CommandException(
+          e.getMessage()
+              + " Add any other folder that survives. If there is none, --mixed saves all that these"
+              + " have, which is not consistent.");
     } catch (Salvage.Impossible e) {
       throw new CommandException(String.valueOf(e.getMessage()));
     } finally {
@@ -144,13 +157,19 @@ final class SalvageCommand extends Subcommand {
     out().println("Wrote " + file + ": " + BackupCommand.describe(contents));
     if (finds.lostIds > 0) {
       out().println("It lacks the damaged objects named above. References to them lead nowhere.");
-      if (folders.size() > 1) {
+      if (folders.size() > 1 && !mayBeMixed) {
         out()
             .println(
                 "A folder that stopped earlier may have an older state of them. For that, salvage without the later folders too.");
       }
     }
-    if (salvage.commitNumber() < salvage.newestLogged()) {
+    if (salvage.isMixed()) {
+      out()
+          .println(
+              "It is MIXED: objects of these shards may be missing or out of date, or may have been"
+                  + " deleted, so some transactions are there only in part. "
+                  + salvage.shortfall());
+    } else if (salvage.commitNumber() < salvage.newestLogged()) {
       out()
           .printf(
               "Commits %d to %d are LOST. %s%n",

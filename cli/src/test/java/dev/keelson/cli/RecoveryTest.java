@@ -16,6 +16,7 @@ import dev.keelson.client.Snapshot;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.NodeStatus.Measure;
 import java.io.File;
 import java.io.IOException;
@@ -191,6 +192,38 @@ class RecoveryTest {
       keelson("restore", "--promote", file, at(fresh)).succeeds();
       try (Database database = Database.connect(fresh.clientOptions())) {
         assertThat(everything(database)).isEqualTo(sound);
+      }
+    }
+  }
+
+  @Test
+  void withoutAShardTheOthersAreSalvagedOnlyWhenAskedFor() {
+    Map<Long, ByteBuffer> objects;
+    Path data;
+    LocalCluster.Spec spec = small(2).withReplication(1).withShards(2);
+    try (LocalCluster old = Clusters.started(scratch.resolve("old"), spec)) {
+      do {
+        try (Database database = Database.connect(old.clientOptions())) {
+          long id = database.update(tx -> tx.createApart(new byte[] {7}));
+          database.write(tx -> tx.setRoot("shard " + Ids.shard(id), id));
+          objects = everything(database);
+        }
+      } while (objects.keySet().stream().map(Ids::shard).distinct().count() < 2);
+      try (Admin admin = Admin.connect(old.clientOptions())) {
+        data =
+            old.dataFolder(admin.status(old.address(1)).shards().getFirst().replicas().getFirst());
+      }
+    }
+    Path file = scratch.resolve("salvaged");
+    keelson("salvage", "--out", file, data).failsWith("--mixed");
+    assertThat(keelson("salvage", "--mixed", "--out", file, data).exitsWith(3))
+        .contains("MIXED", "Shard 1 was on nodes");
+    objects.keySet().removeIf(id -> Ids.shard(id) == 1);
+    try (LocalCluster fresh = Clusters.started(scratch.resolve("fresh"), small(1))) {
+      keelson("restore", "--promote", file, at(fresh)).succeeds();
+      try (Database database = Database.connect(fresh.clientOptions())) {
+        assertThat(everything(database)).isEqualTo(objects);
+        assertThat(database.read(View::roots)).containsOnlyKeys("shard 0", "shard 1");
       }
     }
   }

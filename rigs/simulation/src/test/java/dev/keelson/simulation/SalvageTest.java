@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -69,10 +70,6 @@ class SalvageTest {
     work(scene, scene.leader(), random, 30);
     scene.world.run(3 * SECONDS);
     long whole = newest;
-    if (seed > 3) {
-      small.setSpareForHistory(-1 << 30); // As a real disk has before it is full.
-      scene.world.run(10 * SECONDS);
-    }
     small.setCapacity(small.disk().liveBytes() + (seed % 3) * 5L * VALUE_BYTES);
     work(scene, scene.leader(), random, 150);
     scene.world.run(30 * SECONDS);
@@ -80,6 +77,42 @@ class SalvageTest {
     small.crash();
 
     assertThat(salvage(scene, small)).isGreaterThanOrEqualTo(whole);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aFullDiskWithoutHistoryGivesEveryObjectThatItHolds(int seed) throws Exception {
+    Random random = new Random(seed);
+    Scene scene = new Scene(cluster -> cluster.found(3, 4, 3));
+    Machine small = scene.followers().getFirst();
+    work(scene, scene.leader(), random, 30);
+    small.setSpareForHistory(-1 << 30); // As a real disk has before it is full.
+    scene.world.run(15 * SECONDS);
+    long whole = newest;
+    small.setCapacity(small.disk().liveBytes() + 5L * VALUE_BYTES);
+    work(scene, scene.leader(), random, 150);
+    scene.world.run(30 * SECONDS);
+    small.crash();
+
+    Map<Long, ByteBuffer> found =
+        contents(new Salvage(List.of(Wreck.of(scene.cluster, small)), true));
+    Map<Long, Long> storedNumbers = new HashMap<>();
+    found.keySet().forEach(id -> storedNumbers.put(id, whole));
+    byCommit.get(whole).keySet().forEach(id -> storedNumbers.put(id, whole));
+    ObjectVisitor noting =
+        (id, number, _, _, _) -> {
+          storedNumbers.merge(id, number, Math::max);
+          return true;
+        };
+    Wreck.of(scene.cluster, small).disk().objects().scan(0, Long.MAX_VALUE, noting);
+    storedNumbers.forEach(
+        (id, stored) ->
+            assertThat(byCommit.entrySet())
+                .as("object %d is as it was at commit %d or later", id, stored)
+                .anyMatch(
+                    then ->
+                        then.getKey() >= stored
+                            && Objects.equals(then.getValue().get(id), found.get(id))));
   }
 
   @ParameterizedTest
@@ -188,6 +221,11 @@ class SalvageTest {
 
   private long check(List<Salvage.Remains> disks) throws Salvage.Impossible {
     Salvage salvage = new Salvage(disks);
+    assertThat(contents(salvage)).isEqualTo(byCommit.get(salvage.commitNumber()));
+    return salvage.commitNumber();
+  }
+
+  private static Map<Long, ByteBuffer> contents(Salvage salvage) {
     Map<Long, ByteBuffer> found = new HashMap<>();
     salvage.forEach(
         new Salvage.Visitor() {
@@ -201,7 +239,6 @@ class SalvageTest {
             fail("Nothing is damaged on every disk");
           }
         });
-    assertThat(found).isEqualTo(byCommit.get(salvage.commitNumber()));
-    return salvage.commitNumber();
+    return found;
   }
 }

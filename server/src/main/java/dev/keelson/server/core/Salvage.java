@@ -34,13 +34,26 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Where those copies are damaged, one of another age stands in: an older one if the histories
  * and logs show all that was written since, and a newer one for what it has not changed.
+ *
+ * <p>Disks may hold no snapshot at all: a shard may be on none of them, or a full one may have gone
+ * on with some shards after it had lost track of others. They can still be salvaged <em>mixed</em>,
+ * which gives the newest version that any has of each object.
  */
 public final class Salvage {
   /** The disks hold no consistent snapshot. The message says exactly why. */
-  public static final class Impossible extends Exception {
+  public static sealed class Impossible extends Exception {
     private static final long serialVersionUID = 1;
 
     Impossible(String message) {
+      super(message);
+    }
+  }
+
+  /** The disks can be salvaged only mixed. */
+  public static final class NoCommonCommit extends Impossible {
+    private static final long serialVersionUID = 1;
+
+    NoCommonCommit(String message) {
       super(message);
     }
   }
@@ -93,6 +106,11 @@ public final class Salvage {
 
   /** Reads the disks, which must stay open while this is used. */
   public Salvage(List<Remains> disks) throws Impossible {
+    this(disks, false);
+  }
+
+  /** The same. If it may be mixed, it goes up to the last commit, whatever shards lack of that. */
+  public Salvage(List<Remains> disks, boolean mayBeMixed) throws Impossible {
     survivors = new ArrayList<>();
     for (Remains one : disks) {
       Optional.ofNullable(Survivor.read(one.disk, one.history)).ifPresent(survivors::add);
@@ -103,7 +121,7 @@ public final class Salvage {
     for (int shard = 0; shard < stageKeys.size(); shard++) {
       spans.add(spansOf(shard));
     }
-    commitNumber = newestCommonNumber();
+    commitNumber = mayBeMixed ? newestLogged() : newestCommonNumber();
   }
 
   public long identity() {
@@ -113,6 +131,11 @@ public final class Salvage {
   /** The number of the snapshot. */
   public long commitNumber() {
     return commitNumber;
+  }
+
+  /** Whether some shards lack writes that were committed up to {@link #commitNumber}. */
+  public boolean isMixed() {
+    return !shardsLacking(commitNumber).isEmpty();
   }
 
   /** The last number in any log that was read. Nodes that are lost may have gone further. */
@@ -141,9 +164,30 @@ public final class Salvage {
 
   /** Visits every live object in order of id, those of the root page included. */
   public void forEach(Visitor visitor) {
+    List<Integer> lacking = shardsLacking(commitNumber);
     for (int shard = 0; shard < spans.size(); shard++) {
-      rebuild(shard, visitor);
+      if (lacking.contains(shard)) {
+        gatherNewest(shard, visitor);
+      } else {
+        rebuild(shard, visitor);
+      }
     }
+  }
+
+  /** Damage is reported where the copy that was whole for longest has it, and no other helps. */
+  private void gatherNewest(int shard, Visitor visitor) {
+    List<StoredObjects> stores = survivors.stream().map(one -> one.store).toList();
+    ShardChanges held =
+        new ShardChanges(0, commitNumber, () -> loggedAfter(shard, 0), List.of(), stores);
+    StoredObjects best =
+        survivors.stream()
+            .flatMap(one -> one.shards.partsOf(shard).stream().limit(1))
+            .max(Comparator.comparingLong(StoppedShards.Part::through))
+            .map(part -> part.objects().apply(part.through()))
+            .orElse(null);
+    new ShardRebuild(
+            List.of(new ShardRebuild.Copy(best, held)), List.of(held), commitNumber, visitor)
+        .run(shard);
   }
 
   private void rebuild(int shard, Visitor visitor) {
@@ -181,7 +225,7 @@ public final class Salvage {
   }
 
   private ShardChanges changesAfter(int shard, long after, List<HistoryFile> files) {
-    return new ShardChanges(after, commitNumber, () -> loggedAfter(shard, after), files);
+    return new ShardChanges(after, commitNumber, () -> loggedAfter(shard, after), files, List.of());
   }
 
   /** By id, the last write up to the snapshot that any log has. */
@@ -275,7 +319,7 @@ public final class Salvage {
         .max(Comparator.naturalOrder())
         .orElseThrow(
             () ->
-                new Impossible(
+                new NoCommonCommit(
                     "There is no commit at which these folders hold every shard. "
                         + describe(shardsInTheWay())));
   }

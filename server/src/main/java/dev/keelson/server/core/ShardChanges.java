@@ -2,7 +2,9 @@ package dev.keelson.server.core;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Write;
+import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.shard.past.DamagedHistoryException;
 import dev.keelson.server.shard.past.HistoryFile;
 import dev.keelson.server.shard.past.MergedFiles;
@@ -15,8 +17,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Each object's last write in a stretch of a shard's commits, from logs and history files that
- * together have all of that stretch. Nothing is read until it is asked for.
+ * Each object's last write in a stretch of a shard's commits, as far as some logs, history files
+ * and stores have it. Nothing is read until it is asked for.
  */
 final class ShardChanges {
   /** A write, and the commit that made it. */
@@ -31,9 +33,10 @@ final class ShardChanges {
   private final long through;
   private final Supplier<NavigableMap<Long, Change>> logFinder;
   private final List<HistoryFile> files;
+  private final List<StoredObjects> stores;
   private @Nullable NavigableMap<Long, Change> logged;
 
-  // What the files have from one id up to but not including another.
+  // What the files and stores have from one id up to but not including another.
   private final NavigableMap<Long, Change> window = new TreeMap<>();
   private long windowFrom;
   private long windowTo;
@@ -43,11 +46,13 @@ final class ShardChanges {
       long after,
       long through,
       Supplier<NavigableMap<Long, Change>> logs,
-      List<HistoryFile> files) {
+      List<HistoryFile> files,
+      List<StoredObjects> stores) {
     this.after = after;
     this.through = through;
     this.logFinder = logs;
     this.files = files;
+    this.stores = stores;
   }
 
   /**
@@ -106,6 +111,37 @@ final class ShardChanges {
     } catch (DamagedHistoryException e) {
       if (windowTo == fromId) {
         throw e;
+      }
+    }
+    stores.forEach(store -> addSound(store, fromId, windowTo));
+    window.tailMap(windowTo).clear();
+  }
+
+  /** Adds a store's writes to the window, which may then end sooner. It passes over damage. */
+  private void addSound(StoredObjects store, long fromId, long toId) {
+    long[] room = {WINDOW_BYTES};
+    try {
+      store.scanNewer(
+          fromId,
+          Math.min(toId, windowTo),
+          after,
+          (id, number, bytes, offset, length) -> {
+            if (number > after && number <= through) {
+              Change change = new Change(number, writeOf(id, bytes, offset, length));
+              window.merge(id, change, (old, _) -> old.number > number ? old : change);
+              room[0] -= CHANGE_HEAP_BYTES + length;
+            }
+            windowTo = room[0] > 0 ? windowTo : id + 1;
+            return room[0] > 0;
+          });
+    } catch (DamagedBlockException e) {
+      long middle =
+          ShardRebuild.middleOf(fromId, toId, e.page() != DamagedBlockException.MANY_PAGES);
+      if (middle > fromId) {
+        addSound(store, fromId, middle);
+        if (middle < windowTo) {
+          addSound(store, middle, toId);
+        }
       }
     }
   }

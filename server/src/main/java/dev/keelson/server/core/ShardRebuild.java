@@ -71,15 +71,22 @@ final class ShardRebuild {
       if (copies.stream().anyMatch(copy -> read(copy, toId)) || nextId > fromId) {
         continue;
       }
-      long pages = Ids.page(toId - 1) - Ids.page(fromId) + 1;
-      if (pages > 1) {
-        readUpTo(Ids.of(Ids.page(fromId) + pages / 2, 0));
-      } else if (toId - fromId > 1 && failedInBlock) {
-        readUpTo((fromId + toId) >>> 1);
+      long middle = middleOf(fromId, toId, failedInBlock);
+      if (middle > fromId) {
+        readUpTo(middle);
       } else {
         giveUpTo(toId);
       }
     }
+  }
+
+  /** Where to halve a range that has damage, or its start if no part of it can be sound. */
+  static long middleOf(long fromId, long toId, boolean failedInBlock) {
+    long pages = Ids.page(toId - 1) - Ids.page(fromId) + 1;
+    if (pages > 1) {
+      return Ids.of(Ids.page(fromId) + pages / 2, 0);
+    }
+    return failedInBlock ? (fromId + toId) >>> 1 : fromId;
   }
 
   /** Only what was written after a copy was stored can still be known. */

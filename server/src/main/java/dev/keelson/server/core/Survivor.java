@@ -2,6 +2,7 @@ package dev.keelson.server.core;
 
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Recovered;
+import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
@@ -28,6 +29,7 @@ final class Survivor {
   /** A decision, with the epoch in which it was made. */
   record Logged(long epoch, Decision decision) {}
 
+  final StoredObjects store;
   final StoppedShards shards;
   final List<Staged> staged = new ArrayList<>();
 
@@ -84,12 +86,14 @@ final class Survivor {
         image == null
             ? new StoppedShards(disk.objects(), ShardsImage.EMPTY, files, HistoryImage.EMPTY)
             : new StoppedShards(disk.objects(), image.node().shards(), files, image.history());
-    Survivor survivor = new Survivor(shards, base, tail);
+    Survivor survivor = new Survivor(disk.objects(), shards, base, tail);
     survivor.staged.addAll(staged);
     return survivor;
   }
 
-  private Survivor(StoppedShards shards, LogSnapshot base, List<LogEntry> tail) {
+  private Survivor(
+      StoredObjects store, StoppedShards shards, LogSnapshot base, List<LogEntry> tail) {
+    this.store = store;
     this.shards = shards;
     lastTerm = tail.isEmpty() ? base.term() : tail.getLast().term();
     lastIndex = base.index() + tail.size();

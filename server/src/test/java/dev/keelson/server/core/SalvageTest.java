@@ -137,11 +137,50 @@ class SalvageTest {
         .isEqualTo(Map.of(id(0), 2, id(0) + 5, LOST, id(0) + 6, 2, id(1), 2));
   }
 
+  @Test
+  void mixedItGivesEachObjectsNewestVersionOnAnyDiskOrLog() throws Exception {
+    Disk starved = new Disk(0, 4).holds(5, 6);
+    starved.wholeThrough = 1;
+    starved.olderVersions.putAll(Map.of(0, 1, 6, 1));
+    Salvage salvage = mixed(new Disk(0, 2).holds(5, 6, 7).logs(3), starved, new Disk(1, 8).logs(9));
+    assertThat(salvage.isMixed()).isTrue();
+    assertThat(contents(salvage))
+        .isEqualTo(Map.of(id(0), 3, id(0) + 5, 4, id(0) + 6, 2, id(0) + 7, 2, id(1), 9));
+  }
+
+  @Test
+  void mixedItGivesTheOtherShardsIfOneIsGone() throws Exception {
+    assertThat(contents(mixed(new Disk(0, 2).logs(3)))).isEqualTo(Map.of(id(0), 3));
+  }
+
+  @Test
+  void mixedItNamesOnlyDamageThatNoOtherDiskMends() throws Exception {
+    Salvage salvage =
+        mixed(
+            new Disk(0, 2).holds(5, 6, 7).damaged(6),
+            new Disk(0, 4).holds(5, 6, 7).damaged(5, 6),
+            new Disk(1, 8));
+    assertThat(contents(salvage))
+        .isEqualTo(Map.of(id(0), 4, id(0) + 5, 2, id(0) + 6, LOST, id(0) + 7, 4, id(1), 8));
+  }
+
+  @Test
+  void nothingIsMixedIfEveryShardReachesTheLastCommit() throws Exception {
+    assertThat(mixed(new Disk(0, 2).logs(3), new Disk(1, 2).logs(3)).isMixed()).isFalse();
+  }
+
   private static Salvage salvage(Disk... disks) throws Salvage.Impossible {
-    return new Salvage(
-        Stream.of(disks)
-            .map(disk -> new Salvage.Remains(disk.recovered(), HistoryStore.NONE))
-            .toList());
+    return new Salvage(remains(disks));
+  }
+
+  private static Salvage mixed(Disk... disks) throws Salvage.Impossible {
+    return new Salvage(remains(disks), true);
+  }
+
+  private static List<Salvage.Remains> remains(Disk... disks) {
+    return Stream.of(disks)
+        .map(disk -> new Salvage.Remains(disk.recovered(), HistoryStore.NONE))
+        .toList();
   }
 
   private static Map<Long, Integer> contents(Salvage salvage) {
@@ -174,6 +213,7 @@ class SalvageTest {
     private final Set<Integer> damaged = new TreeSet<>();
     private final Map<Integer, Integer> olderVersions = new HashMap<>();
     private int version;
+    private int wholeThrough;
     private long index = 10;
     private long term = 2;
 
@@ -181,6 +221,7 @@ class SalvageTest {
       this.shard = shard;
       this.checkpoint = checkpoint;
       version = checkpoint;
+      wholeThrough = checkpoint;
     }
 
     /** Has further objects in these slots. */
@@ -236,7 +277,7 @@ class SalvageTest {
           new NodeImage(
               new LogSnapshot(10, 2, VOTERS, feed),
               new ShardsImage(
-                  List.of(new ReplicaImage(shard, checkpoint, checkpoint, 0)), List.of()));
+                  List.of(new ReplicaImage(shard, checkpoint, wholeThrough, 0)), List.of()));
       return new Recovered(NodeImage.CODEC.encode(image), this, log);
     }
 
