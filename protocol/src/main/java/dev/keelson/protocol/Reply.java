@@ -67,6 +67,14 @@ public sealed interface Reply {
   @Tag(18)
   record MustReserve(ObjectSet held) implements Reply {}
 
+  /**
+   * The transaction has not committed, because others hold what it writes and the nodes have no
+   * room for it to wait. This reservation keeps its place, and stands for any that it named. Once
+   * that is granted, the writes may be sent again under it.
+   */
+  @Tag(19)
+  record MustWait(long reservation) implements Reply {}
+
   /** The transaction has not committed and never will. */
   @Tag(8)
   record Fenced() implements Reply {}

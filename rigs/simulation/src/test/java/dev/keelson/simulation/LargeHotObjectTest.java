@@ -36,7 +36,10 @@ class LargeHotObjectTest {
 
     other.call(db -> db.write(tx -> tx.overwrite(ids[1], new byte[bytes])));
 
-    assertThat(replies).as("answered while the reader holds").hasSize(1);
+    assertThat(replies)
+        .filteredOn(reply -> !(reply instanceof Reply.MustWait))
+        .as("ended while the reader holds")
+        .hasSize(1);
     assertThat(parked.stream().map(Supplier::get)).doesNotHaveDuplicates();
   }
 }

@@ -500,6 +500,7 @@ final class Commits {
         onCommitResult(commitResult);
       } else if (result instanceof PeerMessage.Waiting wait) {
         deadlineMicros += deadlineMicros == Long.MIN_VALUE ? 0 : wait.micros();
+        session.link.releaseCredit(call); // The one that it waits for may need it.
       } else if (phase == Phase.ASKED && parts.isEmpty()) {
         route.onNoRoom();
         route.onLeftLog(key, false);

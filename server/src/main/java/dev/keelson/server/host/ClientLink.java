@@ -27,6 +27,9 @@ public interface ClientLink {
     credit.release();
   }
 
+  /** Releases an unanswered call's credit, since another bound now covers its memory. */
+  default void releaseCredit(long call) {}
+
   /** Ends the connection, after what was sent if that can be done at once. */
   void close();
 }

@@ -63,6 +63,14 @@ public record Tuning(
         Math.clamp(Math.min(cores / 3, heapBytes / HEAP_BYTES_PER_GATEWAY), 1, MAX_GATEWAYS));
   }
 
+  /**
+   * The most that commits may hold in the whole cluster while they wait for reservations. A node
+   * takes in bulk until half a checkpoint more than it leaves unsaved, so they never shut it out.
+   */
+  public long waitingBytes() {
+    return checkpointBytes / 3;
+  }
+
   /** One gateway's share. What bounds only a burst is cut less than what is always in use. */
   public Tuning forOneGateway() {
     int halves = Math.max(1, gateways / 2);

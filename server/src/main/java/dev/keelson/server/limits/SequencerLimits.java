@@ -52,9 +52,6 @@ public final class SequencerLimits {
   /** The pages that those reservations cover. */
   public static final int MAX_RESERVED_PAGES = 1 << 20;
 
-  /** The pages read by the commits that wait for them. It is room for two of the largest. */
-  public static final int MAX_WAITING_READ_PAGES = 1 << 22;
-
   /** The commits that wait for their numbers. The ledger holds them. Further ones wait unlogged. */
   public static final int MAX_DEFERRED_COMMITS = 256;
 

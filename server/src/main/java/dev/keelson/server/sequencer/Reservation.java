@@ -67,6 +67,9 @@ final class Reservation {
   /** Whether it is a reader behind which no commit is deferred, so that writers wait unlogged. */
   boolean firm;
 
+  /** Whether it keeps the place of a commit that waits at its client. It holds once granted. */
+  boolean keepsPlace;
+
   /** Whether it is a waiting reader with a place of its own. */
   boolean leads;
 
@@ -127,7 +130,7 @@ final class Reservation {
     Reservation other = otherEntry.reservation;
     if (goesBeside(ownEntry, otherEntry)) {
       return false;
-    } else if (own.isCommitting() || own.id == 0) {
+    } else if (own.isCommitting() || own.id == 0 || own.keepsPlace) {
       // A writer that was granted behind a deferred commit has been shown its values.
       boolean follows = own.state == State.DEFERRED && other.defers && other.grant > own.arrival;
       return other.state == State.HELD ? !follows : ORDER.compare(other, own) < 0;

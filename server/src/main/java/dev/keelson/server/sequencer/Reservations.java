@@ -8,6 +8,7 @@ import dev.keelson.server.sequencer.Reservation.State;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>So a hot object alternates between a group of readers and all the changes that have come
  * meanwhile. A holder that passes its time limit is dropped as soon as another waits for it.
+ *
+ * <p>A commit for which the nodes have no room waits at its client. A reservation {@linkplain
+ * #keepPlace keeps its place}, and holds its objects from its turn until it has come again.
  */
 final class Reservations {
   private static final long LEASE_MICROS = Limits.RESERVATION_LEASE_MILLIS * 1000;
@@ -60,6 +64,9 @@ final class Reservations {
   private final PriorityQueue<Reservation> awaited =
       new PriorityQueue<>(Comparator.comparingLong(Reservation::expiryMicros));
 
+  /** The kept places that were granted lately. They may run out while their commits travel. */
+  private final LongLinkedOpenHashSet hadTurns = new LongLinkedOpenHashSet();
+
   private long events;
   private int requestCount;
 
@@ -83,7 +90,8 @@ final class Reservations {
         byId.put(reservation.id, reservation);
         context.count(Counter.RESERVATIONS);
       }
-    } else if (!reservation.owner.equals(owner) || reservation.isCommitting()) {
+    } else if (!reservation.owner.equals(owner)
+        || (reservation.isCommitting() && !reservation.keepsPlace)) {
       waiter.onOutcome(false);
     } else if (reservation.state == State.HELD) {
       reservation.gateway = gateway;
@@ -105,41 +113,68 @@ final class Reservations {
   boolean admitCommit(
       String owner, long id, long[] written, long[] deleted, BooleanSupplier defer, Waiter waiter) {
     Reservation own = find(owner, id);
-    long now = context.now();
-    Predicate<Reservation> inTheWay = other -> !other.equals(own) && !other.hasExpired(now);
+    Predicate<Reservation> inTheWay = inTheWayAt(context.now(), own);
     if (index.size() == 0 || !anyHolder(written, deleted, inTheWay)) {
       release(owner, id);
       return true;
     }
-    long[] ids = new long[written.length + deleted.length];
-    System.arraycopy(written, 0, ids, 0, written.length);
-    System.arraycopy(deleted, 0, ids, written.length, deleted.length);
-    ObjectSet writes = ObjectSet.of(ids);
+    ObjectSet writes = union(written, deleted);
     boolean deferred = false;
-    if (own != null
-        && own.state == State.HELD
-        && !own.sharedOnly
-        && hasRoomFor(writes.pageCount())) {
+    if (own != null && keepsPriority(own, writes)) {
       deferred =
           own.defers
               && !anyHolder(written, deleted, inTheWay.and(other -> other.firm))
               && defer.getAsBoolean();
-      own.state = deferred ? State.DEFERRED : State.COMMITTING;
-      // Deferred commits come first, in the order of the log.
-      own.placeMicros = Long.MIN_VALUE + (deferred ? 0 : 1);
-      own.arrival = deferred ? ++events : own.arrival;
       own.leaseMicros = Long.MAX_VALUE;
       own.waiter = waiter;
-      index.add(own, ObjectSet.EMPTY, writes);
-      // Its body has ended, so the next writer or an earlier commit may now be free.
-      wakeBlocked(own);
-      unexamined.add(own);
+      moveToHead(own, writes, deferred);
     } else {
       release(owner, id);
       enqueue(new Reservation(0, "", ++events, waiter), ObjectSet.EMPTY, writes);
     }
     context.count(deferred ? Counter.COMMITS_DEFERRED : Counter.COMMITS_PARKED);
     return false;
+  }
+
+  /** Whether the holders of a commit's objects may keep it waiting for longer than this. */
+  boolean mayWaitBeyond(long micros, String owner, long id, long[] written, long[] deleted) {
+    return anyHolder(written, deleted, inTheWayAt(context.now() + micros, find(owner, id)));
+  }
+
+  /**
+   * Like {@link #admitCommit} for one that must wait, and is sent back to do so. Returns the
+   * reservation for which its client should ask.
+   */
+  long keepPlace(String owner, int gateway, long id, long[] written, long[] deleted) {
+    ObjectSet writes = union(written, deleted);
+    Reservation place = find(owner, id);
+    if (place != null && keepsPriority(place, writes)) {
+      awaited.remove(place); // Its expiry, by which that is ordered, will change.
+      moveToHead(place, writes, false);
+    } else {
+      release(owner, id);
+      place = new Reservation(context.uniqueId(), owner, ++events, _ -> {});
+      if (enqueue(place, ObjectSet.EMPTY, writes)) {
+        byId.put(place.id, place);
+      }
+    }
+    place.keepsPlace = true;
+    place.defers = false;
+    place.waiter = _ -> {};
+    place.gateway = gateway;
+    place.leaseMicros = context.now() + LEASE_MICROS;
+    place.limitMicros = micros(Limits.RESERVATION_LIFE_MILLIS);
+    context.count(Counter.COMMITS_SENT_BACK);
+    return place.id;
+  }
+
+  /** Ends a commit's reservation if that kept its place until its turn, and tells whether so. */
+  boolean endTurn(String owner, long id) {
+    boolean hadTurn = hadTurns.remove(id);
+    if (hadTurn) {
+      release(owner, id);
+    }
+    return hadTurn;
   }
 
   /** Those of these objects, which ascend, that readers hold, or a commit that waits for them. */
@@ -213,6 +248,31 @@ final class Reservations {
 
   private static long micros(long millis) {
     return Math.clamp(millis, 0, Limits.RESERVATION_LIFE_MILLIS) * 1000;
+  }
+
+  private static ObjectSet union(long[] written, long[] deleted) {
+    long[] ids = Arrays.copyOf(written, written.length + deleted.length);
+    System.arraycopy(deleted, 0, ids, written.length, deleted.length);
+    return ObjectSet.of(ids);
+  }
+
+  private static Predicate<Reservation> inTheWayAt(long micros, @Nullable Reservation own) {
+    return other -> !other.equals(own) && !other.hasExpired(micros);
+  }
+
+  private boolean keepsPriority(Reservation own, ObjectSet writes) {
+    return own.state == State.HELD && !own.sharedOnly && hasRoomFor(writes.pageCount());
+  }
+
+  private void moveToHead(Reservation own, ObjectSet writes, boolean deferred) {
+    own.state = deferred ? State.DEFERRED : State.COMMITTING;
+    // Deferred commits come first, in the order of the log.
+    own.placeMicros = Long.MIN_VALUE + (deferred ? 0 : 1);
+    own.arrival = deferred ? ++events : own.arrival;
+    index.add(own, ObjectSet.EMPTY, writes);
+    // Its body has ended, so the next writer or an earlier commit may now be free.
+    wakeBlocked(own);
+    unexamined.add(own);
   }
 
   private @Nullable Reservation find(String owner, long id) {
@@ -328,9 +388,16 @@ final class Reservations {
   }
 
   private void grant(Reservation request, long now) {
-    if (request.id == 0 || request.isCommitting()) {
+    if (request.id == 0 || (request.isCommitting() && !request.keepsPlace)) {
       end(request);
     } else {
+      if (request.keepsPlace) {
+        request.keepsPlace = false;
+        hadTurns.add(request.id);
+        if (hadTurns.size() > SequencerLimits.MAX_RESERVATIONS) {
+          hadTurns.removeFirstLong();
+        }
+      }
       request.state = State.HELD;
       request.grant = ++events;
       request.grantedMicros = now;

@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * applied every earlier decision.
  */
 public final class Sequencer {
+  /** A gateway need not be told of a wait this short, which is also no reason to upload twice. */
+  private static final long BRIEF_WAIT_MICROS = GatewayLimits.COMMIT_RESULT_MICROS / 2;
 
   private final CoreContext context;
   private final Raft raft;
@@ -49,7 +51,9 @@ public final class Sequencer {
   private final LongOpenHashSet heardLockHolders = new LongOpenHashSet();
   private final Period expiring = new Period(50_000);
   private final Period renewing = new Period(250_000);
-  private long waitingReadPages;
+
+  /** The memory of the commits that wait for reservations. */
+  private long waitingBytes;
 
   public Sequencer(CoreContext context, Raft raft, Feed feed) {
     this.context = context;
@@ -89,7 +93,8 @@ public final class Sequencer {
     switch (message) {
       case Decide decide when !decide.unstaged().isEmpty() && !loggedWrites.haveRoomFor(decide) ->
           context.send(from, new PeerMessage.StageFirst(decide.call()));
-      case Decide decide -> decide(from, decide, false);
+      case Decide decide ->
+ decide(from, decide, reservations.endTurn(decide.name(), decide.reservation()));
       case Forward forward -> {
         if (carryOut(from, forward) instanceof Reply reply) {
           loggedWrites.answer(from, forward.call(), reply);
@@ -147,11 +152,10 @@ public final class Sequencer {
     if (objection == null && !hasWaited) {
       objection = checkNeedOfReservation(request);
     }
-    if (objection == null && !hasWaited && lacksRoomToWait(request)) {
-      objection = busy();
-    }
     if (objection != null) {
       turnAway(from, request, objection);
+    } else if (!hasWaited && lacksRoomToWait(request)) {
+      sendBack(from, request);
     } else if (hasWaited || admit(from, request)) {
       if (deferred.numberPredecessors(request)) {
         decide(from, request, true);
@@ -161,7 +165,7 @@ public final class Sequencer {
     } else {
       long micros =
           reservations.longestWaitMicros(request.commit().written(), request.commit().deleted());
-      if (micros > GatewayLimits.COMMIT_RESULT_MICROS / 2) {
+      if (micros > BRIEF_WAIT_MICROS) {
         context.send(from, new PeerMessage.Waiting(request.call(), micros));
       }
     }
@@ -179,10 +183,32 @@ public final class Sequencer {
     return held.pageCount() == 0 ? null : new Reply.MustReserve(held);
   }
 
+  /**
+   * A waiting commit takes memory at its gateway and its replicas, which the one that it waits for
+   * may need. So they have a bound, which one may pass for a brief wait.
+   */
   private boolean lacksRoomToWait(Decide request) {
-    return waitingReadPages + request.reads().pageCount() > SequencerLimits.MAX_WAITING_READ_PAGES
-        && reservations.longestWaitMicros(request.commit().written(), request.commit().deleted())
-            > 0;
+    long room = context.tuning().waitingBytes() - waitingBytes;
+    return bytesOf(request) > room
+        && reservations.mayWaitBeyond(
+            room < 0 ? 0 : BRIEF_WAIT_MICROS,
+            request.name(),
+            request.reservation(),
+            request.commit().written(),
+            request.commit().deleted());
+  }
+
+  private void sendBack(int from, Decide request) {
+    Command.Commit commit = request.commit();
+    long place =
+        reservations.keepPlace(
+            request.name(), from, request.reservation(), commit.written(), commit.deleted());
+    speculative.answer(from, request.call(), new Reply.MustWait(place));
+  }
+
+  private static long bytesOf(Decide request) {
+    return 1024L * request.commit().kibibytes()
+        + (long) ObjectSet.PAGE_HEAP_BYTES * request.reads().pageCount();
   }
 
   private void turnAway(int from, Decide request, Reply objection) {
@@ -197,11 +223,11 @@ public final class Sequencer {
 
   private boolean admit(int from, Decide request) {
     Runnable endWritesWait = loggedWrites.whileWaiting(request);
-    waitingReadPages += request.reads().pageCount();
+    waitingBytes += bytesOf(request);
     Runnable endWait =
         () -> {
           endWritesWait.run();
-          waitingReadPages -= request.reads().pageCount();
+          waitingBytes -= bytesOf(request);
         };
     boolean goesAtOnce =
         reservations.admitCommit(

@@ -270,6 +270,23 @@ class ClientConnectionsTest {
   }
 
   @Test
+  void aCommitGivesUpItsCreditWhileItWaits() throws Exception {
+    node.withholds = Request.Commit.class::isInstance;
+    try (Caller caller = Caller.client(node)) {
+      for (Call frame : inPieces(5)) {
+        caller.send(frame.id(), frame.request());
+      }
+      caller.send(2, new Request.Register()).read(Wire.ANSWER);
+      assertThat(node.measure("client_call_bytes")).isPositive();
+
+      ClientLink link = node.connected.take();
+      node.order(_ -> link.releaseCredit(1));
+
+      assertThat(node.measure("client_call_bytes")).isZero();
+    }
+  }
+
+  @Test
   void aCommitThatLacksAPieceNeverReachesTheLogic() throws Exception {
     List<Call> frames = inPieces(2);
     Call stranger = new Call(2, new Request.Register());

@@ -266,6 +266,42 @@ class ReservationsTest {
   }
 
   @Test
+  void aWriterWhoseCommitIsSentBackKeepsItsObjectsUntilThatHasComeAgain() {
+    read(1, PLAN);
+    reserve(2, ObjectSet.EMPTY, ObjectSet.of(PLAN), 0, 100);
+    write(3, PLAN);
+    assertThat(reservations.keepPlace("ann", 1, 2, new long[] {PLAN}, NONE)).isEqualTo(2);
+    granted.clear();
+    reserve(2, ObjectSet.EMPTY, ObjectSet.EMPTY, 0, 0);
+    pass(200_000);
+    assertThat(granted).isEmpty();
+
+    release(1);
+    pass(200_000);
+    assertThat(granted).containsExactly(2L);
+    assertThat(reservations.endTurn("ann", 2)).isTrue();
+    reservations.step();
+    assertThat(granted).containsExactly(2L, 3L);
+  }
+
+  @Test
+  void aKeptPlaceWaitsForReadersAndEndsIfItsClientFallsSilent() {
+    read(1, PLAN);
+    long place = reservations.keepPlace("ann", 1, 0, new long[] {PLAN}, NONE);
+    reserve(place, ObjectSet.EMPTY, ObjectSet.EMPTY, 0, 0);
+    read(2, PLAN);
+    assertThat(granted).containsExactly(1L);
+
+    release(1);
+    assertThat(granted).containsExactly(1L, place);
+    pass(2_000_000);
+    reservations.renew("ann", 2);
+    reservations.sweep();
+    reservations.step();
+    assertThat(granted).containsExactly(1L, place, 2L);
+  }
+
+  @Test
   void onlyItsOwnerEndsAReservation() {
     write(1, PLAN);
     reservations.release("bob", 1);

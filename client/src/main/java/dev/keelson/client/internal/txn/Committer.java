@@ -60,6 +60,9 @@ public final class Committer {
           beingRead.forEach(tx.lostWithoutNumber::add);
           return OptionalLong.empty();
         }
+        case Reply.MustWait(long place) -> {
+          return commitInTurn(tx, place);
+        }
         case Reply.Conflict unexplained when tx.restsOnDeferredValues() -> {
           return OptionalLong.empty();
         }
@@ -70,6 +73,19 @@ public final class Committer {
             return OptionalLong.empty();
           }
         }
+      }
+    }
+  }
+
+  /** Waits here for what the commit would have waited for, and then sends it again. */
+  private OptionalLong commitInTurn(Tx tx, long place) {
+    Reservation turn = Reservation.awaitTurn(tx, place);
+    try {
+      tx.advance(false);
+      return tx.isKnownStale() ? OptionalLong.empty() : commit(tx, turn);
+    } finally {
+      if (turn != null) {
+        turn.release();
       }
     }
   }

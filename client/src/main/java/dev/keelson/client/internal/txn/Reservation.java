@@ -3,6 +3,7 @@ package dev.keelson.client.internal.txn;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
+import dev.keelson.client.internal.view.Fetcher;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
@@ -32,16 +33,20 @@ final class Reservation {
     }
   }
 
+  /** The sequencer has a kept place's terms. If it has lost them, there is nothing to wait for. */
+  private static final Terms KEPT_PLACE =
+      new Terms(ObjectSet.EMPTY, ObjectSet.EMPTY, 0, 0, false, false);
+
   private final Session session;
   private final long id;
   private final Terms terms;
   private @Nullable DeferredValues deferredValues;
   private boolean ended;
 
-  private Reservation(Session session, Terms terms) {
+  private Reservation(Session session, long id, Terms terms) {
     this.terms = terms;
     this.session = session;
-    this.id = Math.max(1, session.platform.randomLong() >>> 1);
+    this.id = id;
   }
 
   /**
@@ -51,14 +56,30 @@ final class Reservation {
    */
   static @Nullable Reservation await(
       Transactions shared, Cache cache, Terms terms, ObjectSet wanted, Deadline deadline) {
-    Session session = shared.session;
-    Reservation reservation = new Reservation(session, terms);
+    long id = Math.max(1, shared.session.platform.randomLong() >>> 1);
+    return await(shared.session, shared.fetcher, cache, id, terms, wanted, deadline);
+  }
+
+  /** The same for the place of a commit that was answered {@link Reply.MustWait}. */
+  static @Nullable Reservation awaitTurn(Tx tx, long id) {
+    return await(tx.session, tx.fetcher, tx.cache, id, KEPT_PLACE, ObjectSet.EMPTY, tx.deadline());
+  }
+
+  private static @Nullable Reservation await(
+      Session session,
+      Fetcher fetcher,
+      Cache cache,
+      long id,
+      Terms terms,
+      ObjectSet wanted,
+      Deadline deadline) {
+    Reservation reservation = new Reservation(session, id, terms);
     long start = session.platform.nanoTime();
     session.leases.addReservation(reservation.id);
     boolean granted = false;
     try {
       Reply reply =
-          shared.fetcher.move(cache, wanted, held -> terms.request(reservation.id, held), deadline);
+          fetcher.move(cache, wanted, held -> terms.request(id, held), deadline);
       granted = reply instanceof Reply.Moved;
       if (reply instanceof Reply.Granted grant) {
         reservation.deferredValues = new DeferredValues(terms, grant);

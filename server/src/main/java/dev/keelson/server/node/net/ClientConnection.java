@@ -90,10 +90,15 @@ final class ClientConnection extends Connection implements ClientLink {
     if (hasEnded()) {
       return;
     }
-    intake.onAnswered(answer.id());
-    clients.grantSoon();
+    releaseCredit(answer.id());
     send(Wire.ANSWER, answer);
     clients.boundBacklog(this);
+  }
+
+  @Override
+  public void releaseCredit(long call) {
+    intake.release(call);
+    clients.grantSoon();
   }
 
   @Override

@@ -121,7 +121,7 @@ final class Intake {
     unanswered.put(call, takePieces());
   }
 
-  void onAnswered(long call) {
+  void release(long call) {
     if (unanswered.remove(call) instanceof List<Claim> claims) {
       claims.forEach(Claim::release);
     }
