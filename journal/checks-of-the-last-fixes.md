@@ -8,6 +8,6 @@ Three fail, and are among the README's known issues: `K8CutAndRebuild`, `UndoBul
 **The upgrades** from all three releases are `ReleaseSamplesTest`, which every test run includes. An independent model tester also upgraded 20 running clusters of 0.3.0, on earlier code.
 
 **The changed tests** were read by an independent model reviewer, up to `4f962775`. Four checks that had become too loose were tightened, and nobody has reviewed those four changes. A fifth [hides a bug](history-lost-in-a-drain-and-a-wipe.md).
-The simulation's ballast was made four times larger and half as frequent, and its first size has not been kept as a variant.
+The simulation's ballast was made four times larger and half as frequent, and its first size was dropped. Seeds now draw either, each as often as it had been drawn.
 
 **Not tried by a tester:** the fixes for nearly full nodes and for the 30 s of doubt after a clock's step.

@@ -31,7 +31,8 @@ public final class Simulation {
   public record Result(
       long seed, long digest, long micros, Map<String, Long> counts, @Nullable Throwable failure) {}
 
-  private static final int BALLAST_BYTES = 2 << 20;
+  private static final int LARGE_BALLAST_BYTES = 2 << 20;
+  private static final int SMALL_BALLAST_BYTES = 512 << 10;
   private static final int BALLAST_OBJECT_BYTES = 8 << 10;
 
   private final World world;
@@ -69,9 +70,9 @@ public final class Simulation {
 
   private void run() {
     world.trace().note("setup", "runs", setup.toString());
-    boolean hasBallast = world.chance(0.04);
-    if (hasBallast) {
-      cluster.limitHistory(Duration.ofDays(1).toMillis(), BALLAST_BYTES / 2);
+    int ballastBytes = drawBallastBytes();
+    if (ballastBytes > 0) {
+      cluster.limitHistory(Duration.ofDays(1).toMillis(), ballastBytes / 2);
     } else if (world.chance(0.4)) {
       cluster.limitHistory(world.spread(1000, 60_000), world.spread(1 << 10, 4 << 20));
     } else {
@@ -93,8 +94,8 @@ public final class Simulation {
       audit.demand(indexer, indexer::createIndex);
       indexer.workstation().crash();
     }
-    if (hasBallast) {
-      loadBallast();
+    if (ballastBytes > 0) {
+      loadBallast(ballastBytes);
     }
     for (int i = 0; i < setup.workstations() + setup.indexKeepers(); i++) {
       workload.addSeat(i >= setup.workstations());
@@ -110,7 +111,7 @@ public final class Simulation {
     world
         .trace()
         .count("runs with 50 changes a second", oracle.mostChangesInASecond() >= 50 ? 1 : 0);
-    drill(new Drills(cluster, workload, audit), hasBallast);
+    drill(new Drills(cluster, workload, audit), ballastBytes);
     audit.checkReplicas();
     if (world.chance(0.2)) {
       audit.checkGarbage();
@@ -118,11 +119,16 @@ public final class Simulation {
     cluster.running().forEach(Machine::tally);
   }
 
+  private int drawBallastBytes() {
+    double draw = world.random().nextDouble();
+    return draw < 0.04 ? LARGE_BALLAST_BYTES : draw < 0.12 ? SMALL_BALLAST_BYTES : 0;
+  }
+
   /** Stores more than the history's share, as every real cluster has, and lets it settle. */
-  private void loadBallast() {
+  private void loadBallast(int ballastBytes) {
     world.trace().note("operator", "has more data than the share");
     Seat loader = workload.newVisitor();
-    for (int bytes = 0; bytes < BALLAST_BYTES; bytes += BALLAST_OBJECT_BYTES) {
+    for (int bytes = 0; bytes < ballastBytes; bytes += BALLAST_OBJECT_BYTES) {
       audit.demand(loader, () -> loader.write((body, tx) -> body.fill(tx, BALLAST_OBJECT_BYTES)));
     }
     workload.historyDue().onBallast(loader.lastCommit());
@@ -130,7 +136,7 @@ public final class Simulation {
     world.run(2 * setup.tuning().checkpointMicros() + SECONDS);
   }
 
-  private void drill(Drills drills, boolean hasBallast) {
+  private void drill(Drills drills, int ballastBytes) {
     boolean hasGrown = setup.grows() && audit.members().size() >= 3;
     if (hasGrown) {
       world.trace().count("grown clusters", 1);
@@ -138,7 +144,8 @@ public final class Simulation {
     if (setup.rushMicros() > 0 && world.chance(0.5)) {
       drills.drainInARush();
       audit.checkClients();
-    } else if (hasBallast || world.chance(hasGrown ? 0.5 : 0.1)) {
+    } else if (ballastBytes == LARGE_BALLAST_BYTES
+        || world.chance(ballastBytes > 0 || hasGrown ? 0.5 : 0.1)) {
       drills.replaceEverything();
       audit.checkClients();
     } else if (!setup.largeObjects() && world.chance(0.15)) {
