@@ -19,6 +19,7 @@ The same load now makes 349 commits and none fails. The longest unrelated save t
 | Sending every bulk commit back | A wait of milliseconds would cost a second upload. So one commit may pass the bound if its holders end within 750 ms |
 
 **Test.** `WaitingCommitsTest`, `ReservationsTest` and `ClientConnectionsTest.aCommitGivesUpItsCreditWhileItWaits`. `LargeHotObjectTest` counted every answer to a commit, and now leaves out `MustWait`, which ends none.
+`ParkedCommitsTest` expects that answer at the same size at which it expected a refusal.
 
 **Cost.** One more reply in protocol 6. A commit that is sent back is uploaded twice, and holds its objects during the second upload, for 10 s at most. If that runs out, it can cost the next holder an attempt.
 The bound follows the leader's heap, so it does not protect a node whose heap is far smaller.

@@ -19,6 +19,8 @@ import dev.keelson.protocol.Limits;
  * @param leastAdmitted how many transactions a gateway has under way, however its threads lag
  * @param loggedWriteBytes the largest commit whose writes may go in the log instead of being staged
  * @param gateways how many gateway agents the node has
+ * @param waitingBytes the most that commits hold, in the whole cluster, while they wait for
+ *     reservations
  */
 public record Tuning(
     long checkpointBytes,
@@ -33,12 +35,48 @@ public record Tuning(
     long deadNodeMicros,
     int leastAdmitted,
     long loggedWriteBytes,
-    int gateways) {
+    int gateways,
+    long waitingBytes) {
   /** More would only wait for the core. */
   private static final int MAX_GATEWAYS = 4;
 
   /** Each gateway needs room for the largest request and the largest answers. */
   private static final long HEAP_BYTES_PER_GATEWAY = 1L << 30;
+
+  /**
+   * A node takes in bulk up to half a checkpoint more than it leaves unsaved. Waiting commits get
+   * less than that, so they never shut it out.
+   */
+  public Tuning(
+      long checkpointBytes,
+      long checkpointMicros,
+      long historyBytes,
+      long historyMicros,
+      int rememberedChanges,
+      long retainedLogBytes,
+      long stagedBytes,
+      long valueCacheBytes,
+      long shardBytes,
+      long deadNodeMicros,
+      int leastAdmitted,
+      long loggedWriteBytes,
+      int gateways) {
+    this(
+        checkpointBytes,
+        checkpointMicros,
+        historyBytes,
+        historyMicros,
+        rememberedChanges,
+        retainedLogBytes,
+        stagedBytes,
+        valueCacheBytes,
+        shardBytes,
+        deadNodeMicros,
+        leastAdmitted,
+        loggedWriteBytes,
+        gateways,
+        checkpointBytes / 3);
+  }
 
   /** The defaults for a node with this much heap, and one gateway. */
   public static Tuning forHeap(long heapBytes) {
@@ -63,14 +101,6 @@ public record Tuning(
         Math.clamp(Math.min(cores / 3, heapBytes / HEAP_BYTES_PER_GATEWAY), 1, MAX_GATEWAYS));
   }
 
-  /**
-   * The most that commits may hold in the whole cluster while they wait for reservations. A node
-   * takes in bulk until half a checkpoint more than it leaves unsaved, so they never shut it out.
-   */
-  public long waitingBytes() {
-    return checkpointBytes / 3;
-  }
-
   /** One gateway's share. What bounds only a burst is cut less than what is always in use. */
   public Tuning forOneGateway() {
     int halves = Math.max(1, gateways / 2);
@@ -87,7 +117,8 @@ public record Tuning(
         deadNodeMicros,
         leastAdmitted,
         loggedWriteBytes,
-        gateways);
+        gateways,
+        waitingBytes);
   }
 
   /** Room for three of the largest transactions, or on a small heap for one and a half. */

@@ -94,7 +94,7 @@ public final class Sequencer {
       case Decide decide when !decide.unstaged().isEmpty() && !loggedWrites.haveRoomFor(decide) ->
           context.send(from, new PeerMessage.StageFirst(decide.call()));
       case Decide decide ->
- decide(from, decide, reservations.endTurn(decide.name(), decide.reservation()));
+          decide(from, decide, reservations.endTurn(decide.name(), decide.reservation()));
       case Forward forward -> {
         if (carryOut(from, forward) instanceof Reply reply) {
           loggedWrites.answer(from, forward.call(), reply);

@@ -109,7 +109,8 @@ final class Cluster extends ScriptedNetwork<NodeCore> {
         300_000_000,
         64,
         loggedWriteBytes,
-        1);
+        1,
+        64 << 20);
   }
 
   /** Opens a session that has seen the present, and registers it. */

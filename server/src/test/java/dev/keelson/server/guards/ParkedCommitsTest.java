@@ -1,6 +1,5 @@
 package dev.keelson.server.guards;
 
-import static dev.keelson.server.guards.Client.assertRefused;
 import static dev.keelson.server.guards.Client.blind;
 import static dev.keelson.server.guards.Cluster.with;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,7 +32,7 @@ class ParkedCommitsTest {
     var parked = List.of(write(cluster.a), write(cluster.a));
     cluster.runUntil(() -> cluster.measure(1, "commits_parked") == parked.size());
 
-    assertRefused(writer.await(write(cluster.a)), Reply.Reason.OVERLOADED);
+    assertThat(writer.await(write(cluster.a))).isInstanceOf(Reply.MustWait.class);
     assertThat(writer.await(write(cluster.b))).isInstanceOf(Reply.Committed.class);
 
     var _ = reader.send(new Request.Release(1));

@@ -78,8 +78,7 @@ final class Reservation {
     session.leases.addReservation(reservation.id);
     boolean granted = false;
     try {
-      Reply reply =
-          fetcher.move(cache, wanted, held -> terms.request(id, held), deadline);
+      Reply reply = fetcher.move(cache, wanted, held -> terms.request(id, held), deadline);
       granted = reply instanceof Reply.Moved;
       if (reply instanceof Reply.Granted grant) {
         reservation.deferredValues = new DeferredValues(terms, grant);

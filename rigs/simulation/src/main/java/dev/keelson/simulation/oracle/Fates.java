@@ -57,7 +57,8 @@ final class Fates {
     long number =
         switch (reply) {
           case Reply.Committed committed -> committed.number();
-          case Reply.Conflict _, Reply.MustReserve _, Reply.MustWait _, Reply.Fenced _ -> Fate.ABORTED;
+          case Reply.Conflict _, Reply.MustReserve _, Reply.MustWait _, Reply.Fenced _ ->
+              Fate.ABORTED;
           case Reply.Refused _ when request instanceof Request.Commit -> Fate.ABORTED;
           case Reply.Unknown _
               when historyWasLost
