@@ -44,7 +44,7 @@ class WaitingCommitsTest {
 
   @Test
   void aCommitThatOutlastsItsTurnOnASlowLinkIsNotSentBackAgain() {
-    Scene.User writer = scene.connect(scene.leader(), Duration.ofSeconds(120));
+    Scene.User writer = scene.connect(scene.leader(), Duration.ofMinutes(2));
     scene.cluster.network().narrow(writer.workstation.site(), scene.leader().id(), 120_000);
     List<Reply> replies = scene.repliesTo(Request.Commit.class);
     Probe first = hold(1);
