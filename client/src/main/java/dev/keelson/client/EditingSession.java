@@ -50,6 +50,9 @@ public interface EditingSession {
     /** Says that this edit has replaced or deleted a part of the structure with this root. */
     void addPart(long root, long part);
 
+    /** Says that a part which was just read holds the structure's entries between these keys. */
+    void onEntriesRead(long root, long part, Comparable<?> first, Comparable<?> last);
+
     /**
      * Is called before the structure is read, and again before what was read is used.
      *

@@ -54,9 +54,9 @@ public final class Index<K extends Comparable<? super K>, V> implements Handle {
   }
 
   private Optional<Ref<V>> find(NodeStore store, K key) {
-    Node node = store.load(root);
+    Node node = store.load(root, root);
     while (!node.isLeaf()) {
-      node = store.load(node.id(node.childFor(key)));
+      node = store.load(root, node.id(node.childFor(key)));
     }
     int position = node.search(key);
     return position < 0 ? Optional.empty() : Optional.of(new Ref<>(values, node.id(position)));

@@ -52,7 +52,7 @@ final class NodeStore {
     }
   }
 
-  Node load(long id) {
+  Node load(long root, long id) {
     Node node = written.isEmpty() ? null : written.get(id);
     try {
       node = node == null ? view.get(id, codec) : node;
@@ -61,6 +61,10 @@ final class NodeStore {
     }
     if (node == null) {
       throw new NoSuchObjectException("Index#" + id + " was deleted or never existed");
+    }
+    if (view instanceof Structures session && node.isLeaf() && node.size() > 0) {
+      session.onEntriesRead(
+          root, id, (Comparable<?>) node.key(0), (Comparable<?>) node.key(node.size() - 1));
     }
     return node;
   }

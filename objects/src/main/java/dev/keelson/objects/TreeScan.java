@@ -87,7 +87,7 @@ final class TreeScan<E> implements Spliterator<E> {
   private Reached descend() {
     Object fence = null;
     long id = root;
-    Node node = nodes.load(id);
+    Node node = nodes.load(root, id);
     while (!node.isLeaf()) {
       int first = from == null ? 0 : node.childFor(from);
       int last = to == null ? node.size() - 1 : node.childBelow(to);
@@ -100,7 +100,7 @@ final class TreeScan<E> implements Spliterator<E> {
         fence = node.key(ascending ? first + 1 : last);
       }
       id = node.id(ascending ? first : last);
-      node = nodes.load(id);
+      node = nodes.load(root, id);
     }
     return new Reached(node, fence);
   }

@@ -33,7 +33,7 @@ final class TreeWriter {
 
   /** Adds or replaces the entries of a leaf of any size. */
   void putAll(Node entries) {
-    Node top = insert(nodes.load(root), entries);
+    Node top = insert(nodes.load(root, root), entries);
     if (top == null) {
       return;
     }
@@ -84,7 +84,7 @@ final class TreeWriter {
       if (to <= from || child < copied) {
         throw new IllegalStateException("The keys of index " + root + " are out of order");
       }
-      Node changed = insert(nodes.load(branch.id(child)), entries.slice(from, to));
+      Node changed = insert(nodes.load(root, branch.id(child)), entries.slice(from, to));
       if (changed != null) {
         grown.add(branch, copied, child);
         store(changed, branch.key(child), grown, branch.id(child));
@@ -99,13 +99,13 @@ final class TreeWriter {
 
   /** Removes a key that is present. */
   void remove(Object key) {
-    Node top = remove(nodes.load(root), key);
+    Node top = remove(nodes.load(root, root), key);
     if (top == null) {
       return;
     }
     if (!top.isLeaf() && top.size() == 1) {
       long child = top.id(0);
-      top = nodes.load(child);
+      top = nodes.load(root, child);
       nodes.delete(tx, root, child);
     }
     nodes.put(tx, root, root, top);
@@ -121,7 +121,7 @@ final class TreeWriter {
       return rest.build();
     }
     int child = node.childFor(key);
-    Node changed = remove(nodes.load(node.id(child)), key);
+    Node changed = remove(nodes.load(root, node.id(child)), key);
     if (changed == null) {
       return null;
     }
@@ -133,7 +133,7 @@ final class TreeWriter {
     int left = Math.max(0, child - 1);
     Node.Builder joined = new Node.Builder(changed.height(), MIN_ENTRIES + MAX_ENTRIES);
     for (int i = left; i <= left + 1; i++) {
-      joined.add(i == child ? changed : nodes.load(node.id(i)));
+      joined.add(i == child ? changed : nodes.load(root, node.id(i)));
     }
     nodes.delete(tx, root, node.id(left + 1));
     rest.add(node, 0, left);
@@ -162,7 +162,7 @@ final class TreeWriter {
   }
 
   private void delete(long id) {
-    Node node = nodes.load(id);
+    Node node = nodes.load(root, id);
     if (!node.isLeaf()) {
       long[] children = node.ids(0, node.size());
       nodes.prefetch(children);

@@ -22,6 +22,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a session displays is right, and no edit overwrites what it has not shown. */
 class SessionDisplayTest {
@@ -95,6 +97,58 @@ class SessionDisplayTest {
       session.save();
     }
     assertThat(saved()).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEntryThatWasShownIsGuardedInTheLeafThatSplitsOff(boolean splitIsOwn) {
+    Index<Integer, Pipe> index = indexOf(keysBelow(96));
+    session.read(view -> index.get(view, 90));
+    if (splitIsOwn) {
+      session.write("split", tx -> addKeys(tx, index, 96, 200));
+      session.save();
+    } else {
+      bob.write(tx -> addKeys(tx, index, 96, 200));
+    }
+    bob.write(tx -> index.put(tx, 90, tx.create(new Pipe(100))));
+    session.read(view -> index.get(view, 3));
+
+    session.write("remove", tx -> index.remove(tx, 90));
+    assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
+    session.redo();
+    session.save();
+    session.write("put back", tx -> index.put(tx, 90, pipe));
+    session.save();
+  }
+
+  @Test
+  void anEntryThatWasShownIsGuardedInTheLeafThatItsOwnJoins() {
+    Index<Integer, Pipe> index = indexOf(keysBelow(144));
+    session.read(view -> index.get(view, 140));
+    bob.write(
+        tx -> {
+          index.put(tx, 140, tx.create(new Pipe(100)));
+          IntStream.range(96, 136).forEach(key -> index.remove(tx, key));
+        });
+
+    session.write("put", tx -> index.put(tx, 140, pipe));
+    assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
+  }
+
+  @Test
+  void ownSplitsAndLeavesWhoseKeysWereNeverShownDoNotClash() {
+    Index<Integer, Pipe> index = indexOf(keysBelow(144));
+    session.read(view -> index.get(view, 40));
+    for (int key = 0; key < 100; key++) {
+      int step = key;
+      bob.write(tx -> index.put(tx, 140, tx.create(new Pipe(step))));
+      session.write("far", tx -> index.put(tx, 140, pipe));
+      session.write("split", tx -> index.put(tx, -1 - step, pipe));
+      session.save();
+      session.write("shown", tx -> index.put(tx, 40, tx.create(new Pipe(step))));
+      session.save();
+    }
+    assertThat((int) bob.read(view -> view.get(index.get(view, 40).get()).bore())).isEqualTo(99);
   }
 
   @Test
@@ -225,6 +279,14 @@ class SessionDisplayTest {
           index.putAll(tx, keys.stream().collect(Collectors.toMap(key -> key, _ -> pipe)));
           return index;
         });
+  }
+
+  private static SortedSet<Integer> keysBelow(int end) {
+    return new TreeSet<>(IntStream.range(0, end).boxed().toList());
+  }
+
+  private void addKeys(ObjectTransaction tx, Index<Integer, Pipe> index, int from, int to) {
+    IntStream.range(from, to).forEach(key -> index.put(tx, key, pipe));
   }
 
   private void assertSaveClashes() {

@@ -5,6 +5,7 @@ import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.OverlayView;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * What an editing session shows: the database with the unsaved edits laid over it. It notes the
@@ -22,18 +23,25 @@ final class Display extends OverlayView implements EditingSession.Structures {
   private final Overlay overlay;
   private final ShownVersions shownBefore;
   private final Notes shown;
+  private final Consumer<ShownSpans.Span> shownKeys;
 
   /**
    * @param shownBefore the session's table
    */
   Display(
-      BaseView committed, EditLog log, Overlay overlay, ShownVersions shownBefore, Notes shown) {
+      BaseView committed,
+      EditLog log,
+      Overlay overlay,
+      ShownVersions shownBefore,
+      Notes shown,
+      Consumer<ShownSpans.Span> shownKeys) {
     super(committed, overlay);
     this.committed = committed;
     this.log = log;
     this.overlay = overlay;
     this.shownBefore = shownBefore;
     this.shown = shown;
+    this.shownKeys = shownKeys;
   }
 
   @Override
@@ -57,6 +65,11 @@ final class Display extends OverlayView implements EditingSession.Structures {
   @Override
   public void addPart(long root, long part) {
     throw new IllegalStateException("A display cannot write");
+  }
+
+  @Override
+  public void onEntriesRead(long root, long part, Comparable<?> first, Comparable<?> last) {
+    shownKeys.accept(new ShownSpans.Span(root, first, last));
   }
 
   @Override

@@ -24,6 +24,9 @@ final class Draft extends Tx implements EditingSession.Structures {
   /** By the root of a structure, the parts that it has written. */
   final Map<Long, Set<Long>> parts = new HashMap<>();
 
+  /** The keys that each part held when it was first read. */
+  final Map<Long, ShownSpans.Span> spans = new HashMap<>();
+
   private final EditLog earlier;
 
   /** By the root of a structure, the snapshot that its unsaved parts were last found to fit. */
@@ -79,6 +82,13 @@ final class Draft extends Tx implements EditingSession.Structures {
   public void addPart(long root, long part) {
     try (var guard = viewLock.acquire()) {
       parts.computeIfAbsent(root, unused -> new HashSet<>()).add(part);
+    }
+  }
+
+  @Override
+  public void onEntriesRead(long root, long part, Comparable<?> first, Comparable<?> last) {
+    try (var guard = viewLock.acquire()) {
+      spans.putIfAbsent(part, new ShownSpans.Span(root, first, last));
     }
   }
 

@@ -78,6 +78,7 @@ public final class Editor implements EditingSession {
   private final PageMasks abandoned = new PageMasks();
 
   private final ShownVersions displayed = new ShownVersions();
+  private final ShownSpans displayedKeys = new ShownSpans();
 
   private final Holdings.Holding memory;
 
@@ -145,8 +146,10 @@ public final class Editor implements EditingSession {
     Unsaved unsaved = unsavedAt(attempt);
     ShownVersions seen = new ShownVersions();
     Display.Notes notes = (id, version) -> seen.put(id, version, version);
+    Consumer<ShownSpans.Span> keys = span -> displayedKeys.add(span, attempt.snapshot());
     try {
-      T result = body.apply(new Display(attempt, unsaved.log, unsaved.overlay, displayed, notes));
+      T result =
+          body.apply(new Display(attempt, unsaved.log, unsaved.overlay, displayed, notes, keys));
       return new Sight<T>(result, seen, attempt.snapshot(), unsaved.save);
     } catch (NoSuchObjectException e) {
       throw explained(e, unsaved.log.clashes(attempt));
@@ -210,7 +213,8 @@ public final class Editor implements EditingSession {
       }
       if (save.equals(lastSave)) {
         Display.Notes notes = (id, version) -> displayed.put(id, version, version, save);
-        return new Display(cached, shown, overlay, displayed, notes);
+        return new Display(
+            cached, shown, overlay, displayed, notes, span -> displayedKeys.add(span, 0));
       }
     }
   }
@@ -371,6 +375,7 @@ public final class Editor implements EditingSession {
         log = new EditLog(log.cache);
         save.state = new SaveAttempt.Committed(number);
         displayed.onSaved(save, number);
+        displayedKeys.onSaved(save, number);
       }
     }
   }
@@ -472,7 +477,8 @@ public final class Editor implements EditingSession {
       if (to.hasCreated() || gone.pageCount() > 0) {
         draft.forEachReference(references, id -> onReference(draft, to, gone, id));
       }
-      RecordedEdit edit = new RecordedEdit(label, body, draft, displayed, run == Run.AGAIN);
+      RecordedEdit edit =
+          new RecordedEdit(label, body, draft, displayed, displayedKeys, run == Run.AGAIN);
       // A redo is not refused, since it takes the place of others and may be the only way to save.
       if (run == Run.FIRST && !to.cache.budget.edits.hasRoom(edit.heapBytes())) {
         throw new LimitExceededException(
@@ -562,7 +568,7 @@ public final class Editor implements EditingSession {
   /** Has the cache make room for what the session now holds. */
   private void unlock() {
     try {
-      memory.set(log.heapBytes() + displayed.bytes());
+      memory.set(log.heapBytes() + displayed.bytes() + displayedKeys.bytes());
       shared.session.runInOrder(() -> shared.session.cache().trim());
     } finally {
       lock.unlock();

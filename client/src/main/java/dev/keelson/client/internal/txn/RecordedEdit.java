@@ -69,6 +69,7 @@ final class RecordedEdit implements EditingSession.Edit {
       Consumer<Transaction> body,
       Draft draft,
       ShownVersions shown,
+      ShownSpans shownKeys,
       boolean isRedone) {
     this.label = label;
     this.body = body;
@@ -93,7 +94,9 @@ final class RecordedEdit implements EditingSession.Edit {
         replaced[indexOf(id)] = version;
         // The person may have computed the new value from the display, and so rests on that too.
         if (!isRedone && !readUnsaved.contains(id) && !created.contains(id)) {
-          versions[i + 1] = Math.min(version, shown.of(id).orElse(version));
+          ShownSpans.Span span = draft.spans.get(id);
+          long seen = shown.of(id).orElseGet(() -> span == null ? version : shownKeys.of(id, span));
+          versions[i + 1] = Math.min(version, seen);
         }
       }
     }

@@ -1,0 +1,122 @@
+package dev.keelson.client.internal.txn;
+
+import java.util.Comparator;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * The keys of structures that a session's display has shown. A split or a join moves them to a part
+ * that it never showed, of which {@link ShownVersions} knows nothing.
+ *
+ * <p>Past its bound it forgets them. From then on every key counts as shown, which can only add
+ * clashes.
+ */
+final class ShownSpans {
+  private static final long MOST_BYTES = Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 64);
+  private static final int SPAN_BYTES = 256;
+
+  /** A key of the structure with this root. Its keys are all of one class. */
+  record Key(long root, Comparable<?> value) implements Comparable<Key> {
+    @Override
+    @SuppressWarnings("unchecked")
+    public int compareTo(Key other) {
+      return root == other.root
+          ? ((Comparable<Object>) value).compareTo(other.value)
+          : Long.compare(root, other.root);
+    }
+
+    private long bytes() {
+      return value instanceof String text ? 2L * text.length() : 0;
+    }
+  }
+
+  /** The keys from the first of a part to its last. */
+  record Span(Key first, Key last) {
+    Span(long root, Comparable<?> first, Comparable<?> last) {
+      this(new Key(root, first), new Key(root, last));
+    }
+
+    private Span joinedWith(Span other) {
+      Comparator<Key> order = Comparator.naturalOrder();
+      return new Span(
+          order.compare(first, other.first) < 0 ? first : other.first,
+          order.compare(last, other.last) > 0 ? last : other.last);
+    }
+
+    private long bytes() {
+      return SPAN_BYTES + first.bytes() + last.bytes();
+    }
+  }
+
+  private final long mostBytes;
+
+  /** No two overlap. Each has the earliest commit at which any of it was shown. */
+  private final NavigableMap<Span, Long> spans = new TreeMap<>(Comparator.comparing(Span::last));
+
+  /** What the session's own saves wrote, which is no news to its display. */
+  private final ShownVersions saved;
+
+  private long bytes;
+  private long forgottenAt = Long.MAX_VALUE;
+
+  ShownSpans() {
+    this(MOST_BYTES);
+  }
+
+  ShownSpans(long mostBytes) {
+    this.mostBytes = mostBytes;
+    saved = new ShownVersions(mostBytes);
+  }
+
+  synchronized long bytes() {
+    return bytes + saved.bytes();
+  }
+
+  /** Notes keys that were shown as of a commit. */
+  synchronized void add(Span shown, long commit) {
+    Span joined = shown;
+    long earliest = commit;
+    for (var overlap : overlapping(shown).entrySet()) {
+      spans.remove(overlap.getKey());
+      bytes -= overlap.getKey().bytes();
+      joined = joined.joinedWith(overlap.getKey());
+      earliest = Math.min(earliest, overlap.getValue());
+    }
+    spans.put(joined, earliest);
+    bytes += joined.bytes();
+    if (bytes > mostBytes) {
+      forgottenAt = spans.values().stream().reduce(forgottenAt, Math::min);
+      spans.clear();
+      bytes = 0;
+    }
+  }
+
+  /**
+   * For a part that was never shown, a number that no version of it has passed unless a colleague
+   * has moved shown keys into it.
+   */
+  synchronized long of(long part, Span held) {
+    long shown = overlapping(held).values().stream().reduce(forgottenAt, Math::min);
+    return Math.max(shown, saved.of(part).orElse(0));
+  }
+
+  synchronized void onSaved(SaveAttempt save, long commit) {
+    if (!spans.isEmpty() || forgottenAt != Long.MAX_VALUE) {
+      for (long id : save.replaced.ids()) {
+        saved.put(id, commit, 0);
+      }
+    }
+  }
+
+  private Map<Span, Long> overlapping(Span span) {
+    Map<Span, Long> found = new TreeMap<>(spans.comparator());
+    for (var later : spans.tailMap(new Span(span.first, span.first), true).entrySet()) {
+      if (later.getKey().first.compareTo(span.last) > 0) {
+        break;
+      }
+      found.put(later.getKey(), later.getValue());
+    }
+    return found;
+  }
+}
