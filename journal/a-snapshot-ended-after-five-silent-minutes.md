@@ -7,7 +7,7 @@ From the project's own notes.
 **Cause.** A silent workstation was taken for dead when a node would be, because its pins cost the history its share.
 
 **Fix.** Pins are [outside the share](each-snapshot-cost-a-new-disk-a-copy.md), so a silent workstation's are kept for 90 days. Where room is short they go before any history does.
-Some limit must stay, since a machine that is switched off never says so. A connection that the client's side closes shows that it is not asleep, and its pins then last five minutes.
+Some limit must stay, since a machine that is switched off never says so. At first a closed connection cut that to five minutes, [which was wrong too](a-closed-connection-ended-a-snapshot.md).
 
 **Test.** `SnapshotsTest.aSleepersSnapshotOutlastsRestartsNewDisksAndTheSilenceOfADeadNode`.
 

@@ -9,6 +9,8 @@ From the project's own journal.
 **Fix.** Clients now say when they close one. A node that lacks it begins to copy after 0.3 s, and stops if it is closed. A young pin still holds up a move, or `status`, only if it was open while the replica caught up.
 
 **What cannot be closed.** Such a snapshot has one copy until the others have made theirs, which takes as long as a shard is large. `asOf` could only wait for that, past any timeout.
+Waiting saves nothing. The copy ends no sooner, so a disk that is lost before then takes the commit either way, and `asOf` would throw in place of a later read. Every read that succeeds meanwhile today would be lost too.
+Offering only commits that two nodes have would give up history that is there.
 A snapshot of the present is on every replica from the start.
 
 **Test.** `HistoryTest.aSnapshotThatOneNodeHasIsCopiedWithinASecond` in the simulation.

@@ -42,21 +42,13 @@ public sealed interface Request {
    * @param holder a random number that the client keeps through all its sessions, or 0 if it has
    *     never pinned anything
    * @param turn rises with each heartbeat of that holder
-   * @param mayLeave whether the client hears no answers, and so may close this connection although
-   *     its process goes on
    */
   @Tag(2)
-  record Heartbeat(
-      long lockingClient,
-      long[] reservations,
-      long[] pins,
-      long holder,
-      long turn,
-      boolean mayLeave)
+  record Heartbeat(long lockingClient, long[] reservations, long[] pins, long holder, long turn)
       implements Request {
     /** Leaves any pins as they are. */
     public Heartbeat(long lockingClient, long[] reservations) {
-      this(lockingClient, reservations, new long[0], 0, 0, false);
+      this(lockingClient, reservations, new long[0], 0, 0);
     }
   }
 

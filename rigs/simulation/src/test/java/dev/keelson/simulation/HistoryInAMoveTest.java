@@ -5,6 +5,7 @@ import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
@@ -177,6 +178,28 @@ class HistoryInAMoveTest implements Tap {
     fetches = true;
 
     assertWholeOnceDrained(scene, counter, 10);
+  }
+
+  @Test
+  void theOnlyHolderOfTheHistoryIsNotRevokedWhileItLeaves() {
+    Scene scene = new Scene(cluster -> cluster.found(6, 2, 1), 1000);
+    long counter = scene.connect(scene.leader()).create(1)[0];
+    Machine holder = replicas(scene, counter).getFirst();
+    Machine gateway = stranger(scene, counter);
+    overwrite(scene.connect(gateway), counter, 9);
+    scene.world.run(5 * SECONDS);
+    scene.cluster.addTap(this);
+    fetches = false;
+    scene.order(gateway, new Request.Admin.DrainNode(holder.id()));
+    scene.await("copy", () -> !replicas(scene, counter).contains(holder));
+    scene.world.run(5 * SECONDS);
+
+    Reply reply = scene.ask(scene.open(gateway), new Request.Admin.Revoke("node-" + holder.id()));
+    scene.world.run(5 * SECONDS);
+    fetches = true;
+
+    assertWholeOnceDrained(scene, counter, 10);
+    assertThat(reply).asString().contains("UNAVAILABLE", "history");
   }
 
   @Test

@@ -188,6 +188,11 @@ class HistoryTest {
 
   @Test
   void aNodeWithNoRoomForAPinIsNotHealthy() {
+    newDiskWithoutRoomForAPin().setSpareForHistory(1 << 30);
+    awaitSafety();
+  }
+
+  private Machine newDiskWithoutRoomForAPin() {
     for (int i = 0; i < 5; i++) {
       user.call(db -> db.write(tx -> tx.createApart(new byte[600_000])));
       states.add(states.getLast());
@@ -199,8 +204,17 @@ class HistoryTest {
     small.start();
     scene.world.run(40 * SECONDS);
     assertThat(small.status().waiting()).singleElement().asString().contains("open snapshot");
-    small.setSpareForHistory(1 << 30);
-    awaitSafety();
+    return small;
+  }
+
+  @Test
+  void aLongSilentPinThatDoesNotFitLeavesANodeHealthy() {
+    scene.cluster.keepSilentPinsFor(Long.MAX_VALUE);
+    Machine small = newDiskWithoutRoomForAPin();
+    user.workstation.program().freeze();
+    scene.world.run(scene.cluster.tuning().deadNodeMicros());
+    scene.await("health", () -> small.status().waiting().isEmpty());
+    assertThat(small.measure("pinned_snapshots")).isOne();
   }
 
   @Test

@@ -122,7 +122,7 @@ class SenselessCallsTest {
         case 0 -> new Request.Open(small(), small(), number());
         case 1 ->
             new Request.Heartbeat(
-                client(), longs(this::small), longs(this::number), small(), number(), false);
+                client(), longs(this::small), longs(this::number), small(), number());
         case 2 -> {
           List<Request.Held> wanted = some(() -> new Request.Held(id(), number()));
           yield number() % 2 == 0

@@ -107,7 +107,7 @@ class SnapshotsTest {
       for (int i = 0; i < greedy.size(); i++) {
         long first = 1_000_000L * (i + 1);
         long[] pins = LongStream.range(first, first + Limits.HEARTBEAT_PINS - 1).toArray();
-        scene.ask(greedy.get(i), new Request.Heartbeat(0, new long[0], pins, i + 1, second, false));
+        scene.ask(greedy.get(i), new Request.Heartbeat(0, new long[0], pins, i + 1, second));
       }
       age(1);
     }
@@ -209,8 +209,30 @@ class SnapshotsTest {
   }
 
   @Test
-  void theSnapshotOfAProcessThatHasEndedIsLetGo() {
+  void aSnapshotOutlastsAProxyThatClosesItsConnectionAndStaysDown() {
     scene.cluster.keepSilentPinsFor(Long.MAX_VALUE);
+    Snapshot snapshot = reader.call(Database::snapshot);
+    age(2);
+    int site = reader.workstation.site();
+    boolean[] isDown = {true};
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public void onRequest(Connection connection, Request request) {
+            if (isDown[0] && request instanceof Request.Open) {
+              connection.reset();
+            }
+          }
+        });
+    scene.cluster.connections(site).forEach(Connection::reset);
+    scene.world.run(scene.cluster.tuning().deadNodeMicros());
+    age(20);
+    isDown[0] = false;
+    assertThat(reader.<Byte>call(_ -> snapshot.get(x)[0])).isZero();
+  }
+
+  @Test
+  void theSnapshotOfAProcessThatHasEndedIsLetGoAfterTheLongestSilence() {
     reader.call(Database::snapshot);
     age(6);
     reader.workstation.program().freeze();

@@ -160,7 +160,6 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
 
       @Override
       public void onClosed() {
-        heartbeats.onHungUp(session);
         sessions.close(session);
       }
     };

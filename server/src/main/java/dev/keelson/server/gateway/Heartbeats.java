@@ -22,9 +22,6 @@ final class Heartbeats {
   /** Holds are passed on once a second, or once they list this many pins. */
   private static final int MAX_GATHERED_PINS = 1 << 14;
 
-  /** What a session last said of its pins. The lists may be long, so they are not kept. */
-  record Pinning(long holder, long turn, long digest, boolean isEmpty, boolean mayLeave) {}
-
   private final AgentContext context;
   private final LedgerView feed;
   private final Forwarder forwarder;
@@ -74,17 +71,6 @@ final class Heartbeats {
     }
   }
 
-  /** The other end has closed. Unless the client had said that it might, its process has ended. */
-  void onHungUp(Session session) {
-    if (!session.closed
-        && session.pinning instanceof Pinning last
-        && !last.isEmpty
-        && !last.mayLeave) {
-      feed.members()
-          .forEach(node -> context.send(node, new PeerMessage.HungUp(last.holder, last.turn)));
-    }
-  }
-
   /** Called once a second. One node relays the pins, and another the next time. */
   void renewPins() {
     if (!gathered.isEmpty()) {
@@ -102,18 +88,11 @@ final class Heartbeats {
     }
     long[] pins = Arrays.stream(heartbeat.pins()).sorted().distinct().toArray();
     long digest = Arrays.stream(pins).reduce(1, (sum, pin) -> HashCommon.mix(sum) + pin);
-    boolean changed = session.pinning == null || session.pinning.digest != digest;
-    session.pinning =
-        new Pinning(
-            heartbeat.holder(), heartbeat.turn(), digest, pins.length == 0, heartbeat.mayLeave());
+    boolean changed = session.pinsDigest != digest;
+    session.pinsDigest = digest;
     PinHold hold =
         new PinHold(
-            heartbeat.holder(),
-            heartbeat.turn(),
-            pins,
-            pins.length == Limits.HEARTBEAT_PINS,
-            false,
-            0);
+            heartbeat.holder(), heartbeat.turn(), pins, pins.length == Limits.HEARTBEAT_PINS, 0);
     if (changed) {
       tellNodes(List.of(hold), NO_RELAY);
     }

@@ -92,7 +92,7 @@ final class Session {
   long nextPushMicros = Long.MIN_VALUE;
 
   // What its heartbeats keep alive, and when the sequencer was last told so.
-  Heartbeats.@Nullable Pinning pinning;
+  long pinsDigest;
   long lockingClient;
   long[] reservations = {};
   long renewedMicros;

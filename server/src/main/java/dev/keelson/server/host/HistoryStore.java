@@ -44,7 +44,7 @@ public interface HistoryStore {
 
   /**
    * How long the snapshots of a silent workstation are kept, room permitting. It may be asleep for
-   * a holiday, but one that was switched off never says so.
+   * a holiday, but one that was switched off or killed never says so.
    */
   default long silentPinMillis() {
     return 90 * 86_400_000L;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -196,9 +197,12 @@ final class Backfill {
         .anyMatch(want -> want instanceof Hole && want.shard() == past && want.number() > after);
   }
 
+  /** Not for one that would give way, whose process may have ended and can never close it. */
   boolean lacksRoomForPin() {
+    LongUnaryOperator kept = pins.toKeep(true);
     return attempts.keySet().stream()
-        .anyMatch(want -> want instanceof Pinned && counts(want) && stateOf(want) == State.NO_ROOM);
+        .filter(want -> want instanceof Pinned && kept.applyAsLong(want.number()) == want.number())
+        .anyMatch(want -> counts(want) && stateOf(want) == State.NO_ROOM);
   }
 
   /**

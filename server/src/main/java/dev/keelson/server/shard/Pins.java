@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
  * The snapshots that clients have open. Every node knows them all, and stores them in its
  * checkpoints.
  *
- * <p>A pin ends when its client says so. Otherwise it outlasts its process by as long as a node may
- * be silent, and mere silence by far longer, since the workstation may be asleep. That time is the
- * log's, which stands still while the cluster does not serve. Nodes compare the holds that are not
- * being renewed, so one that was away learns of those that began and ended meanwhile.
+ * <p>A pin ends when its client says so, or after a very long silence. A closed connection shows
+ * nothing, since a proxy may have closed it. Silence is measured in the log's time, which stands
+ * still while the cluster does not serve. Nodes compare the holds that are not being renewed, so
+ * one that was away learns of those that began and ended meanwhile.
  */
 final class Pins {
   /** Longer than short reads take, and than a few heartbeats. */
@@ -95,12 +95,6 @@ final class Pins {
     if (wanted.relay()) {
       PeerMessage.Pins relayed = new PeerMessage.Pins(wanted.holds(), false);
       feed.members().forEach(node -> context.send(node, relayed));
-    }
-  }
-
-  void onHungUp(PeerMessage.HungUp word) {
-    if (holds.get(word.holder()) instanceof Heard known) {
-      learn(present(known).hungUpAfter(word.turn()));
     }
   }
 
@@ -191,8 +185,7 @@ final class Pins {
     List<PinHold> silent = new ArrayList<>();
     allFrom = Long.MAX_VALUE;
     for (PinHold hold : holds.values().stream().map(this::present).toList()) {
-      if (hold.silentMillis()
-          > (hold.hungUp() ? deadMillis() : context.host().history().silentPinMillis())) {
+      if (hold.silentMillis() > context.host().history().silentPinMillis()) {
         learn(hold.ended());
       } else {
         noteWidening(hold);

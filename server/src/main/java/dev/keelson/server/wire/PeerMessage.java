@@ -393,10 +393,6 @@ public sealed interface PeerMessage {
   @Tag(22)
   record Pins(List<PinHold> holds, boolean relay) implements ToShards {}
 
-  /** The connection of a client with open snapshots was closed after this heartbeat. */
-  @Tag(28)
-  record HungUp(long holder, long turn) implements ToShards {}
-
   /** Pins that the receiver may not have heard of. It answers with any later word of them. */
   @Tag(24)
   record KnownPins(List<PinHold> holds) implements ToShards {}

@@ -23,7 +23,6 @@ public final class Leases {
 
   private long holder;
   private long turn;
-  private boolean saidMayLeave;
   private int ticksSinceHeartbeat;
   private int ticksSinceCall;
 
@@ -54,13 +53,13 @@ public final class Leases {
   }
 
   /** Whether a heartbeat is due. */
-  boolean tick(long[] pins, boolean mayLeave) {
+  boolean tick(long[] pins) {
     ticksSinceCall++;
     ticksSinceHeartbeat++;
     idle |= ticksSinceCall >= IDLE_TICKS;
     return ticksSinceCall >= IDLE_TICKS
         || (!reservations.isEmpty() && ticksSinceHeartbeat >= RESERVING_TICKS)
-        || (hasAnnouncedPins() && (!Arrays.equals(pins, announced) || (mayLeave && !saidMayLeave)))
+        || (hasAnnouncedPins() && !Arrays.equals(pins, announced))
         || ((pins.length > 0 || lockingClient != 0) && ticksSinceHeartbeat >= HOLDING_TICKS);
   }
 
@@ -81,14 +80,13 @@ public final class Leases {
     return announced.length > 0;
   }
 
-  Request.Heartbeat heartbeat(long[] pins, boolean mayLeave, LongSupplier random) {
+  Request.Heartbeat heartbeat(long[] pins, LongSupplier random) {
     if (holder == 0 && pins.length > 0) {
       holder = random.getAsLong() | 1;
     }
     announced = pins;
-    saidMayLeave = mayLeave;
     ticksSinceHeartbeat = 0;
     long[] held = reservations.stream().limit(Limits.HEARTBEAT_ITEMS).mapToLong(id -> id).toArray();
-    return new Request.Heartbeat(lockingClient, held, pins, holder, ++turn, mayLeave);
+    return new Request.Heartbeat(lockingClient, held, pins, holder, ++turn);
   }
 }

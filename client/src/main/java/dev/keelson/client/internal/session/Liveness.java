@@ -149,11 +149,6 @@ public final class Liveness {
     return !heard && silentTicks >= silenceLimit();
   }
 
-  /** Whether it may give the gateway up soon. That holds for at least a tick before it does. */
-  boolean mayLeave() {
-    return connecting || (!heard && silentTicks >= LEAST_SILENT_TICKS - 1);
-  }
-
   /** Whether a heartbeat should find out if the gateway is still there. */
   boolean wantsPing() {
     return silentTicks == PING_TICKS;

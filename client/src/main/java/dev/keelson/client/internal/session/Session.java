@@ -344,8 +344,7 @@ public final class Session {
   private void postHeartbeat() {
     send(
         new Exchange(
-            leases.heartbeat(
-                cache.pins(platform.nanoTime()), liveness.mayLeave(), platform::randomLong),
+            leases.heartbeat(cache.pins(platform.nanoTime()), platform::randomLong),
             null,
             null,
             null));
@@ -399,7 +398,7 @@ public final class Session {
       if (!leases.hasAnnouncedPins()) {
         return;
       }
-      post(leases.heartbeat(new long[0], false, platform::randomLong), null);
+      post(leases.heartbeat(new long[0], platform::randomLong), null);
     }
     flush();
   }
@@ -869,7 +868,7 @@ public final class Session {
       drop(current, failure, false);
       return;
     }
-    if (leases.tick(cache.pins(platform.nanoTime()), liveness.mayLeave()) || liveness.wantsPing()) {
+    if (leases.tick(cache.pins(platform.nanoTime())) || liveness.wantsPing()) {
       postHeartbeat();
     }
     if (current.open) {

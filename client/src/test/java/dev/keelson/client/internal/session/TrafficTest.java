@@ -71,9 +71,9 @@ class TrafficTest extends ScriptedTest {
     int ticksRun = 0;
     for (int heartbeat = 1, now = 0; heartbeat <= 10; ticksRun++) {
       now++;
-      if (leases.tick(new long[0], false)) {
+      if (leases.tick(new long[0])) {
         assertThat(now * Liveness.TICK_NANOS).isEqualTo(heartbeat++ * 2_000_000_000L);
-        leases.onCall(leases.heartbeat(new long[0], false, () -> 1));
+        leases.onCall(leases.heartbeat(new long[0], () -> 1));
       } else {
         now += leases.skipIdleTicks();
       }
