@@ -93,6 +93,10 @@ final class Replica {
       return (long) decision.commit().kibibytes() << 10;
     }
 
+    boolean isRepaired() {
+      return repaired != null && repaired.size() == repairsNeeded;
+    }
+
     boolean isBulk() {
       return Staged.isBulk(weight());
     }
@@ -322,9 +326,7 @@ final class Replica {
           break;
         }
         staging.take(shard, next.staged.key());
-      } else if (next.repaired != null
-          && next.repaired.size() == next.repairsNeeded
-          && mayRepair(next)) {
+      } else if (next.repaired != null && next.isRepaired() && mayRepair(next)) {
         next.repaired.forEach(this::addBorrowed);
         context.count(Counter.VERSIONS_APPLIED, next.repairsNeeded);
         bytes += next.weight();
@@ -335,10 +337,14 @@ final class Replica {
         repair(next);
         break;
       }
-      releaseRoom();
-      queuedIds -= queue.removeFirst().decision.size();
+      removeFirst();
     }
     return bytes;
+  }
+
+  private void removeFirst() {
+    releaseRoom();
+    queuedIds -= queue.removeFirst().decision.size();
   }
 
   boolean isHalfway() {
@@ -350,7 +356,7 @@ final class Replica {
     if (queue.peek() instanceof Pending first && first.staged != null && first.added > 0) {
       addWrites(first, first.staged, ALL);
       staging.take(shard, first.staged.key());
-      queuedIds -= queue.removeFirst().decision.size();
+      removeFirst();
     }
   }
 
@@ -527,6 +533,8 @@ final class Replica {
       }
       releaseRoom();
       return;
+    } else if (first.isRepaired()) {
+      return; // The disk is measured on another thread, and has only just been found to have room.
     }
     // An answer may also bring later decisions' writes, but not many: it ends after a megabyte.
     long bytes = 0;

@@ -13,6 +13,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.wire.PeerMessage.Read;
+import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Stage;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -120,6 +121,24 @@ class FullDiskGuardsTest {
     fillDisks();
     cluster.run(1500);
     assertThat(cluster.measure(3, "checkpoints")).isEqualTo(checkpoints + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aRepairThatWaitsForRoomEndsWheneverInAStepTheRoomComes(int looks) {
+    var stages = cluster.hold(Stage.class, ANY, 3);
+    var answers = cluster.hold(ReadResult.class, ANY, 3);
+    long number = ann.commit(put(a, "1"));
+    stages.discard();
+    cluster.runUntil(() -> !answers.held().isEmpty());
+    cluster.node(3).diskOverdrawn = true;
+    answers.release();
+    cluster.run(1);
+
+    cluster.node(3).diskOverdrawn = false;
+    cluster.node(3).overdrawnLooks = looks;
+    cluster.run(100);
+    assertThat(cluster.replica(3, number)).isEqualTo("1,0");
   }
 
   private void fillDisks() {

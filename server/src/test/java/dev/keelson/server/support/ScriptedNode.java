@@ -47,6 +47,10 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
 
   public boolean diskFull;
   public boolean diskOverdrawn;
+
+  /** The disk also seems overdrawn this many more times. A real one's state may change in a step. */
+  public int overdrawnLooks;
+
   public long workingBytes = Long.MAX_VALUE;
 
   /** Outlives the disk, unless the script loses it too. */
@@ -239,7 +243,9 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
 
   @Override
   public DiskSpace diskSpace() {
-    return (diskOverdrawn ? new DiskSpace(DiskSpace.State.CLEARING, true) : Host.super.diskSpace())
+    boolean overdrawn = diskOverdrawn || overdrawnLooks > 0;
+    overdrawnLooks = Math.max(0, overdrawnLooks - 1);
+    return (overdrawn ? new DiskSpace(DiskSpace.State.CLEARING, true) : Host.super.diskSpace())
         .withWorkingBytes(workingBytes);
   }
 
