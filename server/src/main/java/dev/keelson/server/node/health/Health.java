@@ -199,10 +199,14 @@ public record Health(
     }
     if (!stranded.isEmpty()) {
       problems.addFirst(
-          "Too few replicas answer and have caught up for %s, so writes there wait."
+          "Too few replicas answer, have caught up and can write for %s, so writes there wait."
               .formatted(some("shard", stranded)));
     }
-    if (!led) {
+    if (!led && view.leader() == view.node()) {
+      problems.addFirst(
+          "Node %d leads the sequencer, but too few voters can write its log, so nothing commits."
+              .formatted(view.leader()));
+    } else if (!led) {
       problems.addFirst(
           view.term() <= FOUNDING_TERM
               ? "A new cluster starts once all its voters are up."

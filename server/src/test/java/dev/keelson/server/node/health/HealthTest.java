@@ -194,6 +194,18 @@ class HealthTest {
   }
 
   @Test
+  void aLeaderWhoseVotersDisksHangIsNotSaidToBeMissing() {
+    var hung = List.of(new NodeStatus.Measure("disk_hung", 1));
+    List<Answer> answers =
+        IntStream.rangeClosed(1, 4)
+            .mapToObj(node -> given(node, DATABASE, hung, List.of(), List.of("has waited")))
+            .toList();
+    assertThat(Health.of(answers).summary())
+        .contains("too few voters can write its log")
+        .doesNotContain("no leader");
+  }
+
+  @Test
   void aCopyThatFitsOnNoNodeIsNamed() {
     List<String> zones = List.of("", "", "");
     List<Integer> voters = List.of(1, 2, 3);
