@@ -287,10 +287,15 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Writes the files of one more node, with the next number. It is not yet a member. */
-  public synchronized int prepareNode() {
+  public int prepareNode() {
+    return prepareNode(List.of());
+  }
+
+  /** The same, with a number above these too. */
+  synchronized int prepareNode(List<Integer> used) {
     List<NodeConfig> configs = folder.nodes().stream().map(folder::config).toList();
     try {
-      int node = folder.highestNode() + 1;
+      int node = 1 + used.stream().reduce(folder.highestNode(), Math::max);
       folder.addNode(
           newConfig(spec, node, configs)
               .withDatabase(configs.getFirst().database())

@@ -51,8 +51,13 @@ final class Membership {
   }
 
   boolean isRevoked(int node) {
+    return revokedNodes().contains(node);
+  }
+
+  /** The folder may not know them all. */
+  private List<Integer> revokedNodes() {
     try (AdminClient admin = AdminClient.connect(cluster)) {
-      return admin.describe().revoked().contains(CertificateAuthority.nodeName(node));
+      return ClusterFolder.nodeNumbers(admin.describe().revoked().stream()).toList();
     }
   }
 
@@ -71,7 +76,8 @@ final class Membership {
     if (site != null && local == null) {
       return enrolAt(site, outgoing == null ? "" : outgoing.zone());
     } else if (site == null && local != null) {
-      int node = UnfinishedChange.resume(local, outgoing == null ? 0 : outgoing.node());
+      int node =
+          UnfinishedChange.resume(local, outgoing == null ? 0 : outgoing.node(), revokedNodes());
       local.addNode(node);
       out.printf("Started node %d at %s.%n", node, local.address(node));
       return node;
@@ -108,8 +114,8 @@ final class Membership {
     }
     int node =
         1
-            + health.nodes().stream()
-                .map(Health.Member::node)
+            + Stream.concat(
+                    health.nodes().stream().map(Health.Member::node), revokedNodes().stream())
                 .reduce(folder.highestNode(), Math::max);
     folder.addNode(
         site.config(node, folder.dataSetting(), database).withHistory(historyOf(health)));

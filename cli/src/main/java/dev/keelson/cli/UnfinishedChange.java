@@ -4,7 +4,9 @@ import dev.keelson.cli.deploy.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Marks the folder of a local node until the command that made it has ended, so that a second run
@@ -14,19 +16,20 @@ import java.util.Optional;
 final class UnfinishedChange {
   private UnfinishedChange() {}
 
-  /** The node that an earlier run has made for this change, or else a new one. */
-  static int resume(LocalCluster cluster, int outgoing) throws IOException {
-    Optional<Integer> made = nodeOf(cluster, outgoing);
+  /** The node that an earlier run has made for this change, or else a new one. None is revoked. */
+  static int resume(LocalCluster cluster, int outgoing, List<Integer> revoked) throws IOException {
+    Optional<Integer> made =
+        nodesOf(cluster, outgoing).filter(node -> !revoked.contains(node)).findFirst();
     if (made.isPresent()) {
       return made.get();
     }
-    int node = cluster.prepareNode();
+    int node = cluster.prepareNode(revoked);
     PrivateFiles.write(mark(cluster, node, outgoing), "");
     return node;
   }
 
   static boolean exists(LocalCluster cluster, int outgoing) {
-    return nodeOf(cluster, outgoing).isPresent();
+    return nodesOf(cluster, outgoing).findAny().isPresent();
   }
 
   static void finish(LocalCluster cluster, int outgoing) throws IOException {
@@ -35,10 +38,8 @@ final class UnfinishedChange {
     }
   }
 
-  private static Optional<Integer> nodeOf(LocalCluster cluster, int outgoing) {
-    return cluster.nodes().stream()
-        .filter(node -> Files.exists(mark(cluster, node, outgoing)))
-        .findFirst();
+  private static Stream<Integer> nodesOf(LocalCluster cluster, int outgoing) {
+    return cluster.nodes().stream().filter(node -> Files.exists(mark(cluster, node, outgoing)));
   }
 
   private static Path mark(LocalCluster cluster, int node, int outgoing) {

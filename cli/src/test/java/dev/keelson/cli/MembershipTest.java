@@ -74,6 +74,21 @@ class MembershipTest {
     }
   }
 
+  @Test
+  void theLocalClusterDoesNotInsistOnARevokedNumber() throws Exception {
+    Path folder = scratch.resolve("local");
+    try (LocalCluster first = Clusters.started(folder, small(1).withTls(true));
+        Admin admin = Admin.connect(first.clientOptions())) {
+      assertThat(UnfinishedChange.resume(first, 0, List.of())).isEqualTo(2);
+      admin.revoke("node-2");
+      admin.revoke("node-3");
+      assertThat(local(folder, "add-node", "--no-wait").waitFor()).isZero();
+      assertThat(members(first, 1)).map(NodeStatus.Member::node).containsExactly(1, 4);
+    } finally {
+      LocalCluster.open(folder).close();
+    }
+  }
+
   private static void interruptOnceStarted(Path folder, String... arguments) throws Exception {
     Process command = local(folder, arguments);
     assertThat(command.inputReader().readLine()).startsWith("Started node");

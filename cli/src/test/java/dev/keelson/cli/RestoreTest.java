@@ -468,6 +468,7 @@ class RestoreTest {
   void aTargetThatCouldRepeatARevokedNodesNumberIsRefused() throws IOException {
     Cluster old = cluster(1);
     try (Admin admin = Admin.connect(old.options())) {
+      admin.revoke("node-2");
       admin.revoke("node-7");
     }
     Path file = backup(old);
@@ -475,6 +476,39 @@ class RestoreTest {
     keelson("restore", file, successor(old, addresses(1)).at()).failsWith("--first-node 8");
     Cluster target = start(addresses(1), "--authority-from=" + old.folder.path(), "--first-node=8");
     keelson("restore", "--promote", file, target.at()).succeeds();
+  }
+
+  @Test
+  void aBackupThatNamesNoNodesRulesOutEveryNumberUpToARevokedOne() throws IOException {
+    Cluster old = cluster(1);
+    Path file = scratch.resolve("backup");
+    var header = new Section.Header(old.folder.config(1).database(), 0, 0, List.of(2L));
+    try (BackupWriter writer = new BackupWriter(file, header, List.of("node-7"), (_, _) -> {})) {
+      writer.finish(Map.of());
+    }
+    keelson("restore", file, successor(old, addresses(1)).at()).failsWith("--first-node 8");
+  }
+
+  @Test
+  void aStandbyTakesTheBackupOfAClusterThatHasRevokedALaterNumber() throws IOException {
+    Cluster old = cluster(1);
+    Cluster standby = successor(old, addresses(1));
+    try (Admin admin = Admin.connect(old.options())) {
+      admin.revoke("node-3");
+    }
+    keelson("restore", backup(old), standby.at()).succeeds();
+    assertThat(standby.folder.highestNode()).isEqualTo(3);
+  }
+
+  @Test
+  void aNewNodeGetsNoNumberThatOnlyTheClusterKnowsToBeRevoked() throws IOException {
+    Cluster live = cluster(1);
+    try (Admin admin = Admin.connect(live.options())) {
+      admin.revoke("node-2");
+    }
+    keelson("add-node", addresses(1), "--no-wait", "--folder", live.folder.path(), live.at())
+        .succeeds();
+    assertThat(live.folder.nodes()).containsExactly(1, 3);
   }
 
   @Test

@@ -159,8 +159,11 @@ public final class Restore {
     }
     List<String> names = new ArrayList<>(contents().revoked());
     names.removeAll(target.revoked());
-    int highestRevoked = ClusterFolder.nodeNumbers(names.stream()).reduce(0, Math::max);
-    if (highestRevoked >= firstNode
+    List<Integer> revokedNodes = ClusterFolder.nodeNumbers(names.stream()).toList();
+    int highestRevoked = revokedNodes.stream().reduce(0, Math::max);
+    // An older backup names no members, and they may have had any number below a revoked one.
+    if ((members.nodes().isEmpty() && highestRevoked >= firstNode)
+        || !Collections.disjoint(revokedNodes, target.nodes())
         || (credentials != null && !Collections.disjoint(members.nodes(), target.nodes()))) {
       int highest = Math.max(highestRevoked, highestNode());
       throw new IllegalArgumentException(

@@ -48,7 +48,9 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
   public boolean diskFull;
   public boolean diskOverdrawn;
 
-  /** The disk also seems overdrawn this many more times. A real one's state may change in a step. */
+  /**
+   * The disk also seems overdrawn this many more times. A real one's state may change in a step.
+   */
   public int overdrawnLooks;
 
   public long workingBytes = Long.MAX_VALUE;
