@@ -11,6 +11,8 @@ import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.ScriptedCluster;
 import dev.keelson.client.internal.ScriptedCluster.Incoming;
+import dev.keelson.client.internal.Client;
+import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.PageImage;
 import dev.keelson.protocol.PageQuery;
@@ -22,9 +24,11 @@ import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** With a cache file, what a client has used can be read in one offline view. */
@@ -69,6 +73,38 @@ class WholeCacheTest extends LaptopTest {
             showsThePresent(
                 db.offline(), LongStream.concat(LongStream.of(X), Arrays.stream(MESHES)).toArray()))
         .isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"snapshot, get", "snapshot, prefetch", "begin, get", "begin, prefetch"})
+  void aCutJustAfterALongViewHasFetchedLeavesAWholeViewThatHasIt(String kind, String call) {
+    Database db = laptopWithMeshes(LARGE);
+    long added = Ids.of(60, 0);
+    change(LARGE, MESHES);
+    set(1, added);
+    View view = kind.equals("begin") ? db.begin() : db.snapshot();
+    if (call.equals("get")) {
+      view.get(added);
+    } else {
+      view.prefetch(added);
+    }
+    cutOff(db);
+    assertThat(showsThePresent(db.offline(), added, MESHES[0], MESHES[7])).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCutJustAfterALongViewHasOvertakenThePictureLeavesAWholeView(boolean begins) throws Exception {
+    Database db = laptopWithMeshes(LARGE);
+    change(LARGE, MESHES);
+    set(1, X);
+    try (AutoCloseable view = begins ? db.begin() : db.snapshot()) {
+      assertThat(value((View) view, X)).isEqualTo(1);
+      Session session = ((Client) db).session;
+      session.runInOrder(() -> session.cache().picture.expect(cluster.model.number));
+    }
+    cutOff(db);
+    assertThat(showsThePresent(db.offline(), X, MESHES[0], MESHES[7])).isTrue();
   }
 
   @Test
@@ -117,6 +153,20 @@ class WholeCacheTest extends LaptopTest {
     cluster.always(Request.Fetch.class, fetch -> asksForOneValue(fetch.request()));
     prefetch(db, X);
     assertThat(showsThePresent(db.offline(), X)).isTrue();
+  }
+
+  @Test
+  void aWatchedChangeTakesNoObjectFromOfflineViews() {
+    Database db = laptopWithMeshes(LARGE);
+    List<Boolean> wasWhole = new CopyOnWriteArrayList<>();
+    db.watch(new long[] {X}, _ -> wasWhole.add(showsThePresent(db.offline(), X, MESHES[0])));
+    long before = cluster.model.number;
+    change(LARGE, MESHES);
+    set(1, X);
+    read(db, X);
+    assertThat(showsCommitFrom(before, db.offline(), X, MESHES[0])).isTrue();
+    ScriptedCluster.awaitTrue(() -> !wasWhole.isEmpty());
+    assertThat(wasWhole).containsExactly(true);
   }
 
   @Test
@@ -286,6 +336,23 @@ class WholeCacheTest extends LaptopTest {
     db.write(tx -> tx.put(zone[0], bytes(1)));
     passTimeUntil(() -> file().length > length);
     assertThat(afterCrash(file(), view -> showsCommitFrom(before, view, zone))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theFileLearnsHowFarItIsCurrentThoughNoPageChanges(boolean closes) {
+    Database db = laptopWithMeshes(LARGE);
+    passTimeUntil(() -> afterCrash(file(), view -> showsThePresent(view, MESHES)));
+    int length = file().length;
+    long elsewhere = set(1, Ids.of(60, 0));
+    read(db, X);
+    Predicate<View> isCurrent = view -> view.get(X) != null && view.commitNumber() == elsewhere;
+    if (closes) {
+      db.close();
+      assertThat(afterCrash(file(), isCurrent)).isTrue();
+    } else {
+      passTimeUntil(() -> file().length > length && afterCrash(file(), isCurrent));
+    }
   }
 
   @Test
