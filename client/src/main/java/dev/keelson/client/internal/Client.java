@@ -88,7 +88,7 @@ public final class Client implements Database {
     refiller = new Refiller(session, revalidator);
     transactions = new Transactions(session, fetcher, refiller, timeoutNanos);
     locks = transactions.locks;
-    watches = new Watches(session, fetcher);
+    watches = new Watches(session, fetcher, refiller);
     bodies = transactions.bodies;
     runner = new Runner(transactions);
     session.addTenant(locks);
@@ -168,7 +168,11 @@ public final class Client implements Database {
   public OpenTransaction begin() {
     bodies.checkOutside("begin");
     return inOneHistory(
-        cache -> new Tx(transactions, cache, runner.readIndexToBegin(cache), Tx.Start.FRESH, true));
+        cache -> {
+          Tx tx = new Tx(transactions, cache, runner.readIndexToBegin(cache), Tx.Start.FRESH, true);
+          tx.awaitPicturesFrom(refiller);
+          return tx;
+        });
   }
 
   @Override
@@ -182,6 +186,7 @@ public final class Client implements Database {
         cache -> {
           fetcher.readIndex(cache, fetcher.newDeadline());
           PinnedView view = new PinnedView(session, fetcher, cache);
+          view.awaitPicturesFrom(refiller);
           view.announcePin();
           return view;
         });

@@ -776,7 +776,6 @@ public final class Cache {
       if ((watchedSlots(page.id) & Ids.bit(id)) != 0) {
         watchedChanges = watchedChanges == null ? new PageMasks() : watchedChanges;
         watchedChanges.add(id);
-        picture.onWatchedChange(version.number());
       }
     }
   }

@@ -48,7 +48,7 @@ public final class OfflinePicture {
   /** A picture from before this is out of date, and no longer just catching up. */
   private long overdue;
 
-  private long lastWatchedChange;
+  private long lastReported;
 
   OfflinePicture(Cache cache) {
     this.cache = cache;
@@ -77,7 +77,7 @@ public final class OfflinePicture {
 
   /** Where an offline view starts. A listener that redraws must find the change it was told of. */
   public long numberForView(boolean isOnline) {
-    return isOnline && !reaches(lastWatchedChange) ? cache.through() : number();
+    return isOnline && !reaches(lastReported) ? cache.through() : number();
   }
 
   /**
@@ -184,8 +184,9 @@ public final class OfflinePicture {
     onChanged(page);
   }
 
-  void onWatchedChange(long number) {
-    lastWatchedChange = Math.max(lastWatchedChange, number);
+  /** A listener is about to be told of this commit. */
+  public void onReported(long number) {
+    lastReported = Math.max(lastReported, number);
   }
 
   /** The page, or an older version on it, has come, gone or changed in any way. */

@@ -343,6 +343,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   @Override
   public void abort() {
     try (var guard = viewLock.acquire()) {
+      closeReading();
       end(false);
     }
   }

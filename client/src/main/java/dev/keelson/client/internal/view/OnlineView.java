@@ -60,6 +60,9 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   /** No version on the pages that it has read or prefetched was newer than this. */
   private long newestSeen;
 
+  /** Null if the view ends within one call, which then waits for the offline picture itself. */
+  private @Nullable Refiller refiller;
+
   private volatile boolean ended;
   private long endedNanos;
   private long hits;
@@ -82,6 +85,17 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   @Override
   public final void moveTo(long number) {
     snapshot = number;
+  }
+
+  /** For a view that the application keeps open. It waits after each fetch, and at its end. */
+  public final void awaitPicturesFrom(Refiller refiller) {
+    this.refiller = refiller;
+  }
+
+  private void awaitPicture() {
+    if (refiller != null) {
+      refiller.awaitPicture(deadline());
+    }
   }
 
   /** Makes this the page at hand. */
@@ -174,6 +188,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
       countHit(id);
     } else {
       persist(() -> tryToLoad(id, need));
+      awaitPicture();
     }
   }
 
@@ -290,6 +305,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     checkOpen();
     long start = session.platform.nanoTime();
     persist(() -> tryToPrefetch(wanted, largeValues));
+    awaitPicture();
     waitedNanos += session.platform.nanoTime() - start;
   }
 
@@ -334,6 +350,16 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
         }
         cache.decodedShare.report(decodes);
         session.counters.onReads(hits, misses);
+      }
+    }
+  }
+
+  /** Ends the reading where no commit follows. Does nothing if it has ended. */
+  protected final void closeReading() {
+    try (var guard = viewLock.acquire()) {
+      if (!ended) {
+        endReading();
+        awaitPicture();
       }
     }
   }

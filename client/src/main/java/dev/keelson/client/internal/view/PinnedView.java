@@ -45,6 +45,6 @@ public final class PinnedView extends OnlineView implements Snapshot {
 
   @Override
   public void close() {
-    endReading();
+    closeReading();
   }
 }

@@ -61,6 +61,11 @@ public final class Refiller implements Session.Tenant {
    * that they can be read with all the rest after a cut.
    */
   public void awaitPicture(Deadline deadline) {
+    awaitPicture(0, deadline);
+  }
+
+  /** The same, for a picture that reaches this commit. */
+  void awaitPicture(long number, Deadline deadline) {
     if (!session.cache().picture.isKept()) {
       return;
     }
@@ -72,7 +77,7 @@ public final class Refiller implements Session.Tenant {
             + Math.min(
                 patienceNanos, PATIENCE_NANOS - (now - session.callInOrder(() -> openedNanos))));
     if (session.callInOrder(() -> isWorthWaiting(now))) {
-      await(0, now + patienceNanos);
+      await(number, now + patienceNanos);
     }
   }
 

@@ -55,6 +55,7 @@ final class Watcher {
 
   private final Session session;
   private final Fetcher fetcher;
+  private final Refiller refiller;
   private final Reports reports;
   private final Consumer<List<Change>> listener;
 
@@ -91,6 +92,7 @@ final class Watcher {
   Watcher(
       Session session,
       Fetcher fetcher,
+      Refiller refiller,
       Reports reports,
       ObjectSet objects,
       Consumer<List<Change>> listener,
@@ -98,6 +100,7 @@ final class Watcher {
       long since) {
     this.session = session;
     this.fetcher = fetcher;
+    this.refiller = refiller;
     this.reports = reports;
     this.objects = objects;
     this.listener = listener;
@@ -334,8 +337,14 @@ final class Watcher {
     if (changes.isEmpty() || stopped) {
       return;
     }
+    // A listener may redraw from an offline view, which must have the change and all the rest.
+    long newest = changes.getLast().version();
+    refiller.awaitPicture(newest, fetcher.newDeadline());
+    session.runInOrder(() -> cache.picture.onReported(newest));
     try {
-      listener.accept(Collections.unmodifiableList(changes));
+      if (!stopped) {
+        listener.accept(Collections.unmodifiableList(changes));
+      }
     } catch (RuntimeException e) {
       LOG.log(Level.WARNING, "A watch's listener threw. The watch goes on.", e);
     }

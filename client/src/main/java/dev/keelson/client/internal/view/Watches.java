@@ -38,6 +38,7 @@ public final class Watches implements Session.Tenant {
 
   private final Session session;
   private final Fetcher fetcher;
+  private final Refiller refiller;
   private final Reports reports;
   private final Set<Watcher> watchers = new LinkedHashSet<>();
   private final Map<Long, Set<Watcher>> byPage = new HashMap<>();
@@ -47,15 +48,16 @@ public final class Watches implements Session.Tenant {
   /** The whole set is sent each time, so a burst of new watches shares one message a tick. */
   private boolean toldSinceTick;
 
-  public Watches(Session session, Fetcher fetcher) {
+  public Watches(Session session, Fetcher fetcher, Refiller refiller) {
     this.session = session;
     this.fetcher = fetcher;
+    this.refiller = refiller;
     this.reports = new Reports(session.cache().budget.reports);
   }
 
   public Watch watch(Cache cache, ObjectSet objects, Consumer<List<Watch.Change>> listener) {
     long since = fetcher.readIndex(cache, fetcher.newDeadline());
-    Watcher watcher = new Watcher(session, fetcher, reports, objects, listener, cache, since);
+    Watcher watcher = new Watcher(session, fetcher, refiller, reports, objects, listener, cache, since);
     session.runInOrder(() -> add(watcher));
     session.flush();
     return () -> {
