@@ -10,4 +10,7 @@
 A second tester then got invoices listed as equipment, with one version of one program. That is a wrong answer in plainer use than the first.
 Any rule by fields has it, since an invoice and a valve may both have a tag. Only storing each object's interfaces would tell them apart, and not for what is stored already.
 
+**An error in place of silence** was considered too. To the older tool a valve and an invoice are both a name that the interface lacks, so it would be thrown for every commit that also has an invoice.
+Asking whether the program has a class of that name would load classes by stored names, or depend on which types it has used so far.
+
 **Tests.** `FallbackTest.aCommitsChangesLeaveOutAStrangerThatWouldReadAsTheFallback`. `ChangesOmitNewKinds` in `rigs/known-bugs` shows the bug.

@@ -57,7 +57,8 @@ public final class Watches implements Session.Tenant {
 
   public Watch watch(Cache cache, ObjectSet objects, Consumer<List<Watch.Change>> listener) {
     long since = fetcher.readIndex(cache, fetcher.newDeadline());
-    Watcher watcher = new Watcher(session, fetcher, refiller, reports, objects, listener, cache, since);
+    Watcher watcher =
+        new Watcher(session, fetcher, refiller, reports, objects, listener, cache, since);
     session.runInOrder(() -> add(watcher));
     session.flush();
     return () -> {

@@ -9,9 +9,9 @@ import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.Client;
 import dev.keelson.client.internal.ScriptedCluster;
 import dev.keelson.client.internal.ScriptedCluster.Incoming;
-import dev.keelson.client.internal.Client;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.PageImage;
@@ -94,7 +94,8 @@ class WholeCacheTest extends LaptopTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aCutJustAfterALongViewHasOvertakenThePictureLeavesAWholeView(boolean begins) throws Exception {
+  void aCutJustAfterALongViewHasOvertakenThePictureLeavesAWholeView(boolean begins)
+      throws Exception {
     Database db = laptopWithMeshes(LARGE);
     change(LARGE, MESHES);
     set(1, X);
