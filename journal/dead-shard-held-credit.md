@@ -10,4 +10,4 @@
 
 **Test.** `StuckCreditTest`.
 
-**What remains.** Doomed commits still count against a node's 16 MiB of credit, as they always have.
+**Larger commits** still [filled the node's 16 MiB of credit](doomed-commits-filled-the-credit.md).

@@ -18,12 +18,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stages bulk commits. Each first gets credit from its replicas' nodes, in the order of their
  * numbers so that no two commits wait for each other. Each node is then sent pieces at its own
  * pace, and the commit goes on once a majority has them. A node that is far behind by then is left
- * out, and repairs itself later.
+ * out, and repairs itself later. While too many are silent for a majority, the commit takes no
+ * credit from the rest.
  */
 final class BulkStager {
   /** The pieces that one commit may have on their way to one node's disk. */
@@ -34,6 +36,9 @@ final class BulkStager {
 
   /** A node that keeps up may lack this much by chance when a majority has it all. */
   private static final long NEARLY_DONE_BYTES = 8 << 20;
+
+  /** Too few of a shard's replicas have answered since this time. */
+  record Outage(int shard, long sinceMicros) {}
 
   private record Unsent(PeerMessage.Piece message, long weight) {}
 
@@ -91,6 +96,7 @@ final class BulkStager {
     private boolean sending;
     private boolean isStaged;
     private long expiryMillis = StagePiece.UNSEALED;
+    private @Nullable Outage outage;
     private long renewMicros = context.now() + RENEW_MICROS;
 
     /** Starts to wait for credit. {@code onCredit} runs later, and should call {@link #send}. */
@@ -129,6 +135,11 @@ final class BulkStager {
       return expiryMillis;
     }
 
+    /** What keeps it from asking for credit, if anything does. */
+    @Nullable Outage outage() {
+      return outage;
+    }
+
     /** Whether some replica has lately made a piece durable, or one is on its way there. */
     boolean isMoving() {
       return (expiryMillis == StagePiece.UNSEALED || feed.ledger().timeMillis() < expiryMillis)
@@ -160,9 +171,7 @@ final class BulkStager {
     void close() {
       uploads.remove(this);
       context.closeCall(call);
-      targets.values().stream()
-          .filter(target -> target.asked)
-          .forEach(target -> request(target, 0));
+      targets.values().forEach(this::withdraw);
     }
 
     private void tick() {
@@ -181,7 +190,7 @@ final class BulkStager {
       silentAfter.remove(from);
       if (targets.get(from) instanceof Target target) {
         if (result instanceof PeerMessage.CreditResult credit) {
-          target.granted |= credit.granted();
+          target.granted |= target.asked && credit.granted();
           target.saysBackedUp = credit.backedUp();
         } else if (result instanceof PeerMessage.PieceResult piece) {
           target.unansweredBytes -= piece.weight();
@@ -194,6 +203,8 @@ final class BulkStager {
     private void advance() {
       if (sending) {
         sendPieces();
+        return;
+      } else if (waitsOutOutage()) {
         return;
       }
       for (Target target : targets.values()) {
@@ -210,11 +221,47 @@ final class BulkStager {
       onCredit.run();
     }
 
+    /** In an outage it asks only the silent, to hear of their return. Then it begins anew. */
+    private boolean waitsOutOutage() {
+      for (Part part : parts) {
+        if (!part.couldBeDurableOn(node -> !isSilent(node))) {
+          outage = outage != null ? outage : new Outage(part.shard(), context.now());
+          for (Target target : targets.values()) {
+            if (!isSilent(target.node)) {
+              withdraw(target);
+            } else if (!target.asked) {
+              ask(target);
+            }
+          }
+          return true;
+        }
+      }
+      if (outage != null) {
+        outage = null;
+        targets.values().forEach(this::withdraw);
+      }
+      return false;
+    }
+
+    private void withdraw(Target target) {
+      if (target.asked) {
+        request(target, 0);
+      }
+      target.asked = false;
+      target.granted = false;
+      target.passed = false;
+    }
+
     /** Links may be backed up in turn, and a commit must still have a majority's credit. */
     private boolean mayPass(Target target) {
-      return isSpared(target)
+      return (isSpared(target) || isSlowBesideMajority(target))
           && couldBeDurableOn(
               other -> other.node != target.node && (other.granted || !other.passed));
+    }
+
+    private boolean isSlowBesideMajority(Target target) {
+      return context.avoids(target.node)
+          && couldBeDurableOn(other -> !context.avoids(other.node) && !isSilent(other.node));
     }
 
     private void ask(Target target) {
@@ -274,6 +321,7 @@ final class BulkStager {
           && couldBeDurableOn(
               each -> each.unsent.isEmpty() && each.unansweredBytes < WINDOW_BYTES)) {
         expiryMillis = feed.ledger().timeMillis() + GatewayLimits.STAGE_LIFE_MILLIS;
+        parts.forEach(part -> part.passOverRestarts(feed.ledger().topology()));
         parts.forEach(part -> queue(part, StagePiece.seal(part.staged(), expiryMillis)));
         sendPieces();
       }

@@ -12,6 +12,7 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
+import dev.keelson.server.gateway.BulkStager.Outage;
 import dev.keelson.server.gateway.Stager.Part;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.limits.GatewayLimits;
@@ -146,8 +147,12 @@ final class Commits {
 
   /** Whether a majority of some shard's replicas cannot take writes as fast as they come. */
   boolean areHeldBack() {
-    return !waiting.isEmpty()
-        && context.now() - waiting.firstEntry().getValue().arrivedMicros > RESEND_MICROS;
+    for (Commit commit : waiting.values()) {
+      if (commit.outage() == null) {
+        return context.now() - commit.arrivedMicros > RESEND_MICROS;
+      }
+    }
+    return false;
   }
 
   /** The objects that commits have lost on since the last call. */
@@ -383,7 +388,10 @@ final class Commits {
           resolve();
         }
       } else if (phase == Phase.QUEUED) {
-        if (now >= deadlineMicros || session.closed) {
+        if (now >= deadlineMicros
+            || session.closed
+            || (outage() instanceof Outage outage
+                && now >= outage.sinceMicros() + GatewayLimits.STAGING_MICROS)) {
           onAbandoned();
         }
       } else if (now >= deadlineMicros && !isUploading()) {
@@ -393,7 +401,7 @@ final class Commits {
                 .map(part -> "Shard " + part.shard())
                 .findFirst()
                 .orElse("The sequencer");
-        giveUp(Reason.UNAVAILABLE, what + " does not have a majority of its replicas");
+        giveUpForLackOfMajority(what);
       } else if (phase == Phase.STAGED) {
         ask();
       } else if (room == Room.UNKNOWN && lacksRoom()) {
@@ -438,12 +446,22 @@ final class Commits {
 
     /** One whose bytes have left goes on, since it holds their place in the queues. */
     void onAbandoned() {
-      if (phase == Phase.QUEUED) {
+      if (outage() instanceof Outage outage) {
+        giveUpForLackOfMajority("Shard " + outage.shard());
+      } else if (phase == Phase.QUEUED) {
         if (upload == null) {
           order.onGaveUp(arrivedMicros, context.now());
         }
         giveUp(Reason.OVERLOADED, "The cluster cannot take writes as fast as they come");
       }
+    }
+
+    @Nullable Outage outage() {
+      return upload == null ? null : upload.outage();
+    }
+
+    private void giveUpForLackOfMajority(String what) {
+      giveUp(Reason.UNAVAILABLE, what + " does not have a majority of its replicas");
     }
 
     /** A slow disk or link is no missing majority, and a refusal would only repeat the writes. */

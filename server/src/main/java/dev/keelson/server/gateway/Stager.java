@@ -1,5 +1,7 @@
 package dev.keelson.server.gateway;
 
+import static dev.keelson.server.support.AgentContext.check;
+
 import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.support.AgentContext;
@@ -29,7 +31,7 @@ final class Stager {
   /** A commit's writes to one shard, and what each of its replicas has said. */
   final class Part {
     private final PeerMessage.Stage message;
-    private final Topology.Placement placement;
+    private Topology.Placement placement;
     private final long weight;
     private final int[] replicas;
     private final boolean[] sent;
@@ -78,6 +80,19 @@ final class Stager {
 
     int placementVersion() {
       return placement.version();
+    }
+
+    /**
+     * Takes on a placement in which replicas have only restarted. That voids what they had
+     * acknowledged, so none may have been asked to yet.
+     */
+    void passOverRestarts(Topology topology) {
+      Topology.Placement present = topology.shards().get(shard());
+      if (present.replicas().equals(placement.replicas())
+          && present.joining() == placement.joining()) {
+        check(count(Status.OK) == 0, "acknowledgements are newer than their placement (I1)");
+        placement = present;
+      }
     }
 
     boolean isOn(int node) {
