@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,8 +77,17 @@ public interface History {
   /** Follows the commits after this one, those still to come included. */
   Follower follow(long after);
 
-  /** The values of a commit's objects before and after it, in order of id. */
-  List<Change> changes(long commit);
+  /**
+   * The values of a commit's objects before and after it, in order of id.
+   *
+   * @throws LimitExceededException if the earlier values would take over a quarter of the heap
+   */
+  default List<Change> changes(long commit) {
+    return changes(commit, change -> true);
+  }
+
+  /** The same for those that pass a test. The others are not kept, and so may be of any size. */
+  List<Change> changes(long commit, Predicate<Change> wanted);
 
   /**
    * An object's versions, newest first, fetched as they are consumed. They end with the {@link

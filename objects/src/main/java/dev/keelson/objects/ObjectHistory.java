@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -86,16 +87,17 @@ public final class ObjectHistory {
   public <T> List<Difference<T>> changes(long commit, Class<T> type) {
     ObjectCodec<T> codec = ObjectCodec.of(type);
     List<Difference<T>> differences = new ArrayList<>();
-    for (History.Change raw : history.changes(commit)) {
-      byte[] known = raw.after() != null ? raw.after() : raw.before();
-      if (known != null && codec.isTypeOf(known)) {
+    Predicate<History.Change> isOfType =
+        raw ->
+            (raw.after() != null ? raw.after() : raw.before()) instanceof byte[] known
+                && codec.isTypeOf(known);
+    for (History.Change raw : history.changes(commit, isOfType)) {
         Ref<T> ref = new Ref<>(codec, raw.id());
         differences.add(
             new Difference<>(
                 ref,
                 new Change<>(ref, commit - 1, raw.before()).value(),
                 new Change<>(ref, commit, raw.after()).value()));
-      }
     }
     return List.copyOf(differences);
   }

@@ -45,6 +45,7 @@ class SmallHeapTest {
         "anIdleTransactionKeepsNothingThatWasEvicted",
         "objectsThatTakeWholeRegionsCountSo",
         "viewsOfThePastShareOneBound",
+        "aCommitsChangesKeepOnlyWhatIsAskedFor",
         "aBusyListenerGetsItsBacklogInParts",
         "manyBusyListenersShareOneBound",
         "theCacheFilesIndexIsBounded",
@@ -133,6 +134,22 @@ class SmallHeapTest {
       Database db = Database.connect(options);
       Arrays.stream(ids).forEach(id -> db.read(view -> view.get(id)));
       assertWithinBound(db);
+    }
+
+    public void aCommitsChangesKeepOnlyWhatIsAskedFor() {
+      long[] ids = create(250, LARGE);
+      Keelson db = Keelson.connect(options);
+      Ref<Curve> curve = db.update(tx -> tx.create(new Curve(List.of(1))));
+      long commit =
+          db.write(
+              tx -> {
+                tx.delete(curve);
+                Arrays.stream(ids).forEach(tx.raw()::delete);
+              });
+
+      assertThat(db.history().changes(commit, Curve.class)).hasSize(1);
+      assertThatThrownBy(() -> db.raw().history().changes(commit))
+          .isInstanceOf(LimitExceededException.class);
     }
 
     public void viewsOfThePastShareOneBound() {

@@ -16,9 +16,14 @@ import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Limits;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -69,10 +74,14 @@ final class ClientHistory implements History {
   }
 
   @Override
-  public List<Change> changes(long commit) {
-    return changes(reads(), commit, Long.MAX_VALUE).stream()
-        .filter(each -> BaseView.isObject(each.id()))
-        .toList();
+  public List<Change> changes(long commit, Predicate<Change> wanted) {
+    PastReads reads = reads();
+    return changes(
+        reads,
+        commit,
+        each -> BaseView.isObject(each.id()) && wanted.test(each),
+        reads.cache().budget.changesBytes,
+        "this program's heap has room for");
   }
 
   @Override
@@ -88,44 +97,49 @@ final class ClientHistory implements History {
           "There is no commit 0 to undo. A write or save returns 0 if it wrote nothing.");
     }
     PastReads reads = reads();
-    List<Change> changes = changes(reads, commit, Limits.TRANSACTION_BYTES);
+    List<Change> changes = changes(reads, commit, each -> true, Limits.TRANSACTION_BYTES, "a transaction can write. Nothing was changed");
     return client
         .runner
         .update(reads.cache(), tx -> Undo.apply(tx, commit, changes))
         .commitNumber();
   }
 
-  /** The limit is on the earlier values, since a commit may have deleted any amount. */
-  private static List<Change> changes(PastReads reads, long commit, long limitBytes) {
+  /** The limit is on the earlier values that it keeps. A commit may have deleted any amount. */
+  private static List<Change> changes(
+      PastReads reads, long commit, Predicate<Change> wanted, long limitBytes, String limitedBy) {
     CommitRecord record = new CommitLog(reads).record(commit);
     long[] ids =
         LongStream.concat(Arrays.stream(record.written()), Arrays.stream(record.deleted()))
-            .sorted()
             .toArray();
-    Map<Long, Copy> before = new HashMap<>();
+    Map<Long, Copy> after = reads.objects(commit, ids);
+    Set<Long> unseen = Arrays.stream(ids).boxed().collect(Collectors.toCollection(HashSet::new));
+    Map<Long, Change> changes = new TreeMap<>();
     long[] bytes = {0};
+    BiConsumer<Long, Copy> onBefore =
+        (id, before) -> {
+          Change change =
+              new Change(id, before.value(), after.getOrDefault(id, Copy.NEVER_USED).value());
+          if (wanted.test(change)) {
+            changes.put(id, change);
+            bytes[0] += change.before() instanceof byte[] value ? value.length : 0;
+          }
+          if (bytes[0] > limitBytes) {
+            throw new LimitExceededException(
+                ("Commit %d replaced or deleted over %d bytes, which is more than %s."
+                        + " The values can be read as of commit %d.")
+                    .formatted(commit, limitBytes, limitedBy, commit - 1));
+          }
+        };
     reads.forEachObject(
         commit - 1,
         ids,
-        (id, copy) -> {
-          before.put(id, copy);
-          bytes[0] += copy.value() instanceof byte[] value ? value.length : 0;
-          if (bytes[0] > limitBytes) {
-            throw new LimitExceededException(
-                ("Commit %d replaced or deleted over %d bytes, which is more than a transaction can"
-                        + " write. Nothing was changed. The values can be read as of commit %d.")
-                    .formatted(commit, limitBytes, commit - 1));
+        (id, before) -> {
+          if (unseen.remove(id)) {
+            onBefore.accept(id, before);
           }
         });
-    Map<Long, Copy> after = reads.objects(commit, ids);
-    return Arrays.stream(ids)
-        .mapToObj(
-            id ->
-                new Change(
-                    id,
-                    before.getOrDefault(id, Copy.NEVER_USED).value(),
-                    after.getOrDefault(id, Copy.NEVER_USED).value()))
-        .toList();
+    unseen.forEach(id -> onBefore.accept(id, Copy.NEVER_USED));
+    return List.copyOf(changes.values());
   }
 
   private PastReads reads() {

@@ -30,12 +30,16 @@ public final class Budget {
   /** Where the cache file's pages lie. The file forgets the least recently used. */
   public final Account fileIndex;
 
+  /** The earlier values that one call for a commit's changes returns. More are refused. */
+  public final long changesBytes;
+
   private final long cacheBytes;
 
   public Budget(long cacheBytes) {
     long heapBytes = Runtime.getRuntime().maxMemory();
     this.cacheBytes = cacheBytes;
     edits = new Holdings(heapBytes / 4);
+    changesBytes = heapBytes / 4;
     reports = new Account(heapBytes / 16);
     heldPages = new Account(heapBytes / 32);
     history = new Account(cacheBytes / 2);
