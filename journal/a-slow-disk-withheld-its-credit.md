@@ -9,7 +9,7 @@ It was named within about 3 s under each of six loads. It stays unnamed only whi
 
 **Cause.** Its checkpoints fell behind, so it granted no credit. Gateways passed only a node that was silent, had a backed-up link, or called itself stuck, which takes 5 s.
 
-**Fix.** They also pass a node that is named as slow, if the others make a majority.
+**Fix.** They also pass a node that is named as slow, once it has answered, if the others make a majority. Passing it sooner sent pieces to a node that was cut off, which `BulkTest` caught.
 
 **Test.** `BulkBesideFaultsTest.aReplicaWithASlowDiskIsNamedAndItsCreditIsNotWaitedFor`.
 

@@ -92,12 +92,12 @@ public final class ObjectHistory {
             (raw.after() != null ? raw.after() : raw.before()) instanceof byte[] known
                 && codec.isTypeOf(known);
     for (History.Change raw : history.changes(commit, isOfType)) {
-        Ref<T> ref = new Ref<>(codec, raw.id());
-        differences.add(
-            new Difference<>(
-                ref,
-                new Change<>(ref, commit - 1, raw.before()).value(),
-                new Change<>(ref, commit, raw.after()).value()));
+      Ref<T> ref = new Ref<>(codec, raw.id());
+      differences.add(
+          new Difference<>(
+              ref,
+              new Change<>(ref, commit - 1, raw.before()).value(),
+              new Change<>(ref, commit, raw.after()).value()));
     }
     return List.copyOf(differences);
   }

@@ -97,7 +97,13 @@ final class ClientHistory implements History {
           "There is no commit 0 to undo. A write or save returns 0 if it wrote nothing.");
     }
     PastReads reads = reads();
-    List<Change> changes = changes(reads, commit, each -> true, Limits.TRANSACTION_BYTES, "a transaction can write. Nothing was changed");
+    List<Change> changes =
+        changes(
+            reads,
+            commit,
+            each -> true,
+            Limits.TRANSACTION_BYTES,
+            "a transaction can write. Nothing was changed");
     return client
         .runner
         .update(reads.cache(), tx -> Undo.apply(tx, commit, changes))

@@ -50,6 +50,7 @@ final class BulkStager {
     long unansweredBytes;
     long progressMicros = Long.MIN_VALUE;
     boolean asked;
+    boolean answered;
     boolean granted;
     boolean passed;
     boolean saysBackedUp;
@@ -191,6 +192,7 @@ final class BulkStager {
       if (targets.get(from) instanceof Target target) {
         if (result instanceof PeerMessage.CreditResult credit) {
           target.granted |= target.asked && credit.granted();
+          target.answered = true;
           target.saysBackedUp = credit.backedUp();
         } else if (result instanceof PeerMessage.PieceResult piece) {
           target.unansweredBytes -= piece.weight();
@@ -259,8 +261,10 @@ final class BulkStager {
               other -> other.node != target.node && (other.granted || !other.passed));
     }
 
+    /** One that has not answered may be cut off, and pieces would only pile up on its link. */
     private boolean isSlowBesideMajority(Target target) {
-      return context.avoids(target.node)
+      return target.answered
+          && context.avoids(target.node)
           && couldBeDurableOn(other -> !context.avoids(other.node) && !isSilent(other.node));
     }
 
