@@ -81,6 +81,18 @@ class SnapshotsTest {
   }
 
   @Test
+  void aTransactionThatHasGivenItsNumberWaitsForASilentReplica() {
+    OpenTransaction tx = reader.call(Database::begin);
+    reader.call(_ -> tx.commitNumber());
+    loseOldVersionsOn(third, gateway);
+    lostToKeeper = PeerMessage.Read.class;
+    Supplier<Byte> value = reader.start(_ -> tx.get(x)[0]);
+    scene.world.run(8 * SECONDS);
+    lostToKeeper = Void.class;
+    assertThat(value.get()).isZero();
+  }
+
+  @Test
   void aSnapshotThatNoReplicaHasIsTooOld() {
     Snapshot snapshot = reader.call(Database::snapshot);
     loseOldVersionsOn(third, gateway, keeper);

@@ -395,12 +395,18 @@ class Attempt extends OnlineView {
         "This attempt's snapshot is gone, so its body will run again");
   }
 
+  /** One without a body cannot be run again, so it keeps a snapshot that may still be had. */
+  boolean hasBody() {
+    return true;
+  }
+
   @Override
   public final boolean escape() {
     onReadIndex(fetcher.readIndex(cache, deadline()));
-    if (advance(true) && !standsStill()) {
+    boolean isValid = advance(true);
+    if (isValid && !standsStill()) {
       return true;
-    } else if (!mayRunAgain) {
+    } else if (!mayRunAgain || (isValid && !hasBody())) {
       return false;
     }
     throw interrupt();

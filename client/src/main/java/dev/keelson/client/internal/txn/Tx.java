@@ -8,7 +8,6 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.OpenTransaction;
-import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Cursor;
@@ -540,8 +539,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   /** What to throw from an attempt that has lost. */
   KeelsonException lost() {
     if (!isKnownStale() && wasInterrupted()) {
-      return new SnapshotTooOldException(
-          "This transaction has given its commit number, and that snapshot is gone. Begin again.");
+      return super.stuck();
     }
     return conflicts.isEmpty()
         ? new KeelsonException(
@@ -633,6 +631,11 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     refreshed = true;
     refreshedNanos = session.platform.nanoTime();
     return true;
+  }
+
+  @Override
+  boolean hasBody() {
+    return reserver != null;
   }
 
   @Override
