@@ -37,3 +37,4 @@ While the cluster is overloaded, a node that really has a slow link or disk is n
 
 **What remains.** Each client and each gateway may always have one call under way, so thirty clients on 3.5 Mbit/s still queue for seconds. A leader whose own link alone is full of the log
 looks like one with a slow link, and hands over once. The next then needs 8 s of evidence, and the one after 32.
+That is kept on purpose: only a handover shows whether another node's link is faster. If it is, one handover ends the overload and no call fails (`aLeaderWhoseLinkAloneIsFullHandsOverAndNoCallFails`).

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,6 +81,21 @@ class FullLinksAndDisksTest {
 
     // A leader whose link alone is full of the log cannot be told from one with a slow link.
     assertThat(convictedInFlood).isLessThanOrEqualTo(bytes < 64 << 10 ? 1 : 0);
+  }
+
+  @Test
+  void aLeaderWhoseLinkAloneIsFullHandsOverAndNoCallFails() {
+    connect(12, 1);
+    scene.world.run(10 * SECONDS);
+    Machine narrow = scene.leader();
+    scene.followers().forEach(to -> network.narrow(narrow.id(), to.id(), capacity * 40_000L));
+
+    offer(3 * capacity, 20, write(40_000));
+    scene.await("end of the calls", () -> done + refused + unanswered == next);
+
+    assertThat(done).isEqualTo(next);
+    assertThat(scene.leader()).isNotEqualTo(narrow);
+    assertThat(scene.total("handovers")).isOne();
   }
 
   @ParameterizedTest

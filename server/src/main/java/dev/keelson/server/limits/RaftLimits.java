@@ -17,10 +17,13 @@ public final class RaftLimits {
    */
   public static final long ELECTION_TIMEOUT_MICROS = 300_000;
 
-  /** How often a candidate asks for its pre-votes. It waits twice as long for its votes. */
+  /** How often a candidate asks for its pre-votes. */
   public static final long CAMPAIGN_MICROS = 100_000;
 
-  /** The timeouts double with each term until one has worked for this long. */
+  /** How long a candidate waits for its votes. No timeout that doubles is shorter. */
+  public static final long VOTING_MICROS = 2 * CAMPAIGN_MICROS;
+
+  /** The timeouts are short again once leaders have worked for this long with none running out. */
   public static final long LASTING_TERM_MICROS = 3_000_000;
 
   /** Enough for a step or a round trip of 19 s, and few enough to elect within a minute. */

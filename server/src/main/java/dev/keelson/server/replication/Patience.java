@@ -4,9 +4,10 @@ import dev.keelson.server.limits.RaftLimits;
 import dev.keelson.server.support.CoreContext;
 
 /**
- * The one clock and back-off of Raft's timeouts. They all double with each term that follows one
- * which did not last, until they outlast whatever a round trip, an fsync or a leader's step takes.
- * The clock leaves out this node's own pauses, in which it could have heard nobody.
+ * The one clock and back-off of Raft's timeouts. They all double with each term that follows a wait
+ * in vain, until they outlast whatever a round trip, an fsync or a leader's step takes. So they are
+ * never more than a few times as long as a wait that has just happened. The clock leaves out this
+ * node's own pauses, in which it could have heard nobody.
  */
 final class Patience {
   /** The most that one step, or one gap between signs of a working leader, counts for. */
@@ -16,7 +17,7 @@ final class Patience {
   private long tickMicros;
   private long clockAtTick;
 
-  /** The terms that were entered since one lasted. The first does not lengthen the timeouts. */
+  /** The terms that followed a wait since leaders last lasted. The first lengthens no timeout. */
   private int terms;
 
   private long raisedAt;
@@ -43,10 +44,13 @@ final class Patience {
     return micros << Math.max(0, terms - 1);
   }
 
-  /** Terms in quick succession are rivals in one election, and count once. */
+  /**
+   * A term that comes sooner than the shortest timeout does not show that to be too short. It is a
+   * rival's in the same election, or its leader has handed over or has been seen to die.
+   */
   void onNewTerm() {
-    workedMicros = 0;
-    if (terms == 0 || now() - raisedAt >= stretch(RaftLimits.CAMPAIGN_MICROS)) {
+    if (now() - Math.max(raisedAt, workedAt) >= stretch(RaftLimits.VOTING_MICROS)) {
+      workedMicros = 0;
       terms = Math.min(terms, RaftLimits.MAX_DOUBLINGS) + 1;
       raisedAt = now();
     }

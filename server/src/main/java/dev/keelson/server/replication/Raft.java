@@ -370,7 +370,9 @@ public final class Raft {
       if (leading.hasLostQuorum() || (isEstablishedLeader() && !mayCampaign())) {
         dropRole();
       } else if (isEstablishedLeader()
-          && leading.hasHeardMajority(RaftLimits.QUORUM_SILENCE_MICROS)) {
+          && leading.hasHeardMajority(
+              RaftLimits.QUORUM_SILENCE_MICROS - RaftLimits.VOTING_MICROS)) {
+        // The rest of a silence that costs it the quorum thus counts as a wait.
         patience.onTermWorks();
       }
     } else if (patience.now() >= campaignMicros) {
@@ -555,6 +557,9 @@ public final class Raft {
   }
 
   private void onAskVote(int from, AskVote ask) {
+    if (following != null && from == following.leader() && ask.term() > log.term()) {
+      dropRole(); // It has stepped down or restarted, so there is no leader to wait for.
+    }
     int logOrder = compareWithOwnLog(ask);
     boolean sticky = leading != null || (patience.now() < stickyUntilMicros && !ask.invited());
     // Two equal candidates would split the vote, so the higher-numbered one gives way.
@@ -631,7 +636,7 @@ public final class Raft {
       context.count(Counter.CAMPAIGNS);
       stoodMicros = context.now();
       enter(started.term());
-      campaignIn(patience.stretch(2 * RaftLimits.CAMPAIGN_MICROS));
+      campaignIn(patience.stretch(RaftLimits.VOTING_MICROS));
     }
     // Old disks may have re-formed beside a group that has restarted, so it tells every member.
     List<Integer> asked =

@@ -76,6 +76,74 @@ class PatienceTest {
     assertThat(group.raft(establishedLeader()).term()).isGreaterThan(term);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {450, 1000, 8000})
+  void leaderLastsAlthoughItsFollowersBeginEachTermWithALongStep(int stepMillis) {
+    group.nominate(ANY);
+    group.raft(1).abdicate();
+    for (int terms = 0; terms < 24; terms++) {
+      group.runUntil(() -> establishedLeader() != 0);
+      int leader = establishedLeader();
+      group.nodes().forEach(node -> node.paused = node.id != leader);
+      group.run(stepMillis);
+      group.nodes().forEach(node -> node.paused = false);
+      if (group.raft(leader).isEstablishedLeader()) {
+        return;
+      }
+    }
+    throw new AssertionError("No leader outlasted its followers' first step");
+  }
+
+  @Test
+  void handoversDoNotLengthenTheTimeouts() {
+    group.nominate(ANY);
+    for (int terms = 0; terms < 10; terms++) {
+      group.raft(establishedLeader()).handOver();
+      group.run(2000);
+    }
+    assertSilentLeaderIsReplacedWithin(1000);
+  }
+
+  @Test
+  void timeoutsAreShortAgainAfterSeveralBriefTermsThatWorked() {
+    leaderLastsAlthoughEachBeginsWithALongStep(8000);
+    for (int terms = 0; terms < 4; terms++) {
+      group.raft(establishedLeader()).handOver();
+      group.run(1000);
+    }
+    assertSilentLeaderIsReplacedWithin(1000);
+  }
+
+  @Test
+  void timeoutsOutgrowRepeatedOutagesOnlyByALittle() {
+    group.nominate(ANY);
+    for (int outages = 0; outages < 10; outages++) {
+      var cut = group.hold(_ -> true);
+      group.run(2500);
+      cut.discard();
+      group.runUntil(() -> establishedLeader() != 0);
+      group.run(500);
+    }
+    assertSilentLeaderIsReplacedWithin(8000);
+  }
+
+  @Test
+  void aLeaderThatStandsAgainIsNotWaitedFor() {
+    leaderLastsAlthoughEachBeginsWithALongStep(8000);
+    int leader = establishedLeader();
+    group.node(leader).crash();
+    group.node(leader).start();
+    group.run(2000);
+
+    assertThat(establishedLeader()).isNotZero();
+  }
+
+  private void assertSilentLeaderIsReplacedWithin(long millis) {
+    group.node(establishedLeader()).crash();
+    group.run(millis);
+    assertThat(establishedLeader()).isNotZero();
+  }
+
   private IntStream running() {
     return IntStream.of(1, 2, 3).filter(node -> group.node(node).isUp());
   }
