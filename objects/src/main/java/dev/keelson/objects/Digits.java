@@ -123,9 +123,7 @@ final class Digits {
 
   private Stream<MapBinding.Entry> inStoredOrder(MapBinding map, JsonNode written, String path) {
     Map<Object, MapBinding.Entry> entries = map.entries(written);
-    return map.isSorted()
-        ? map.entries(storedAs(written, path)).keySet().stream().map(entries::get)
-        : entries.values().stream();
+    return map.entries(storedAs(written, path)).keySet().stream().map(entries::get);
   }
 
   private JsonNode storedAs(JsonNode written, String path) {

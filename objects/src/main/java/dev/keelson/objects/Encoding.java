@@ -2,8 +2,10 @@ package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Spliterator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,9 @@ final class Encoding extends CborOutput {
   private int[] fieldStarts = NO_FIELDS;
 
   boolean hasFallbacks;
+
+  /** Whether it has a set or map whose order is chance, as that of {@code Set.copyOf} is. */
+  boolean hasChanceOrder;
 
   Encoding(int capacity, Tracer tracer) {
     super(capacity);
@@ -95,5 +100,10 @@ final class Encoding extends CborOutput {
             : JsonNodeFactory.instance.objectNode();
       }
     };
+  }
+
+  void noteOrderOf(Collection<?> items) {
+    hasChanceOrder |=
+        items.size() > 1 && !items.spliterator().hasCharacteristics(Spliterator.ORDERED);
   }
 }

@@ -75,7 +75,8 @@ final class FieldMerge {
       present[field.index()] = true;
       known++;
       int value = stored.at;
-      if ((field.binding() instanceof Scalar || !skipIfSame(field)) && !field.skipIfExact(stored)) {
+      if ((field.binding() instanceof Scalar || !skipIfSame(field))
+          && (mayBeShuffled(field) || !field.skipIfExact(stored))) {
         stored.at = value;
         JsonNode before = field.binding() instanceof Scalar ? stored.node() : null;
         if (before == null || before.isContainerNode()) {
@@ -88,6 +89,11 @@ final class FieldMerge {
     entries[2 * entry] = stays || field == null ? start : field.index();
     entries[2 * entry + 1] = stays ? stored.at : 0;
     return true;
+  }
+
+  /** A constructor's copy may have put a stored set or map in another order, which is no change. */
+  private boolean mayBeShuffled(RecordField field) {
+    return written.encoding().hasChanceOrder && !(field.binding() instanceof Scalar);
   }
 
   private boolean skipIfSame(RecordField field) {

@@ -50,10 +50,11 @@ final class Losses {
   void check(JsonNode record, long print, long id, long place) {
     checkIsNoCopy(print, id, place);
     for (RecordBinding binding : bindingsByFields.getOrDefault(namesIn(record), Set.of())) {
-      if (binding.unknownFields(record).isEmpty()) {
-        // The records inside it may have brought their own unknown fields along.
-        checkIsNoCopy(Fingerprints.of(DeepStack.call(() -> binding.view(record))), id, place);
+      if (!binding.unknownFields(record).isEmpty()) {
+        continue; // It has a constant or kind that the program cannot have built.
       }
+      // The records inside it may have brought their own unknown fields along.
+      checkIsNoCopy(Fingerprints.of(DeepStack.call(() -> binding.view(record))), id, place);
       for (Loss loss : editable.getOrDefault(Likeness.of(binding, record), Map.of()).values()) {
         if (loss.place < place && loss.removal.from().id() != id) {
           throw loss.removal.refusal(

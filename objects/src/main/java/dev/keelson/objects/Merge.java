@@ -145,7 +145,7 @@ final class Merge {
       if (Views.unchanged(binding, view.path(field.name()), after)) {
         if (Views.showsAsStored(binding, after, before)) {
           continue;
-        } else if (Views.identical(binding.view(before), after)) {
+        } else if (Views.readsAs(binding, before, after)) {
           if (!before.isMissingNode()) {
             merged.set(field.name(), asConstructed(binding, before, fieldPath));
           }

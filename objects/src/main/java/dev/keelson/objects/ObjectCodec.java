@@ -275,8 +275,9 @@ final class ObjectCodec<T> implements Decoder<T> {
       throw new WrongTypeException(
           "its type is " + before.type() + ", and cannot become " + record.name());
     }
-    ObjectNode fields =
-        Merge.object(record, record.fieldsOf(before), written.fieldsOverAnother(), removed);
+    // Over an object that is held exactly, a copy differs from an edit only by a chance order.
+    ObjectNode after = isExact(record, stored) ? written.fields() : written.fieldsOverAnother();
+    ObjectNode fields = Merge.object(record, record.fieldsOf(before), after, removed);
     return finish(written, fields, written.encoding().hasFallbacks ? fallbacksIn(stored) : 0);
   }
 

@@ -65,6 +65,38 @@ class RebuiltRecordsTest {
   }
 
   @Test
+  void aRecordWithAnUnknownConstantIsCutAndPastedAsTheInstance() {
+    enum Metal {
+      TITANIUM
+    }
+    enum KnownMetal {
+      STEEL,
+      @Fallback
+      UNKNOWN
+    }
+    record Pump(String tag, Metal metal) {}
+    record Room(List<Pump> pumps) {}
+    @StoredAs("Pump")
+    record OldPump(@Key String tag, KnownMetal metal) {}
+    @StoredAs("Room")
+    record OldRoom(List<OldPump> pumps) {}
+    var room = new Room(List.of(new Pump("P1", Metal.TITANIUM)));
+    Ref<OldRoom> from = db.update(tx -> tx.create(room)).as(OldRoom.class);
+    Ref<OldRoom> to = db.update(tx -> tx.create(new OldRoom(List.of())));
+    OldPump shown = db.read(view -> view.get(from)).pumps().getFirst();
+    ObjectEditingSession session = db.edit();
+    session.write("cut", tx -> tx.put(from, new OldRoom(List.of())));
+
+    var rebuilt = new OldRoom(List.of(new OldPump("P1", KnownMetal.STEEL)));
+    assertThatThrownBy(() -> session.write("paste", tx -> tx.put(to, rebuilt)))
+        .hasMessageContaining("metal");
+    session.write("paste", tx -> tx.put(to, new OldRoom(List.of(shown))));
+    session.save();
+    Room pasted = db.read(view -> view.get(to.as(Room.class)));
+    assertThat(pasted).isEqualTo(room);
+  }
+
+  @Test
   void aCutThatIsRedoneGuardsTheEditsRedoneAfterIt() {
     Ref<Old.Pipe> from = db.update(tx -> tx.create(BARE));
     Ref<Old.Pipe> to = db.update(tx -> tx.create(BARE));

@@ -4,17 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.testkit.TestDatabase;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A tool that reads a list as a set, or sorts a map, keeps the order of what it leaves alone. */
 @SuppressWarnings({"SameNameButDifferent", "ArrayRecordComponent"})
@@ -45,6 +52,29 @@ class StoredOrderTest {
 
     record Leg(
         int n, SortedSet<String> trays, Set<Clamp> clamps, SortedMap<String, Integer> cores) {}
+
+    record Route(List<Leg> legs) {}
+  }
+
+  /** Its constructors make the usual copies, which have no order. */
+  interface Copying {
+    record Leg(int n, Set<String> trays, Map<String, Integer> cores) {
+      public Leg {
+        trays = Set.copyOf(trays);
+        cores = Map.copyOf(cores);
+      }
+
+      Leg renumbered() {
+        return new Leg(n + 10, trays, cores);
+      }
+    }
+
+    record Route(List<Leg> legs) {}
+  }
+
+  /** The same fields, as the tool that stores them has them. */
+  interface Listing {
+    record Leg(int n, List<String> trays, Map<String, Integer> cores) {}
 
     record Route(List<Leg> legs) {}
   }
@@ -113,6 +143,51 @@ class StoredOrderTest {
                 List.of(leg(1, "b", "a"), leg(2, "a", "b")),
                 leg -> new Old.Leg(leg.n() + 10, trays, leg.clamps(), leg.cores())))
         .containsExactly(leg(11, "a", "z"), leg(12, "a", "z"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aConstructorsCopyKeepsTheOrderOfAnObjectsField(boolean edits) {
+    Listing.Leg leg = listed(1);
+    Ref<Listing.Leg> ref = db.update(tx -> tx.create(leg));
+    db.write(tx -> tx.modify(ref.as(Copying.Leg.class), old -> edits ? old.renumbered() : old));
+
+    assertThat(db.read(view -> view.get(ref)).toString())
+        .isEqualTo(new Listing.Leg(edits ? 11 : 1, leg.trays(), leg.cores()).toString());
+  }
+
+  @Test
+  void aConstructorsCopyKeepsTheOrderInElementsThatAreMovedOrEdited() {
+    var route = new Listing.Route(List.of(listed(1), listed(2), listed(3)));
+    Ref<Listing.Route> ref = db.update(tx -> tx.create(route));
+    db.write(
+        tx ->
+            tx.modify(
+                ref.as(Copying.Route.class),
+                old -> new Copying.Route(List.of(old.legs.get(2), old.legs.get(0).renumbered()))));
+
+    var edited = new Listing.Leg(11, listed(1).trays(), listed(1).cores());
+    assertThat(db.read(view -> view.get(ref)).toString())
+        .isEqualTo(new Listing.Route(List.of(listed(3), edited)).toString());
+  }
+
+  @Test
+  void aSetThatHasAnOrderIsStoredInIt() {
+    @StoredAs("Leg")
+    record Ordered(int n, Set<String> trays, Map<String, Integer> cores) {}
+    Ref<Listing.Leg> ref = db.update(tx -> tx.create(listed(1)));
+    List<String> reversed = listed(1).trays().reversed();
+    var turned = new Ordered(1, new LinkedHashSet<>(reversed), Map.of("a", 1, "b", 2));
+    db.write(tx -> tx.put(ref.as(Ordered.class), turned));
+
+    assertThat(db.read(view -> view.get(ref)).trays()).isEqualTo(reversed);
+  }
+
+  private static Listing.Leg listed(int n) {
+    List<String> names =
+        new ArrayList<>(IntStream.range(0, 20).mapToObj(i -> n + "-" + i).toList());
+    Collections.shuffle(names, new Random(n));
+    return new Listing.Leg(n, names, cores(names.toArray(String[]::new)));
   }
 
   private List<New.Leg> edited(List<New.Leg> legs, UnaryOperator<Old.Leg> edit) {

@@ -1,0 +1,47 @@
+package dev.keelson.bugs.cases;
+
+import dev.keelson.bugs.Cluster;
+import dev.keelson.bugs.Rig;
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.Ref;
+import java.util.List;
+import java.util.Set;
+
+/** A trip out and its return keep their orders when a tool that reads sets removes a third. */
+final class CopiedSetsLoseTheirOrders {
+  interface Listing {
+    record Trip(String name, List<String> stops) {}
+
+    record Plan(List<Trip> trips) {}
+  }
+
+  interface Copying {
+    record Trip(String name, Set<String> stops) {
+      public Trip {
+        stops = Set.copyOf(stops);
+      }
+    }
+
+    record Plan(List<Trip> trips) {}
+  }
+
+  public static void main(String[] args) {
+    Rig.run(
+        () -> {
+          Keelson db = Cluster.local("a", "--nodes", "1").connect();
+          List<String> stops = List.of("sea chest", "strainer", "pump", "valve", "cooler", "tank");
+          List<Listing.Trip> trips =
+              List.of(
+                  new Listing.Trip("out", stops),
+                  new Listing.Trip("back", stops.reversed()),
+                  new Listing.Trip("spare", List.of()));
+          Ref<Listing.Plan> plan = db.update(tx -> tx.create(new Listing.Plan(trips)));
+
+          Ref<Copying.Plan> copied = plan.as(Copying.Plan.class);
+          db.write(tx -> tx.modify(copied, old -> new Copying.Plan(old.trips().subList(0, 2))));
+
+          List<Listing.Trip> now = db.read(view -> view.get(plan)).trips();
+          Rig.expect(now.equals(trips.subList(0, 2)), "both trips keep their orders", now);
+        });
+  }
+}
