@@ -19,11 +19,21 @@ import java.nio.file.Path;
  * takes them, it pauses and starts small again. One thread adjusts it, and any may ask its size.
  */
 final class Ballast {
+  /** The opening of a data folder. It may be repeated. */
+  interface Start<T> {
+    T run() throws IOException;
+  }
+
   static final long MAX_BYTES = 256 << 20;
   static final int PATIENCE_CALLS = 16;
 
   private static final int GROWTH_BYTES = 4 << 20;
   private static final int FIRST_STEP_BYTES = 16 << 10;
+
+  /** A start writes only a few small files, and gets 2 MiB at most. */
+  private static final int START_STEPS = 32;
+
+  private static final int START_STEP_BYTES = 64 << 10;
 
   private final Path file;
   private volatile long bytes;
@@ -39,6 +49,21 @@ final class Ballast {
   Ballast(Path folder) throws IOException {
     file = folder.resolve("reserve");
     bytes = Files.exists(file) ? Files.size(file) : 0;
+  }
+
+  /** Gives a start on a full disk the room that it needs, before any thread is there to do so. */
+  static <T> T lendTo(Path folder, Start<T> start) throws IOException {
+    for (int step = 0; ; step++) {
+      try {
+        return start.run();
+      } catch (IOException e) {
+        Ballast ballast = new Ballast(folder);
+        if (!FullDisk.isCauseOf(e) || ballast.bytes == 0 || step == START_STEPS) {
+          throw e;
+        }
+        ballast.shrinkTo(Math.max(0, ballast.bytes - START_STEP_BYTES));
+      }
+    }
   }
 
   long bytes() {

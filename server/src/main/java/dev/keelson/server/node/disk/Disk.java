@@ -131,6 +131,11 @@ public final class Disk implements Closeable {
    */
   public static Disk open(Settings settings, LongConsumer onDurable, Consumer<Throwable> halt)
       throws IOException {
+    return Ballast.lendTo(settings.folder(), () -> tryToOpen(settings, onDurable, halt));
+  }
+
+  private static Disk tryToOpen(Settings settings, LongConsumer onDurable, Consumer<Throwable> halt)
+      throws IOException {
     DataFolder folder = claim(settings, List.of());
     ObjectStore store = null;
     try {

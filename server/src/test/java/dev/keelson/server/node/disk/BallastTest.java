@@ -1,8 +1,10 @@
 package dev.keelson.server.node.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +65,27 @@ class BallastTest {
     assertThat(filled.roomBytes()).isZero();
     assertThat(filled.forMerging(held, total).freeBytes()).isLessThan(filled.freeBytes());
     assertThat(filled.forMerging(0, total)).isEqualTo(filled);
+  }
+
+  @Test
+  void aStartOnACrammedDiskGetsTheLittleThatItNeeds() throws IOException {
+    long left = Ballast.lendTo(folder, () -> writeOnceFreed(100_000));
+    assertThat(left).isBetween(WANTED - (1 << 20), WANTED - 100_000);
+  }
+
+  @Test
+  void aStartThatNoRoomHelpsLeavesMostOfIt() throws IOException {
+    assertThatThrownBy(() -> Ballast.lendTo(folder, () -> writeOnceFreed(Long.MAX_VALUE)))
+        .hasMessageContaining("quota exceeded");
+    assertThat(Files.size(folder.resolve("reserve"))).isGreaterThan(WANTED / 2);
+  }
+
+  private long writeOnceFreed(long bytes) throws IOException {
+    long left = Files.size(folder.resolve("reserve"));
+    if (WANTED - left < bytes) {
+      throw new IOException("Disk quota exceeded");
+    }
+    return left;
   }
 
   private void giveWayUndisturbed(long ours, int calls) throws IOException {
