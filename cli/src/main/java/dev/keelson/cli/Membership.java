@@ -184,11 +184,18 @@ final class Membership {
         local != null
             ? local.nodes().contains(node) || UnfinishedChange.exists(local, node)
             : isCertified;
-    boolean left = isUnfinished && health().node(node).isEmpty();
+    boolean left = isUnfinished && hasLeft(node, health());
     if (left) {
       awaitGone(node);
     }
     return left;
+  }
+
+  /** A folder with the same authority may be that of the cluster from which this was restored. */
+  private boolean hasLeft(int node, Health health) {
+    long database = local == null ? folder.config(node).database() : 0;
+    return health.node(node).isEmpty()
+        && (database == 0 || database == HexFormat.fromHexDigitsToLong(health.database()));
   }
 
   /** Ends a change that replaced this node, or with 0 one that only added a node. */
