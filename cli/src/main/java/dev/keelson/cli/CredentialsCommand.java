@@ -83,9 +83,8 @@ final class CredentialsCommand {
       Path made = issued.writeTo(target == null ? Path.of(name) : target);
       List<String> nodes =
           cluster.revoked().stream().filter(one -> one.startsWith("node-")).toList();
-      if (!nodes.isEmpty()) {
-        PrivateFiles.write(made.resolve(Credentials.REVOKED_FILE), String.join("\n", nodes) + "\n");
-      }
+      PrivateFiles.write(
+          made.resolve(Credentials.REVOKED_FILE), Credentials.load(made).revokedFileFor(nodes));
       String password = newPassword();
       issued.writePkcs12(made.resolve("browser.p12"), password);
       PrivateFiles.write(made.resolve("browser.password"), password + "\n");

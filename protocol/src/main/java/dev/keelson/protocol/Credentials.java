@@ -44,8 +44,13 @@ public final class Credentials {
   /** The one protocol that either side enables. */
   public static final String PROTOCOL = "TLSv1.3";
 
-  /** An optional file with the nodes that were revoked when the folder was made, one a line. */
+  /**
+   * An optional file with the nodes that were revoked when the folder was made, one a line. Its
+   * first line may name their authority, since another's credentials may be copied over these.
+   */
   public static final String REVOKED_FILE = "revoked-nodes";
+
+  private static final String AUTHORITY = "authority ";
 
   private static final Pattern KEY =
       Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END PRIVATE KEY-----");
@@ -110,16 +115,32 @@ public final class Credentials {
 
       SSLContext context = SSLContext.getInstance(PROTOCOL);
       context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
-      Path revoked = folder.resolve(REVOKED_FILE);
-      return new Credentials(
-          context,
-          authorities,
-          chain,
-          key,
-          Files.exists(revoked) ? Files.readAllLines(revoked) : List.of());
+      return new Credentials(context, authorities, chain, key, revokedIn(folder, authorities[0]));
     } catch (GeneralSecurityException e) {
       throw new IOException("The credentials in " + folder + " are unusable: " + e.getMessage(), e);
     }
+  }
+
+  private static List<String> revokedIn(Path folder, X509Certificate authority) throws IOException {
+    Path file = folder.resolve(REVOKED_FILE);
+    List<String> lines = Files.exists(file) ? Files.readAllLines(file) : List.of();
+    if (lines.isEmpty() || !lines.getFirst().startsWith(AUTHORITY)) {
+      return lines;
+    }
+    return lines.getFirst().equals(headingOf(authority))
+        ? lines.subList(1, lines.size())
+        : List.of();
+  }
+
+  private static String headingOf(X509Certificate authority) {
+    return AUTHORITY + authority.getSerialNumber().toString(16);
+  }
+
+  /** What {@link #REVOKED_FILE} holds beside these credentials if those nodes are revoked. */
+  public String revokedFileFor(List<String> nodes) {
+    StringBuilder text = new StringBuilder(headingOf(authorities.getFirst())).append('\n');
+    nodes.forEach(node -> text.append(node).append('\n'));
+    return text.toString();
   }
 
   /** Makes sockets and engines. Enable only {@link #PROTOCOL} on them. */
