@@ -10,6 +10,7 @@ import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.node.health.StatusPoll;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +24,8 @@ import picocli.CommandLine.Option;
     description = "Let workstations use a restored database.",
     footer =
         "%nYou declare that it replaces the original, whose nodes are stopped for good."
-            + " It is refused while one of them answers, and cannot be undone.")
+            + " It is refused while one of them answers, and cannot be undone."
+            + " Give the original's --folder, so that the names that it has revoked stay out.")
 final class PromoteCommand extends Subcommand {
   private static final int ASKED_AT_ONCE = 64;
 
@@ -36,13 +38,14 @@ final class PromoteCommand extends Subcommand {
   boolean keepChanges;
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     out().println(promote(connection.clientOptions(), folder.get(), keepChanges));
     return 0;
   }
 
   /** Returns what to tell the operator. It may be repeated. */
-  static String promote(ClientOptions cluster, ClusterFolder folder, boolean keepChanges) {
+  static String promote(ClientOptions cluster, ClusterFolder folder, boolean keepChanges)
+      throws IOException {
     try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind().inOneDatabase()) {
       Reply.Described target = admin.describe();
       if (!target.rehearsal() && target.source().isEmpty()) {
@@ -52,6 +55,7 @@ final class PromoteCommand extends Subcommand {
       } else if (target.rehearsal()) {
         Original.in(target.source()).ifPresent(one -> requireStopped(one, cluster, folder));
       }
+      RestoredNames.share(cluster, folder, 0);
       admin.promote(keepChanges ? admin.database().read(View::commitNumber) : target.restoredAt());
       return "Database %016x now serves workstations, in place of %s."
           .formatted(target.identity(), target.source());

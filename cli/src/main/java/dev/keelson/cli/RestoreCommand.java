@@ -1,10 +1,7 @@
 package dev.keelson.cli;
 
 import dev.keelson.cli.backup.Restore;
-import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.client.ClientOptions;
-import dev.keelson.client.internal.AdminClient;
-import dev.keelson.protocol.Reply;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,7 +34,7 @@ final class RestoreCommand extends Subcommand {
     Restore restore = Restore.of(files, progress().meter("Checked"));
     boolean rehearsal = restore.into(cluster, progress().meter("Restored"));
     restore.chain().forEach(each -> out().println("Restored " + BackupCommand.describe(each)));
-    noteInFolder(cluster, restore.highestNode());
+    RestoredNames.share(cluster, folder.get(), restore.highestNode());
     if (promote) {
       out().println(PromoteCommand.promote(cluster, folder.get(), false));
     } else if (rehearsal) {
@@ -47,23 +44,5 @@ final class RestoreCommand extends Subcommand {
                   + " If it replaces the original, run `keelson promote`.");
     }
     return 0;
-  }
-
-  /** Keeps the new cluster's folder from issuing a name or a number that the backup rules out. */
-  private void noteInFolder(ClientOptions cluster, int highestNode) throws IOException {
-    Path own = cluster.credentials();
-    if (own != null) {
-      try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind()) {
-        Reply.Described database = admin.describe();
-        for (ClusterFolder one : List.of(folder.get(), new ClusterFolder(own.resolve("..")))) {
-          if (one.hasIssued(own) && one.isFor(database.identity())) {
-            one.noteRevoked(database.revoked());
-            if (highestNode > one.highestNode()) {
-              one.noteNodesTaken(highestNode);
-            }
-          }
-        }
-      }
-    }
   }
 }

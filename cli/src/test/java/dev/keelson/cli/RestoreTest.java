@@ -465,6 +465,60 @@ class RestoreTest {
   }
 
   @Test
+  void whatTheOriginalsFolderHasRevokedSinceTheTargetWasMadeStaysOut() throws IOException {
+    Cluster old = cluster(1);
+    String folder = "--folder=" + old.folder.path();
+    Path file = backup(old);
+    Cluster target = successor(old, addresses(1));
+    ClientOptions ann = target.options().withCredentials(issue(old, "ann", "ann"));
+    ClientOptions bob = target.options().withCredentials(issue(old, "bob", "bob"));
+
+    keelson("credentials", "revoke", "ann", folder, old.at()).succeeds();
+    keelson("restore", file, folder, target.at()).succeeds();
+    assertThatThrownBy(() -> connect(ann.withRehearsal(true)))
+        .isInstanceOf(AccessDeniedException.class);
+
+    keelson("credentials", "revoke", "bob", folder, old.at()).succeeds();
+    old.stop();
+    keelson("promote", folder, target.at()).succeeds();
+    assertThatThrownBy(() -> connect(bob)).isInstanceOf(AccessDeniedException.class);
+    assertThat(target.folder.revoked()).containsExactlyInAnyOrder("ann", "bob");
+  }
+
+  @Test
+  void aNodeOfTheOriginalIsNotSaidToHaveLeftItsRestore() throws IOException {
+    Cluster old = cluster(1);
+    Path file = backup(old);
+    old.stop();
+    Cluster target = successor(old, old.addresses);
+    keelson("restore", "--promote", file, target.at()).succeeds();
+    keelson("drain-node", 1, "--folder", old.folder.path(), target.at()).failsWith("no node 1");
+  }
+
+  @Test
+  void nodesThatAnotherAuthorityRevokedAreNotTakenForTheNewOnes() throws IOException {
+    Cluster old = cluster(1);
+    old.folder.noteRevoked(List.of("node-1"));
+    Path ann = issue(old, "ann", "ann");
+    Cluster fresh = cluster(1);
+    Path renewed = issue(fresh, "ann", "renewed");
+    for (String name : List.of("ca.pem", "cert.pem", "key.pem")) {
+      Files.write(ann.resolve(name), Files.readAllBytes(renewed.resolve(name)));
+    }
+    connect(fresh.options().withCredentials(ann));
+    // It replaces a list of 0.3.0's, which names no authority.
+    assertThat(renewed.resolve(Credentials.REVOKED_FILE)).exists();
+  }
+
+  private Path issue(Cluster cluster, String name, String folder) {
+    Path out = scratch.resolve(folder);
+    String issuer = "--folder=" + cluster.folder.path();
+    keelson("credentials", "issue", issuer, "--name", name, "--role=writer", "--out", out)
+        .succeeds();
+    return out;
+  }
+
+  @Test
   void aTargetThatCouldRepeatARevokedNodesNumberIsRefused() throws IOException {
     Cluster old = cluster(1);
     try (Admin admin = Admin.connect(old.options())) {

@@ -1,0 +1,58 @@
+package dev.keelson.cli;
+
+import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.Reply;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Brings together what a restored database and the operator's folders know of names. */
+final class RestoredNames {
+  private RestoredNames() {}
+
+  /**
+   * Shuts out the names that a folder with the same authority has revoked, which it may have done
+   * since the backup. Then keeps the new cluster's own folder from issuing a name or a number that
+   * is ruled out.
+   *
+   * @param highestNode the highest number among the original's nodes, or 0
+   */
+  static void share(ClientOptions cluster, ClusterFolder given, int highestNode)
+      throws IOException {
+    Path own = cluster.credentials();
+    if (own == null) {
+      return;
+    }
+    try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind().inOneDatabase()) {
+      if (given.hasIssued(own)) {
+        revokeAsIn(given, admin, own);
+      }
+      Reply.Described database = admin.describe();
+      for (ClusterFolder one : List.of(given, new ClusterFolder(own.resolve("..")))) {
+        if (one.hasIssued(own) && one.isFor(database.identity())) {
+          one.noteRevoked(database.revoked());
+          if (highestNode > one.highestNode()) {
+            one.noteNodesTaken(highestNode);
+          }
+        }
+      }
+    }
+  }
+
+  private static void revokeAsIn(ClusterFolder folder, AdminClient admin, Path own)
+      throws IOException {
+    List<String> names = new ArrayList<>(folder.revoked());
+    names.removeAll(admin.describe().revoked());
+    String name = Credentials.subjectOf(Credentials.load(own).certificate()).name();
+    if (names.contains(name)) {
+      throw new CommandException(
+          "%s has revoked %s. Issue an admin's credentials under another name, and run this again with those."
+              .formatted(folder.path(), name));
+    }
+    names.forEach(admin::revoke);
+  }
+}
