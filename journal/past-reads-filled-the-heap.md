@@ -9,7 +9,7 @@ Parts of K75 and K76. Found by an independent model tester. No data was lost.
 **Fix.** A view trusts its guess for only as many values as have borne it out. An undo asks for no more at once than the cache could hold if each had 16 MiB, and is refused once no transaction could write them.
 
 **Left open.** Dozens of small values followed by dozens of huge ones still defeat the guess. Assuming the worst in views too cost a round trip for every two values. The servers should bound an answer by bytes.
-A deletion of over 64 MiB still cannot be undone. Undoing it in parts would not be atomic, and one commit would need a write that names an old version for the replicas to copy.
+A deletion of over 64 MiB [still cannot be undone](undo-of-a-large-deletion.md). Undoing it in parts would not be atomic, and one commit would need a write that names an old version for the replicas to copy.
 
 **Tests.** `LargePastTest` and `HistoryTest.anUndoThatNoTransactionCanHoldIsRefusedBeforeAllIsFetched`.
 
