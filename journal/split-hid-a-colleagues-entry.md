@@ -11,10 +11,12 @@ A join does the same.
 **Ideas that were dropped.** Comparing the branches on the way misses it once any redraw has shown the new branch, or if the split was
 the session's own. Remembering each entry is exact, but costs memory and time for every row of a long list.
 
-**Fix.** `ShownSpans` keeps the range of keys of each leaf that was shown. A leaf that was never shown, but holds some of those keys,
+The first fix kept only each leaf's first and last key. Another tester broke it with a key that had been shown as free, and with an emptied leaf.
+
+**Fix.** `ShownSpans` keeps the range of keys of each leaf that was shown. A leaf that was never shown, but whose range has some of those keys,
 counts as shown at that time, unless the session's own save wrote it.
 
-**Test.** `SessionDisplayTest.anEntryThatWasShownIsGuardedInTheLeafThatSplitsOff`, its twin for a join, and `ShownSpansTest`.
+**Test.** `SessionDisplayTest.anEntryThatWasShownIsGuardedInTheLeafThatSplitsOff`, the tests beside it, and `ShownSpansTest`.
 
 **Cost.** About 256 bytes and a look-up for each leaf that a display reads. Past 16 MiB every leaf counts as shown, which adds clashes.
 The unit is still the leaf: showing one key accepts the others in its leaf.

@@ -50,8 +50,12 @@ public interface EditingSession {
     /** Says that this edit has replaced or deleted a part of the structure with this root. */
     void addPart(long root, long part);
 
-    /** Says that a part which was just read holds the structure's entries between these keys. */
-    void onEntriesRead(long root, long part, Comparable<?> first, Comparable<?> last);
+    /**
+     * Says that a part which was just read is the place of the keys in a half-open range. A null
+     * end is open.
+     */
+    void onEntriesRead(
+        long root, long part, @Nullable Comparable<?> from, @Nullable Comparable<?> to);
 
     /**
      * Is called before the structure is read, and again before what was read is used.

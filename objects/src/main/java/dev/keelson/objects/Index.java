@@ -54,10 +54,11 @@ public final class Index<K extends Comparable<? super K>, V> implements Handle {
   }
 
   private Optional<Ref<V>> find(NodeStore store, K key) {
-    Node node = store.load(root, root);
-    while (!node.isLeaf()) {
-      node = store.load(root, node.id(node.childFor(key)));
+    NodeStore.Part part = store.top(root);
+    while (!part.node().isLeaf()) {
+      part = store.child(root, part, part.node().childFor(key));
     }
+    Node node = part.node();
     int position = node.search(key);
     return position < 0 ? Optional.empty() : Optional.of(new Ref<>(values, node.id(position)));
   }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The index nodes with one type of key, as one view sees them. The client caches only what is
@@ -15,6 +16,9 @@ import java.util.function.Supplier;
  * again for every key.
  */
 final class NodeStore {
+  /** A node, and the half-open range of keys that belong under it. A null end is open. */
+  record Part(long id, Node node, @Nullable Object from, @Nullable Object to) {}
+
   /** Is held while the tree is walked or changed. */
   final ViewGuard guard;
 
@@ -52,7 +56,26 @@ final class NodeStore {
     }
   }
 
-  Node load(long root, long id) {
+  Part top(long root) {
+    return reach(root, root, null, null);
+  }
+
+  Part child(long root, Part branch, int index) {
+    Node node = branch.node;
+    Object from = index == 0 ? branch.from : node.key(index);
+    Object to = index + 1 == node.size() ? branch.to : node.key(index + 1);
+    return reach(root, node.id(index), from, to);
+  }
+
+  private Part reach(long root, long id, @Nullable Object from, @Nullable Object to) {
+    Node node = load(id);
+    if (view instanceof Structures session && node.isLeaf()) {
+      session.onEntriesRead(root, id, (Comparable<?>) from, (Comparable<?>) to);
+    }
+    return new Part(id, node, from, to);
+  }
+
+  Node load(long id) {
     Node node = written.isEmpty() ? null : written.get(id);
     try {
       node = node == null ? view.get(id, codec) : node;
@@ -61,10 +84,6 @@ final class NodeStore {
     }
     if (node == null) {
       throw new NoSuchObjectException("Index#" + id + " was deleted or never existed");
-    }
-    if (view instanceof Structures session && node.isLeaf() && node.size() > 0) {
-      session.onEntriesRead(
-          root, id, (Comparable<?>) node.key(0), (Comparable<?>) node.key(node.size() - 1));
     }
     return node;
   }

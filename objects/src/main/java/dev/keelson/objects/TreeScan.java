@@ -86,23 +86,22 @@ final class TreeScan<E> implements Spliterator<E> {
 
   private Reached descend() {
     Object fence = null;
-    long id = root;
-    Node node = nodes.load(root, id);
-    while (!node.isLeaf()) {
+    NodeStore.Part part = nodes.top(root);
+    while (!part.node().isLeaf()) {
+      Node node = part.node();
       int first = from == null ? 0 : node.childFor(from);
       int last = to == null ? node.size() - 1 : node.childBelow(to);
       // A scan that ends within its first leaf, as most short ones do, fetches nothing more.
-      if (node.height() == 1 && pastFirstLeaf && id != prefetchedBranch) {
+      if (node.height() == 1 && pastFirstLeaf && part.id() != prefetchedBranch) {
         nodes.prefetch(node.ids(first, last + 1));
-        prefetchedBranch = id;
+        prefetchedBranch = part.id();
       }
       if (first < last) {
         fence = node.key(ascending ? first + 1 : last);
       }
-      id = node.id(ascending ? first : last);
-      node = nodes.load(root, id);
+      part = nodes.child(root, part, ascending ? first : last);
     }
-    return new Reached(node, fence);
+    return new Reached(part.node(), fence);
   }
 
   private void nextLeaf() {

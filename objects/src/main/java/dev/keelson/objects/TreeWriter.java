@@ -1,8 +1,8 @@
 package dev.keelson.objects;
 
 import dev.keelson.client.Transaction;
+import dev.keelson.objects.NodeStore.Part;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,7 @@ final class TreeWriter {
 
   /** Adds or replaces the entries of a leaf of any size. */
   void putAll(Node entries) {
-    Node top = insert(nodes.load(root, root), entries);
+    Node top = insert(nodes.top(root), entries);
     if (top == null) {
       return;
     }
@@ -47,8 +47,10 @@ final class TreeWriter {
   }
 
   /** The node with the entries added under it, perhaps overfull; null if it stays as it is. */
-  private @Nullable Node insert(Node node, Node entries) {
-    return node.isLeaf() ? insertInLeaf(node, entries) : insertInBranch(node, entries);
+  private @Nullable Node insert(Part part, Node entries) {
+    return part.node().isLeaf()
+        ? insertInLeaf(part.node(), entries)
+        : insertInBranch(part, entries);
   }
 
   private static @Nullable Node insertInLeaf(Node leaf, Node entries) {
@@ -67,7 +69,8 @@ final class TreeWriter {
     return changed ? merged.build() : null;
   }
 
-  private @Nullable Node insertInBranch(Node branch, Node entries) {
+  private @Nullable Node insertInBranch(Part part, Node entries) {
+    Node branch = part.node();
     if (entries.size() > 1) {
       nodes.prefetch(
           IntStream.range(0, entries.size())
@@ -84,7 +87,7 @@ final class TreeWriter {
       if (to <= from || child < copied) {
         throw new IllegalStateException("The keys of index " + root + " are out of order");
       }
-      Node changed = insert(nodes.load(root, branch.id(child)), entries.slice(from, to));
+      Node changed = insert(nodes.child(root, part, child), entries.slice(from, to));
       if (changed != null) {
         grown.add(branch, copied, child);
         store(changed, branch.key(child), grown, branch.id(child));
@@ -99,20 +102,21 @@ final class TreeWriter {
 
   /** Removes a key that is present. */
   void remove(Object key) {
-    Node top = remove(nodes.load(root, root), key);
+    Node top = remove(nodes.top(root), key);
     if (top == null) {
       return;
     }
     if (!top.isLeaf() && top.size() == 1) {
       long child = top.id(0);
-      top = nodes.load(root, child);
+      top = nodes.load(child);
       nodes.delete(tx, root, child);
     }
     nodes.put(tx, root, root, top);
   }
 
   /** The node without the key under it, perhaps underfull; null if it stays as it is. */
-  private @Nullable Node remove(Node node, Object key) {
+  private @Nullable Node remove(Part part, Object key) {
+    Node node = part.node();
     Node.Builder rest = new Node.Builder(node.height(), node.size());
     if (node.isLeaf()) {
       int position = node.search(key);
@@ -121,7 +125,7 @@ final class TreeWriter {
       return rest.build();
     }
     int child = node.childFor(key);
-    Node changed = remove(nodes.load(root, node.id(child)), key);
+    Node changed = remove(nodes.child(root, part, child), key);
     if (changed == null) {
       return null;
     }
@@ -133,7 +137,7 @@ final class TreeWriter {
     int left = Math.max(0, child - 1);
     Node.Builder joined = new Node.Builder(changed.height(), MIN_ENTRIES + MAX_ENTRIES);
     for (int i = left; i <= left + 1; i++) {
-      joined.add(i == child ? changed : nodes.load(root, node.id(i)));
+      joined.add(i == child ? changed : nodes.child(root, part, i).node());
     }
     nodes.delete(tx, root, node.id(left + 1));
     rest.add(node, 0, left);
@@ -158,16 +162,15 @@ final class TreeWriter {
 
   /** Deletes every node. */
   void delete() {
-    delete(root);
+    delete(nodes.top(root));
   }
 
-  private void delete(long id) {
-    Node node = nodes.load(root, id);
+  private void delete(Part part) {
+    Node node = part.node();
     if (!node.isLeaf()) {
-      long[] children = node.ids(0, node.size());
-      nodes.prefetch(children);
-      LongStream.of(children).forEach(this::delete);
+      nodes.prefetch(node.ids(0, node.size()));
+      IntStream.range(0, node.size()).forEach(i -> delete(nodes.child(root, part, i)));
     }
-    nodes.delete(tx, root, id);
+    nodes.delete(tx, root, part.id());
   }
 }

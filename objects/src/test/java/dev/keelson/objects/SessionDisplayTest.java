@@ -135,6 +135,27 @@ class SessionDisplayTest {
     assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 96})
+  void aKeyThatWasShownAsFreeIsGuardedInANewLeaf(int entries) {
+    Index<Integer, Pipe> index = indexOf(keysBelow(entries));
+    session.read(view -> index.get(view, 200));
+    bob.write(tx -> addKeys(tx, index, 100, 300));
+
+    session.write("put", tx -> index.putAll(tx, Map.of(200, tx.create(new Pipe(7)))));
+    assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
+  }
+
+  @Test
+  void aShownKeyIsGuardedOnceItsLeafIsEmptied() {
+    Index<Integer, Pipe> index = indexOf(keysBelow(144));
+    session.read(view -> index.get(view, 140));
+    bob.write(tx -> IntStream.range(96, 144).forEach(key -> index.remove(tx, key)));
+
+    session.write("put", tx -> index.put(tx, 140, pipe));
+    assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
+  }
+
   @Test
   void ownSplitsAndLeavesWhoseKeysWereNeverShownDoNotClash() {
     Index<Integer, Pipe> index = indexOf(keysBelow(144));
@@ -142,7 +163,9 @@ class SessionDisplayTest {
     for (int key = 0; key < 100; key++) {
       int step = key;
       bob.write(tx -> index.put(tx, 140, tx.create(new Pipe(step))));
+      bob.write(tx -> index.put(tx, 48, tx.create(new Pipe(step))));
       session.write("far", tx -> index.put(tx, 140, pipe));
+      session.write("next door", tx -> index.put(tx, 48, pipe));
       session.write("split", tx -> index.put(tx, -1 - step, pipe));
       session.save();
       session.write("shown", tx -> index.put(tx, 40, tx.create(new Pipe(step))));

@@ -6,6 +6,7 @@ import dev.keelson.client.internal.view.OverlayView;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an editing session shows: the database with the unsaved edits laid over it. It notes the
@@ -68,8 +69,9 @@ final class Display extends OverlayView implements EditingSession.Structures {
   }
 
   @Override
-  public void onEntriesRead(long root, long part, Comparable<?> first, Comparable<?> last) {
-    shownKeys.accept(new ShownSpans.Span(root, first, last));
+  public void onEntriesRead(
+      long root, long part, @Nullable Comparable<?> from, @Nullable Comparable<?> to) {
+    shownKeys.accept(new ShownSpans.Span(root, from, to));
   }
 
   @Override

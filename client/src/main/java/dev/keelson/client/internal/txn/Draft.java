@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The transaction in which an edit's body runs. It sees the session's earlier edits, notes the
@@ -24,7 +25,7 @@ final class Draft extends Tx implements EditingSession.Structures {
   /** By the root of a structure, the parts that it has written. */
   final Map<Long, Set<Long>> parts = new HashMap<>();
 
-  /** The keys that each part held when it was first read. */
+  /** The range of each part when it was first read. */
   final Map<Long, ShownSpans.Span> spans = new HashMap<>();
 
   private final EditLog earlier;
@@ -86,9 +87,10 @@ final class Draft extends Tx implements EditingSession.Structures {
   }
 
   @Override
-  public void onEntriesRead(long root, long part, Comparable<?> first, Comparable<?> last) {
+  public void onEntriesRead(
+      long root, long part, @Nullable Comparable<?> from, @Nullable Comparable<?> to) {
     try (var guard = viewLock.acquire()) {
-      spans.putIfAbsent(part, new ShownSpans.Span(root, first, last));
+      spans.putIfAbsent(part, new ShownSpans.Span(root, from, to));
     }
   }
 

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of structures that a session's display has shown. A split or a join moves them to a part
@@ -16,14 +17,21 @@ final class ShownSpans {
   private static final long MOST_BYTES = Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 64);
   private static final int SPAN_BYTES = 256;
 
-  /** A key of the structure with this root. Its keys are all of one class. */
-  record Key(long root, Comparable<?> value) implements Comparable<Key> {
+  /**
+   * A key of the structure with this root. Its keys are all of one class.
+   *
+   * @param end -1 before all keys, 1 after them, and 0 if it has a value
+   */
+  record Key(long root, int end, @Nullable Comparable<?> value) implements Comparable<Key> {
     @Override
     @SuppressWarnings("unchecked")
     public int compareTo(Key other) {
-      return root == other.root
-          ? ((Comparable<Object>) value).compareTo(other.value)
-          : Long.compare(root, other.root);
+      if (root != other.root) {
+        return Long.compare(root, other.root);
+      }
+      return value == null || other.value == null
+          ? Integer.compare(end, other.end)
+          : ((Comparable<Object>) value).compareTo(other.value);
     }
 
     private long bytes() {
@@ -31,28 +39,28 @@ final class ShownSpans {
     }
   }
 
-  /** The keys from the first of a part to its last. */
-  record Span(Key first, Key last) {
-    Span(long root, Comparable<?> first, Comparable<?> last) {
-      this(new Key(root, first), new Key(root, last));
+  /** A half-open range of keys. */
+  record Span(Key from, Key to) {
+    Span(long root, @Nullable Comparable<?> from, @Nullable Comparable<?> to) {
+      this(new Key(root, from == null ? -1 : 0, from), new Key(root, to == null ? 1 : 0, to));
     }
 
     private Span joinedWith(Span other) {
       Comparator<Key> order = Comparator.naturalOrder();
       return new Span(
-          order.compare(first, other.first) < 0 ? first : other.first,
-          order.compare(last, other.last) > 0 ? last : other.last);
+          order.compare(from, other.from) < 0 ? from : other.from,
+          order.compare(to, other.to) > 0 ? to : other.to);
     }
 
     private long bytes() {
-      return SPAN_BYTES + first.bytes() + last.bytes();
+      return SPAN_BYTES + from.bytes() + to.bytes();
     }
   }
 
   private final long mostBytes;
 
   /** No two overlap. Each has the earliest commit at which any of it was shown. */
-  private final NavigableMap<Span, Long> spans = new TreeMap<>(Comparator.comparing(Span::last));
+  private final NavigableMap<Span, Long> spans = new TreeMap<>(Comparator.comparing(Span::to));
 
   /** What the session's own saves wrote, which is no news to its display. */
   private final ShownVersions saved;
@@ -111,8 +119,8 @@ final class ShownSpans {
 
   private Map<Span, Long> overlapping(Span span) {
     Map<Span, Long> found = new TreeMap<>(spans.comparator());
-    for (var later : spans.tailMap(new Span(span.first, span.first), true).entrySet()) {
-      if (later.getKey().first.compareTo(span.last) > 0) {
+    for (var later : spans.tailMap(new Span(span.from, span.from), false).entrySet()) {
+      if (later.getKey().from.compareTo(span.to) >= 0) {
         break;
       }
       found.put(later.getKey(), later.getValue());

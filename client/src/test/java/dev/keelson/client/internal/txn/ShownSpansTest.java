@@ -16,13 +16,13 @@ class ShownSpansTest {
     ShownSpans spans = new ShownSpans();
     BitSet shown = new BitSet();
     for (int round = 0; round < 2000; round++) {
-      int first = random.nextInt(20_000);
-      int last = first + random.nextInt(40);
-      assertThat(spans.of(PART, new Span(1, first, last)))
-          .isEqualTo(shown.get(first, last + 1).isEmpty() ? Long.MAX_VALUE : 9);
-      assertThat(spans.of(PART, new Span(2, "a", "z"))).isEqualTo(Long.MAX_VALUE);
-      spans.add(new Span(1, first, last), 9);
-      shown.set(first, last + 1);
+      int from = random.nextInt(20_000);
+      int to = from + 1 + random.nextInt(40);
+      assertThat(spans.of(PART, new Span(1, from, to)))
+          .isEqualTo(shown.get(from, to).isEmpty() ? Long.MAX_VALUE : 9);
+      assertThat(spans.of(PART, new Span(2, null, "z"))).isEqualTo(Long.MAX_VALUE);
+      spans.add(new Span(1, from, to), 9);
+      shown.set(from, to);
     }
   }
 
@@ -30,9 +30,9 @@ class ShownSpansTest {
   void whatIsForgottenStillCountsAsShown() {
     ShownSpans spans = new ShownSpans(4096);
     for (int key = 0; key < 1000; key++) {
-      spans.add(new Span(1, key, key), 10 + key);
+      spans.add(new Span(1, key, key + 1), 10 + key);
       assertThat(spans.bytes()).isLessThanOrEqualTo(4096);
-      assertThat(spans.of(PART, new Span(1, 0, 0))).isEqualTo(10);
+      assertThat(spans.of(PART, new Span(1, 0, 1))).isEqualTo(10);
     }
   }
 }
