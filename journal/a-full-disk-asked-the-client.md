@@ -12,7 +12,7 @@ If it does, the commit is staged again under a new key, marked. A replica takes 
 
 Letting each replica judge its own part was rejected: a parent often lies on another shard than the object that is deleted.
 
-**Not closed.** An `overwrite` is weighed against the present value, and is not validated. So two commits that shrink the same object at the same moment can both count its bytes.
+**Left open then.** [Two overwrites could count the same bytes](two-overwrites-counted-the-same-bytes.md).
 
 **Test.** `FullDiskGuardsTest`.
 

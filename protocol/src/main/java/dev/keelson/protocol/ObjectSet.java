@@ -101,6 +101,13 @@ public final class ObjectSet {
     return false;
   }
 
+  public ObjectSet with(ObjectSet other) {
+    LongStream added = Arrays.stream(other.pages).filter(page -> maskOf(page) == 0);
+    return ofPages(
+        LongStream.concat(Arrays.stream(pages), added).toArray(),
+        page -> maskOf(page) | other.maskOf(page));
+  }
+
   public ObjectSet without(ObjectSet other) {
     LongUnaryOperator rest = page -> maskOf(page) & ~other.maskOf(page);
     return ofPages(

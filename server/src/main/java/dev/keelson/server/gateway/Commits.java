@@ -48,11 +48,12 @@ import org.jspecify.annotations.Nullable;
  * STAGING --a disk is full, and the writes prove to shrink the data--> QUEUED, under a new key
  * STAGED --a leader is known--> ASKED --its commit result--> answered
  * ASKED --the log has no room for its writes--> QUEUED, to be staged
+ * ASKED --refused, since bytes that it counted on have changed--> QUEUED, under a new key
  * ASKED --silence or a new leader--> resolved: the sequencer finds the decision or fences it
  * </pre>
  *
- * <p>The sequencer is asked for a decision once at most. So a commit that ends before that, or is
- * refused, can never commit, and its staged writes are dropped.
+ * <p>The sequencer is asked for a decision once at most, or again once it has refused. So a commit
+ * that ends before that, or is refused, can never commit, and its staged writes are dropped.
  */
 final class Commits {
   private static final long RESEND_MICROS = 50_000;
@@ -174,7 +175,7 @@ final class Commits {
     Reply objection = CommitChecks.check(request, feed.ledger());
     if (objection == null) {
       admission.onCommit(session);
-      new Commit(session, call, request, bytes, Room.UNKNOWN).begin();
+      new Commit(session, call, request, bytes, null).begin();
     } else {
       readerPools.release(session, request.reservation());
       answer(session, call, objection);
@@ -281,6 +282,10 @@ final class Commits {
     private final ObjectSet blind;
     private final long bytes;
 
+    // Unread objects whose bytes make its room. They are validated as if read when it was weighed.
+    private final ObjectSet counted;
+    private final long weighedAt;
+
     /** Whether it reserved a hot object to change it. */
     private final boolean queuedAsHot;
 
@@ -300,8 +305,16 @@ final class Commits {
     private long askedTerm;
     private int askedNode;
 
-    Commit(Session session, long call, Request.Commit request, long bytes, Room room) {
-      this.room = room;
+    Commit(
+        Session session,
+        long call,
+        Request.Commit request,
+        long bytes,
+        Savings.@Nullable Proof saving) {
+      this.room = saving == null ? Room.UNKNOWN : Room.MAKES;
+      this.counted = saving == null ? ObjectSet.EMPTY : saving.counted().without(request.reads());
+      this.weighedAt =
+          saving == null || counted.pageCount() == 0 ? Long.MAX_VALUE : saving.number();
       this.session = session;
       this.call = call;
       this.request = request;
@@ -422,14 +435,14 @@ final class Commits {
     }
 
     /** A new key keeps the refusals that are still on their way from counting. */
-    private void onWeighed(boolean makesRoom) {
+    private void onWeighed(Savings.@Nullable Proof saving) {
       room = Room.TAKES;
       if (phase != Phase.STAGING || !inFlight.containsKey(key)) {
         return;
-      } else if (makesRoom) {
+      } else if (saving != null) {
         end();
         parts.forEach(part -> part.unstage(upload != null));
-        new Commit(session, call, request, bytes, Room.MAKES).begin();
+        new Commit(session, call, request, bytes, saving).begin();
       } else {
         parts.stream().filter(Part::isRefused).findFirst().ifPresent(this::onRefused);
       }
@@ -542,8 +555,27 @@ final class Commits {
           commitResult.index(),
           () -> {
             decided.remove(key);
-            conclude(commitResult.reply());
+            if (commitResult.reply() instanceof Reply.Conflict conflict) {
+              onConflict(conflict);
+            } else {
+              conclude(commitResult.reply());
+            }
           });
+    }
+
+    /** A blind write loses only to a deletion. After any other change it is weighed again. */
+    private void onConflict(Reply.Conflict conflict) {
+      List<Version> lostOn =
+          conflict.newer().stream()
+              .filter(
+                  newer -> newer.kind() == Version.Kind.DELETED || !counted.contains(newer.id()))
+              .toList();
+      if (lostOn.isEmpty() && !conflict.newer().isEmpty()) {
+        parts.forEach(part -> part.unstage(upload != null));
+        new Commit(session, call, request, bytes, null).begin();
+      } else {
+        conclude(new Reply.Conflict(lostOn));
+      }
     }
 
     private void ask() {
@@ -579,8 +611,8 @@ final class Commits {
               key,
               session.name,
               commit,
-              checkedThrough,
-              request.reads(),
+              Math.min(checkedThrough, weighedAt),
+              counted.pageCount() == 0 ? request.reads() : request.reads().with(counted),
               blind,
               expiryMillis,
               placements,

@@ -11,10 +11,15 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
+import dev.keelson.server.wire.PeerMessage.Decide;
 import dev.keelson.server.wire.PeerMessage.Read;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Stage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +44,60 @@ class FullDiskGuardsTest {
     assertFull(put(a, text(bytes)));
     ann.commit(blind(a, text(bytes - 1)));
     assertThat(cluster.measure(3, "staged_bytes")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 2 * Limits.BULK_BYTES})
+  void twoOverwritesDoNotBothCountTheBytesOfOneObject(int bytes) {
+    ann.commit(put(z, text(bytes)));
+    List<Reply> replies =
+        decideTogether(
+            List.of(put(a, text(bytes - 100)), blind(z, "")),
+            List.of(put(b, text(bytes - 100)), blind(z, "")));
+
+    assertThat(replies.getFirst()).isInstanceOf(Reply.Committed.class);
+    assertIsFull(replies.getLast());
+  }
+
+  @Test
+  void twoOverwritesThatBothShrinkAnObjectBothCommit() {
+    ann.commit(put(z, text(1000)));
+    assertThat(decideTogether(List.of(blind(z, text(500))), List.of(blind(z, text(400)))))
+        .hasOnlyElementsOfType(Reply.Committed.class);
+    cluster.run(100);
+    assertThat(cluster.measure(3, "staged_bytes")).isZero();
+  }
+
+  @Test
+  void aConflictOnAFullDiskNamesOnlyWhatWasRead() {
+    ann.commit(put(z, text(1000)));
+    List<Write> writes = List.of(put(a, "1"), blind(z, ""));
+    assertThat(decideTogether(writes, writes).getLast())
+        .isInstanceOfSatisfying(
+            Reply.Conflict.class,
+            conflict -> assertThat(conflict.newer()).map(Version::id).containsExactly(a));
+  }
+
+  @Test
+  void anOverwriteWhoseBytesAreNotNeededIsNotWeighedAgain() {
+    ann.commit(put(b, text(1000)), put(z, text(1000)));
+    assertThat(decideTogether(List.of(blind(a, ""), delete(b)), List.of(blind(a, "2"), delete(z))))
+        .hasOnlyElementsOfType(Reply.Committed.class);
+  }
+
+  /** Both commits are weighed on full disks and staged, and are then decided in this order. */
+  private List<Reply> decideTogether(List<Write> first, List<Write> second) {
+    List<Client> clients = List.of(cluster.connect(2), cluster.connect(3));
+    fillDisks();
+    var requests = cluster.hold(Decide.class, ANY, 1);
+    List<CompletableFuture<Reply>> replies = new ArrayList<>();
+    for (List<Write> writes : List.of(first, second)) {
+      Client client = clients.get(replies.size());
+      replies.add(client.send(client.transaction(writes.toArray(Write[]::new))));
+      cluster.runUntil(() -> requests.held().size() == replies.size());
+    }
+    requests.release();
+    return replies.stream().map(ann::await).toList();
   }
 
   @Test
@@ -146,7 +205,11 @@ class FullDiskGuardsTest {
   }
 
   private void assertFull(Write... writes) {
-    assertThat(ann.ask(ann.transaction(writes)))
+    assertIsFull(ann.ask(ann.transaction(writes)));
+  }
+
+  private static void assertIsFull(Reply reply) {
+    assertThat(reply)
         .isInstanceOfSatisfying(
             Reply.Refused.class,
             refused -> assertThat(refused.message()).contains("out of disk space"));
