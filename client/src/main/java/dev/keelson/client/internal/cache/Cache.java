@@ -772,7 +772,11 @@ public final class Cache {
                   && page.length(slot) >= Copy.SMALLEST_BASE_BYTES);
       Copy old = page.head(slot, mayBeBase || keepsOldCopies());
       oldCopies.offer(id, old, oldUntil);
-      page.setHead(slot, Copy.of(version, old.withValue()).after(old, clock, isDifference));
+      Copy next = Copy.of(version, old.withValue()).after(old, clock, isDifference);
+      if (picture.isKept()) {
+        picture.indexes.onReplaced(id, old, oldUntil, next);
+      }
+      page.setHead(slot, next);
       if ((watchedSlots(page.id) & Ids.bit(id)) != 0) {
         watchedChanges = watchedChanges == null ? new PageMasks() : watchedChanges;
         watchedChanges.add(id);

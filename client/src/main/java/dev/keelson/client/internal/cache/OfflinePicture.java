@@ -22,6 +22,8 @@ import java.util.Set;
 public final class OfflinePicture {
   private static final long NONE = -1;
 
+  public final ChangedIndexes indexes;
+
   private final Cache cache;
   private final SequencedSet<Long> toReview = new LinkedHashSet<>();
 
@@ -30,6 +32,9 @@ public final class OfflinePicture {
 
   /** The pages with changes that the picture lacks, and that nobody has wanted so far. */
   private final Set<Long> withUnwanted = new LinkedHashSet<>();
+
+  /** The index nodes that only pictures after {@link #whole} need. */
+  private final PageMasks laterNodes = new PageMasks();
 
   private boolean isKept;
   private boolean lacksRoom;
@@ -52,6 +57,7 @@ public final class OfflinePicture {
 
   OfflinePicture(Cache cache) {
     this.cache = cache;
+    this.indexes = new ChangedIndexes(cache);
   }
 
   /** Begins to keep a picture, at first that of this commit. No page goes cold from now on. */
@@ -96,9 +102,10 @@ public final class OfflinePicture {
         : (wanted & ~page.known()) | cache.withoutValues(page, number, wanted);
   }
 
-  public boolean hasUnfinishedPages() {
+  /** Whether there is something to fetch, or to look at, before the present can be the picture. */
+  public boolean hasWork() {
     review();
-    return !unfinished.isEmpty();
+    return !unfinished.isEmpty() || !indexes.areFollowedTo(cache.through());
   }
 
   public List<Page> unfinishedPages() {
@@ -174,6 +181,24 @@ public final class OfflinePicture {
     }
   }
 
+  /**
+   * The picture that is being built needs this index node, which the earlier one did without. Tells
+   * whether it has just become wanted. One that is not known yet must be fetched first.
+   */
+  public boolean needNode(long id) {
+    Page page = cache.page(Ids.page(id));
+    if (page != null && (page.wantedSlots() & Ids.bit(id)) != 0) {
+      return false;
+    }
+    laterNodes.add(id);
+    if (page == null || (page.known() & Ids.bit(id)) == 0) {
+      return false;
+    }
+    page.want(Ids.bit(id));
+    onChanged(page.id);
+    return true;
+  }
+
   /** Whether older versions have lately had to go, so that a new picture might not last. */
   public boolean lacksRoom() {
     return lacksRoom;
@@ -201,7 +226,7 @@ public final class OfflinePicture {
     while (!toReview.isEmpty()) {
       long id = toReview.getFirst();
       Page page = cache.page(id);
-      if (page != null && lacksAny(page, whole)) {
+      if (page != null && whole != NONE && (lacking(page, whole) & ~laterNodes.maskOf(id)) != 0) {
         whole = NONE;
       }
       boolean isUnfinished =
@@ -230,7 +255,10 @@ public final class OfflinePicture {
         return;
       }
     }
-    whole = number;
+    if (indexes.areFollowedTo(number)) {
+      whole = number;
+      laterNodes.clear();
+    }
   }
 
   private boolean hasUnwantedChanges(Page page) {

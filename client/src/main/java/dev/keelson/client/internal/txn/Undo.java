@@ -4,6 +4,7 @@ import dev.keelson.client.History.Change;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.client.internal.cache.IndexNodes;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.CommitLog;
 import dev.keelson.client.internal.view.PastReads;

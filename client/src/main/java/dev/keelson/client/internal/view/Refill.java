@@ -4,6 +4,7 @@ import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Cache.Ask;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Page;
+import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
@@ -23,7 +24,9 @@ final class Refill {
   private enum Step {
     VERSIONS,
     SMALL_VALUES,
-    LARGE_VALUES
+    LARGE_VALUES,
+    /** It finds one level of an index at a time, and then all steps are taken again. */
+    INDEX_NODES
   }
 
   private static final int CALL_KIB = 256;
@@ -36,6 +39,9 @@ final class Refill {
   private final ArrayDeque<Step> steps = new ArrayDeque<>(List.of(Step.values()));
   private final ArrayDeque<List<Ask>> calls = new ArrayDeque<>();
 
+  private final PageMasks askedNodes = new PageMasks();
+
+  private Step step = Step.VERSIONS;
   private boolean wasRefused;
 
   Refill(Cache cache) {
@@ -47,7 +53,8 @@ final class Refill {
   List<Ask> nextCall() {
     while (!calls.isEmpty() || !steps.isEmpty()) {
       if (calls.isEmpty()) {
-        calls.addAll(batching.split(plan(steps.removeFirst())));
+        step = steps.removeFirst();
+        calls.addAll(batching.split(step == Step.INDEX_NODES ? planIndexNodes() : plan()));
       } else {
         List<Ask> call = calls.removeFirst().stream().filter(this::isStillNeeded).toList();
         if (!call.isEmpty()) {
@@ -87,7 +94,7 @@ final class Refill {
     cache.picture.endBuilding();
   }
 
-  private List<Ask> plan(Step step) {
+  private List<Ask> plan() {
     List<Ask> asks = new ArrayList<>();
     for (Page page : cache.picture.unfinishedPages()) {
       long wanted = page.wantedSlots();
@@ -105,11 +112,36 @@ final class Refill {
     return asks;
   }
 
+  private List<Ask> planIndexNodes() {
+    if (cache.unloaded.isLoading()) {
+      return List.of();
+    }
+    PageMasks unknown = new PageMasks();
+    boolean wantsMore = false;
+    for (long id : cache.picture.indexes.needed(number)) {
+      wantsMore |= cache.picture.needNode(id);
+      if (Asks.unknown(cache.page(Ids.page(id)), Ids.bit(id)) != 0 && !askedNodes.contains(id)) {
+        unknown.add(id);
+      }
+    }
+    askedNodes.addAll(unknown);
+    List<Ask> asks = new ArrayList<>();
+    for (int i = 0; i < unknown.pageCount(); i++) {
+      Asks.addTracking(unknown.page(i), cache.page(unknown.page(i)), unknown.mask(i), number, asks);
+    }
+    if (wantsMore || !asks.isEmpty()) {
+      steps.addAll(List.of(Step.values()));
+    } else if (!wasRefused) {
+      cache.picture.indexes.onFollowedTo(number);
+    }
+    return asks;
+  }
+
   /** The page may have been evicted since the step was planned, or fetched by a transaction. */
   private boolean isStillNeeded(Ask ask) {
     Page page = cache.page(ask.query().page());
-    if (page == null) {
-      return false;
+    if (page == null || step == Step.INDEX_NODES) {
+      return step == Step.INDEX_NODES;
     }
     boolean lacks = (cache.picture.lacking(page, number) & ask.query().mask()) != 0;
     return ask.query().track()

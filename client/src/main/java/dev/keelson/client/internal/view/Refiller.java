@@ -167,7 +167,7 @@ public final class Refiller implements Session.Tenant {
 
   private void begin() {
     Cache cache = session.cache();
-    if (refill == null && !revalidator.isBusy() && cache.picture.hasUnfinishedPages()) {
+    if (refill == null && !revalidator.isBusy() && cache.picture.hasWork()) {
       beganNanos = session.platform.nanoTime();
       refill = new Refill(cache);
       sendNext(refill);

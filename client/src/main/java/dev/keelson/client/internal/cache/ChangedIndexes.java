@@ -1,0 +1,124 @@
+package dev.keelson.client.internal.cache;
+
+import dev.keelson.protocol.Ids;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Finds the nodes to which colleagues' splits and joins have moved the keys of cached index nodes.
+ * The {@link OfflinePicture} waits for them, or it would lose entries that nobody has changed.
+ *
+ * <p>It compares no keys. A node keeps the lower end of its range for life. So a child that is in
+ * both versions of a branch begins a <i>run</i> of children, which has the same keys in both. If a
+ * run has changed and had a wanted node, all its nodes are needed. So are the children of a needed
+ * branch that has changed too. Guarded by the client's lock.
+ */
+public final class ChangedIndexes {
+  /** The needed nodes may take about an eighth of the cache, at 4 KiB each. */
+  private static final int CACHE_BYTES_A_NODE = 8 * 4096;
+
+  /** Begins the run of the children before any that both versions have. */
+  private static final long FIRST_RUN = 0;
+
+  /** A node's children up to a commit. A leaf has none, and may be a root that has grown since. */
+  private record Before(List<Long> children, long until) {}
+
+  private final Cache cache;
+  private final Map<Long, Before> changed = new LinkedHashMap<>();
+
+  ChangedIndexes(Cache cache) {
+    this.cache = cache;
+  }
+
+  /** An object's value, which was current up to a commit, is about to be replaced. */
+  void onReplaced(long id, Copy old, long until, Copy next) {
+    if (IndexNodes.isNode(old.value())
+        && (next.isWithheld() || IndexNodes.isBranch(next.value()))
+        && isWanted(id)) {
+      changed.computeIfAbsent(id, unused -> new Before(IndexNodes.children(old.value()), until));
+    }
+  }
+
+  /** Whether no change up to this commit is still to be looked at. */
+  boolean areFollowedTo(long number) {
+    return changed.values().stream().allMatch(before -> before.until >= number);
+  }
+
+  /** The nodes that are needed at a commit, as far as the cached values tell. */
+  public Set<Long> needed(long number) {
+    Set<Long> needed = new LinkedHashSet<>();
+    changed.forEach(
+        (id, before) -> {
+          if (before.until < number && cache.find(id, number) instanceof Copy now) {
+            for (long child : inChangedRuns(before.children, IndexNodes.children(now.value()))) {
+              add(child, before.until, number, needed);
+            }
+          }
+        });
+    return needed;
+  }
+
+  /** Ends the search up to a commit. A node that has changed again since is looked at again. */
+  public void onFollowedTo(long number) {
+    Set<Long> nodes = needed(number);
+    nodes.addAll(changed.keySet());
+    for (long id : nodes) {
+      if (changed.get(id) instanceof Before before && before.until >= number) {
+        continue;
+      }
+      Copy copy = cache.find(id, number);
+      if (!isWanted(id)) {
+        changed.remove(id);
+      } else if (copy != null && !copy.isWithheld()) {
+        changed.remove(id);
+        if (cache.page(Ids.page(id)) instanceof Page page && page.number(Ids.slot(id)) > number) {
+          changed.put(id, new Before(IndexNodes.children(copy.value()), number));
+        }
+      }
+    }
+  }
+
+  private List<Long> inChangedRuns(List<Long> before, List<Long> now) {
+    if (before.isEmpty()) {
+      return now;
+    }
+    Map<Long, List<Long>> earlier = runs(before, now);
+    List<Long> nodes = new ArrayList<>();
+    runs(now, before)
+        .forEach(
+            (first, run) -> {
+              List<Long> was = earlier.getOrDefault(first, List.of());
+              if (!was.equals(run) && was.stream().anyMatch(this::isWanted)) {
+                nodes.addAll(run);
+              }
+            });
+    return nodes;
+  }
+
+  private static Map<Long, List<Long>> runs(List<Long> children, List<Long> otherVersion) {
+    Map<Long, List<Long>> runs = new LinkedHashMap<>();
+    long first = FIRST_RUN;
+    for (long child : children) {
+      first = otherVersion.contains(child) ? child : first;
+      runs.computeIfAbsent(first, unused -> new ArrayList<>()).add(child);
+    }
+    return runs;
+  }
+
+  private void add(long id, long since, long number, Set<Long> needed) {
+    if (needed.size() < cache.budgetBytes() / CACHE_BYTES_A_NODE
+        && needed.add(id)
+        && cache.find(id, number) instanceof Copy node
+        && node.number() > since) {
+      IndexNodes.children(node.value()).forEach(child -> add(child, since, number, needed));
+    }
+  }
+
+  private boolean isWanted(long id) {
+    return cache.page(Ids.page(id)) instanceof Page page && (page.wantedSlots() & Ids.bit(id)) != 0;
+  }
+}

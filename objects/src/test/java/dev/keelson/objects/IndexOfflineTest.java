@@ -1,0 +1,133 @@
+package dev.keelson.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.testkit.TestDatabase;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** With a cache file, the part of an index that was read stays readable as its nodes change. */
+@Timeout(120)
+class IndexOfflineTest {
+  private static final int SPACING = 1000;
+
+  record Stamp(long number) {}
+
+  @AutoClose static final TestDatabase DATABASE = TestDatabase.start();
+  @AutoClose final Keelson colleague = Keelson.of(DATABASE.connect());
+  @TempDir Path folder;
+
+  private final Ref<Stamp> stamp = colleague.update(tx -> tx.createApart(new Stamp(0)));
+  private final Index<String, Stamp> index =
+      colleague.update(tx -> tx.createIndex(String.class, Stamp.class));
+  private final NavigableSet<Integer> keys = new TreeSet<>();
+  private String padding = "";
+
+  /** Long keys make large nodes, which come one by one and share no page. */
+  @ParameterizedTest
+  @CsvSource({"64, 0, true", "3000, 0, true", "3000, 600, true", "3000, 600, false"})
+  void whatWasReadOutlastsSplitsAndJoins(int size, int keyPadding, boolean isAway) {
+    padding = " ".repeat(keyPadding);
+    Random random = new Random(size + keyPadding);
+    add(IntStream.range(0, size).map(i -> i * SPACING));
+    int from = (size - 64) / 2 * SPACING;
+    int to = from + 64 * SPACING;
+    Keelson laptop = connectLaptop();
+    try {
+      laptop.read(view -> view.get(stamp).number() + list(view, from, to).size());
+      for (int round = 0; round < 4; round++) {
+        if (isAway) {
+          laptop.close();
+        }
+        if (round < 2) {
+          add(random.ints(round == 0 ? 100 : 4000, from, to));
+        } else {
+          remove(keys.stream().filter(_ -> random.nextInt(10) > 0).toList());
+        }
+        Stamp last = nextStamp();
+        laptop = isAway ? connectLaptop() : laptop;
+        assertThat(list(viewWith(last, laptop), from, to))
+            .containsExactlyElementsOf(keys.subSet(from, to));
+      }
+    } finally {
+      laptop.close();
+    }
+  }
+
+  @Test
+  void aSplitFarFromWhatWasReadIsNotFetched() {
+    padding = " ".repeat(600);
+    add(IntStream.range(0, 2000).map(i -> i * SPACING));
+    int far = 1900 * SPACING;
+    try (Keelson laptop = connectLaptop()) {
+      laptop.read(view -> view.get(stamp).number() + list(view, 0, SPACING).size());
+      add(IntStream.range(far, far + 200));
+      ObjectView view = viewWith(nextStamp(), laptop);
+      assertThat(list(view, 0, SPACING)).containsExactly(0);
+      assertThatThrownBy(() -> index.get(view, key(far + 100)))
+          .isInstanceOf(UnavailableException.class);
+    }
+  }
+
+  private Keelson connectLaptop() {
+    ClientOptions options = DATABASE.options().withCacheFile(folder.resolve("cache"));
+    return Keelson.connect(options);
+  }
+
+  private Stamp nextStamp() {
+    return colleague.update(tx -> tx.modify(stamp, was -> new Stamp(was.number() + 1)));
+  }
+
+  /** The first offline view that has the colleague's commits up to this stamp. */
+  private ObjectView viewWith(Stamp last, Keelson laptop) {
+    while (true) {
+      ObjectView view = laptop.offline();
+      if (view.get(stamp).equals(last)) {
+        return view;
+      }
+      LockSupport.parkNanos(10_000_000);
+    }
+  }
+
+  private void add(IntStream added) {
+    Map<String, Ref<Stamp>> entries = new HashMap<>();
+    added.forEach(
+        number -> {
+          keys.add(number);
+          entries.put(key(number), stamp);
+        });
+    colleague.write(tx -> index.putAll(tx, entries));
+  }
+
+  private void remove(List<Integer> removed) {
+    removed.forEach(keys::remove);
+    colleague.write(tx -> removed.forEach(number -> index.remove(tx, key(number))));
+  }
+
+  private List<Integer> list(ObjectView view, int from, int to) {
+    return index
+        .range(view, key(from), key(to))
+        .map(entry -> Integer.valueOf(entry.getKey().strip()))
+        .toList();
+  }
+
+  private String key(int number) {
+    return "%09d%s".formatted(number, padding);
+  }
+}
