@@ -805,7 +805,7 @@ public final class Cache {
   }
 
   private OldCopies newOldCopies() {
-    return new OldCopies(this::needIn, id -> picture.onOutOfRoom(Ids.page(id)));
+    return new OldCopies(this::needIn, picture::onOutOfRoom);
   }
 
   private OldCopies.Need needIn(long from, long to) {

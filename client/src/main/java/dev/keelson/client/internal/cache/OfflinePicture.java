@@ -199,14 +199,14 @@ public final class OfflinePicture {
     return true;
   }
 
-  /** Whether older versions have lately had to go, so that a new picture might not last. */
+  /** Whether its own older versions have lately had to go, so that a new picture might not last. */
   public boolean lacksRoom() {
     return lacksRoom;
   }
 
-  void onOutOfRoom(long page) {
-    lacksRoom = true;
-    onChanged(page);
+  void onOutOfRoom(long id, long from, long to) {
+    lacksRoom |= anyIn(from, to);
+    onChanged(Ids.page(id));
   }
 
   /** A listener is about to be told of this commit. */

@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +26,11 @@ final class OldCopies {
     Need in(long from, long to);
   }
 
+  interface Losses {
+    /** A version that was current in this range, both ends included, had to go. */
+    void on(long id, long from, long to);
+  }
+
   private static final int OVERHEAD_BYTES = 160;
 
   /** Shrinking looks at every entry, so it frees this share of the limit too. */
@@ -40,7 +44,7 @@ final class OldCopies {
 
   private final Map<Long, ArrayDeque<Entry>> byId = new HashMap<>();
   private final Needs needs;
-  private final LongConsumer onLost;
+  private final Losses onLost;
   private ArrayDeque<Entry> oldestFirst = new ArrayDeque<>();
   private long bytes;
   private long sweptBytes;
@@ -49,9 +53,9 @@ final class OldCopies {
   private long pictureBytes;
 
   /**
-   * @param onLost is told of each object of which a version had to go although it was needed
+   * @param onLost is told of each version that had to go although it was needed
    */
-  OldCopies(Needs needs, LongConsumer onLost) {
+  OldCopies(Needs needs, Losses onLost) {
     this.needs = needs;
     this.onLost = onLost;
   }
@@ -130,7 +134,7 @@ final class OldCopies {
       }
       unlist(entry);
       if (need != Need.NOBODY) {
-        onLost.accept(entry.id);
+        onLost.on(entry.id, entry.copy.number(), entry.until);
       }
     }
     oldestFirst = kept;

@@ -326,6 +326,21 @@ class WholeCacheTest extends LaptopTest {
   }
 
   @Test
+  void aCommitWaitsForThePictureAlthoughAbandonedViewsHaveLostVersions() {
+    int length = 150_000;
+    change(length, MESHES[0]);
+    Database db = cluster.connect(options().withCacheBytes(4 << 20));
+    for (int i = 0; i < 10; i++) {
+      db.read(view -> view.get(MESHES[0]));
+      db.offline().get(MESHES[0]);
+      change(length, MESHES[0]);
+    }
+    increment(db, X);
+    cutOff(db);
+    assertThat(showsThePresent(db.offline(), X, MESHES[0])).isTrue();
+  }
+
+  @Test
   void aCrashLeavesAWholeViewOfACacheOfManyPages() {
     long[] zone = LongStream.range(100, 5100).map(page -> Ids.of(page, 0)).toArray();
     change(1, zone);
