@@ -7,14 +7,16 @@ An edit runs only once, so it was kept and displayed until its save clashed.
 
 **Cause.** The nested read was a transaction of its own, at its own snapshot. Only its read set was handed over, [at its end](nested-read-not-validated.md).
 
-**Fix.** `NestedRead` is a view of the run itself, beneath its writes. It first moves the run to the present. If the run cannot move and the view has read something that is no longer current,
-no answer is both fresh and consistent, so it throws and the run is lost. Handing over read sets, and checking them at the commit, is deleted.
+**Fix.** `NestedRead` is a view of the run itself, beneath its writes. It first moves the run to the present. A run that cannot move is lost, and goes on at its old snapshot.
+A body that polls by nested reads would then never end, so the read throws once a lost run has taken longer than any reservation lasts. Handing over read sets, and checking them at the commit, is deleted.
 
-**Not taken.** Showing the old value to a run that is lost anyway: a body that polls by nested reads would never end. Throwing whenever the run is lost: a long body would then learn what to reserve one object at a time.
-A `read` in a `read` stays a transaction of its own, since the outer one may neither fail nor run a third time.
+**Wrong guess.** The read at first threw whenever it had shown a lost run a replaced value. An independent model tester showed that an update of 5 s over 240 busy objects then never committed:
+each run was cut short, so the next reserved only a few objects more.
 
-**Tests.** `NestedCallTest.noRunSeesOneStateThroughItsTransactionAndAnotherThroughANestedRead` and the seven after it. The simulation no longer excuses a mixed snapshot in a run that nests a read.
+**Not taken.** A `read` in a `read` stays a transaction of its own, since the outer one may neither fail nor run a third time.
 
-Twelve clients that kept two counters equal, reading them by nested reads, saw 25 to 49 mixes in 5 s before and none after. The most attempts of an update went from 3 to 4.
+**Tests.** `NestedCallTest.noRunSeesOneStateThroughItsTransactionAndAnotherThroughANestedRead` and the six after it. The simulation no longer excuses a mixed snapshot in a run that nests a read.
 
-**Cost.** An edit can throw `ConflictException` from a nested read. An update whose nested reads meet many busy objects, one after another, takes more attempts. One that reads a hot object that way does not run on deferred values.
+Twelve clients that kept two counters equal, reading them by nested reads, saw 25 to 49 mixes in 5 s before and none after.
+
+**Cost.** A body that polls by nested reads takes 10 s to see the change. An update that reads a hot object that way does not run on deferred values.

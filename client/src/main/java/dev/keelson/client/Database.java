@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Inside a body, {@link #update}, {@link #write}, {@link #begin}, {@link #lock}, {@link #watch}
  * and {@link OpenTransaction#commit} throw {@link IllegalStateException}. A {@link #read} inside an
  * update sees committed data at the update's own snapshot, and the update commits only if that is
- * still current. It throws {@link ConflictException} if the run is too stale to show current data.
+ * still current.
  */
 public interface Database extends AutoCloseable {
   /** Connects with default options to the cluster of these {@code host:port} nodes. */

@@ -318,15 +318,6 @@ class Attempt extends OnlineView {
     return !isKnownStale();
   }
 
-  /** Whether one of these objects, which it has read, has been replaced since the snapshot. */
-  final boolean findsChangeTo(PageMasks objects) {
-    List<Version> newer = new ArrayList<>();
-    fetcher.changes(cache, snapshot(), objects, this::deadline, newer::add);
-    newer.removeIf(version -> version.number() <= snapshot() || !objects.contains(version.id()));
-    newer.forEach(this::noteConflict);
-    return !newer.isEmpty();
-  }
-
   /** Whether the body has been told the snapshot's number, and may still read. */
   final boolean standsStill() {
     return (numberShown || nestedAtNumber.get() > 0) && !hasEnded();

@@ -1,8 +1,8 @@
 package dev.keelson.client.internal.txn;
 
 import dev.keelson.client.View;
-import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.view.OverlayView;
+import dev.keelson.protocol.Limits;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -10,14 +10,13 @@ import org.jspecify.annotations.Nullable;
  * A {@code read} in the body of an update or an edit. It shows the committed objects at that run's
  * own snapshot and adds to its read set, so the run never sees two states.
  *
- * <p>Like any read, it must also see every commit acknowledged before it began. So it first moves
- * the run to the present. If the run cannot move, and what this has read is no longer current,
- * there is no right result: it throws, and the run is lost.
+ * <p>It first moves the run to the present. A run that cannot move is lost, and goes on at its old
+ * snapshot, so that the next attempt can reserve all that the body needs.
  */
 final class NestedRead extends OverlayView {
+  private static final long LONGEST_LOST_NANOS = Limits.RESERVATION_LIFE_MILLIS * 1_000_000L;
+
   private final Tx run;
-  private final PageMasks reads = new PageMasks();
-  private final long present;
   private boolean numberShown;
   private boolean ended;
 
@@ -27,33 +26,27 @@ final class NestedRead extends OverlayView {
     try (var guard = viewLock.acquire()) {
       run.checkOpen();
       run.checkIntact();
-      present = run.fetcher.readIndex(cache, run.deadline());
-      run.advance(true);
+      boolean isLost = run.isKnownStale() || !run.catchUp();
+      // No reservation helps so long a body, which may be waiting for a change that it cannot see.
+      if (isLost && run.computeNanos() >= LONGEST_LOST_NANOS) {
+        throw run.interrupt();
+      }
     }
   }
 
   static <T extends @Nullable Object> T run(Tx run, Function<View, T> body) {
     NestedRead view = new NestedRead(run);
-    T value;
     try {
-      value = body.apply(view);
-    } catch (RuntimeException e) {
-      if (!run.wasInterrupted()) {
-        view.checkCurrent();
-      }
-      throw e;
+      return body.apply(view);
     } finally {
       view.end();
     }
-    view.checkCurrent();
-    return value;
   }
 
   @Override
   protected void locateBelow(long id, Need need) {
     checkOpen();
     run.locateCommitted(id, need);
-    reads.add(id);
   }
 
   @Override
@@ -91,14 +84,6 @@ final class NestedRead extends OverlayView {
       ended = true;
       if (numberShown) {
         run.nestedAtNumber.decrementAndGet();
-      }
-    }
-  }
-
-  private void checkCurrent() {
-    try (var guard = viewLock.acquire()) {
-      if (run.snapshot() < present && run.findsChangeTo(reads)) {
-        throw run.interrupt();
       }
     }
   }

@@ -11,6 +11,7 @@ import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.ScriptedCluster;
 import dev.keelson.client.internal.ScriptedTest;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Request;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -163,17 +164,16 @@ class NestedCallTest extends ScriptedTest {
   @Test
   void anEditIsNotMadeOfTwoStates() {
     EditingSession session = db.edit();
-    assertThatThrownBy(
-            () ->
-                session.write(
-                    "sum",
-                    tx -> {
-                      long x = value(tx, X);
-                      set(1, X, Y);
-                      tx.put(NEAR_X, bytes(x + read(db, Y)));
-                    }))
-        .isInstanceOf(ConflictException.class);
-    assertThat(session.edits()).isEmpty();
+    long sum =
+        session.update(
+            "sum",
+            tx -> {
+              long x = value(tx, X);
+              set(1, X, Y);
+              return x + read(db, Y);
+            });
+    assertThat(sum).isZero();
+    assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
   }
 
   @Test
@@ -191,17 +191,17 @@ class NestedCallTest extends ScriptedTest {
   }
 
   @Test
-  void aLostRunGoesOnThroughANestedReadOfWhatHasNotChanged() {
+  void aLostRunGoesOnThroughNestedReadsAndSoLearnsAllThatItNeeds() {
     List<Long> seen = new ArrayList<>();
     db.write(
         tx -> {
           long x = value(tx, X);
           if (x == 0) {
-            set(1, X);
+            set(1, X, Y);
           }
           seen.add(x + read(db, Y));
         });
-    assertThat(seen).containsExactly(0L, 1L);
+    assertThat(seen).containsExactly(0L, 2L);
   }
 
   @Test
@@ -209,29 +209,13 @@ class NestedCallTest extends ScriptedTest {
     db.write(
         tx -> {
           for (int polls = 0; read(db, X) == 0; polls++) {
-            assertThat(polls).isZero();
+            assertThat(polls).isLessThan(100);
             set(1, X);
+            cluster.compute(Duration.ofMillis(Limits.RESERVATION_LIFE_MILLIS / 20));
           }
           tx.put(Y, bytes(1));
         });
     assertThat(read(db, Y)).isEqualTo(1);
-  }
-
-  @Test
-  void aNestedReadThrowsNothingThatComesOfAReplacedValue() {
-    List<RuntimeException> caught = new ArrayList<>();
-    db.write(
-        tx -> {
-          if (value(tx, X) == 0) {
-            set(1, X, Y);
-          }
-          try {
-            db.read(view -> 1 / value(view, Y));
-          } catch (ArithmeticException e) {
-            caught.add(e);
-          }
-        });
-    assertThat(caught).isEmpty();
   }
 
   @Test
