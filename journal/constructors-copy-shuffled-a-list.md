@@ -9,16 +9,18 @@ The list was committed in a random order. `Map.copyOf` did the same to a map.
 constructor had made the change, and so wrote it.
 
 **Fix.** A write that has a set or map without a defined order goes to the merge on trees. There, a change by the constructor that is
-only one of order is no change. A rebuilt element gets its order back as it gets its digits.
+only one of order is no change. A rebuilt element gets its order back as it gets its digits. An instance whose constructor has lost an order is remembered,
+like one with unknown fields, so the order follows it.
 
-**Wrong guesses.** The first fix missed the very instance being put back, which counted as a copy from elsewhere. Sorting the result
+**Wrong guesses.** The first fix missed the very instance being put back, which counted as a copy from elsewhere.
+The second remembered no instances, to save heap, and another tester broke it by moving one. Sorting the result
 afterwards was dropped, since it would pair elements by position.
 
 **Test.** `StoredOrderTest.aConstructorsCopyKeepsTheOrder...`, and `aSetThatHasAnOrderIsStoredInIt` for a deliberate change.
 
 **Cost.** A write that changes a collection or nested record, in an object that has a `HashMap`, `Set.of` or the like, is merged on trees, which is slower.
+A record whose constructor makes such a copy keeps its stored bytes and 128 more in the cache.
 
-**Still open** (`CopiedSetsLoseTheirOrders`). Two elements without a key, in a list that changes, may hold the same set in different orders.
+**Still open** (`CopiedSetsLoseTheirOrders`). Two elements without a key that are both rebuilt may hold the same set in different orders.
 Sorted sets refuse that. Here a refusal would also hit a single tool, whose own runs store equal sets in several orders.
-Remembering each instance that such a constructor makes would close it, at a table entry for every record of all those tools.
-A copy to another object has the constructor's order for the same reason.
+Nor is the order kept of the sets in a list or map that changes, if a constructor copies each: the merge would have to be told which nodes have no order.

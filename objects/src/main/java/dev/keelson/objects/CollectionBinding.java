@@ -129,9 +129,7 @@ record CollectionBinding(Binding element, Class<?> elementType, Kind kind) imple
     }
     // One call takes the elements, whatever the class of the collection, and they cannot change.
     Object[] items = kind == Kind.ARRAY ? (Object[]) value : ((Collection<?>) value).toArray();
-    if (kind == Kind.SET) {
-      out.noteOrderOf((Set<?>) value);
-    }
+    out.hasChanceOrder |= kind == Kind.SET && ChanceOrder.isOf((Set<?>) value);
     out.open(Cbor.ARRAY, items.length);
     for (Object item : items) {
       Items.write(element, out, item);

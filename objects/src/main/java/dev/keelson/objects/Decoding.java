@@ -29,7 +29,7 @@ final class Decoding extends CborInput {
   /**
    * How much it has met that writing the value would not give back: unknown fields, constants and
    * kinds, scalars that it reads inexactly, absent numbers, the twins in a set, and an order that
-   * it sorts.
+   * it sorts or loses.
    */
   int unknowns;
 

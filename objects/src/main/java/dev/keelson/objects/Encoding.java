@@ -2,10 +2,8 @@ package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Spliterator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +35,7 @@ final class Encoding extends CborOutput {
 
   boolean hasFallbacks;
 
-  /** Whether it has a set or map whose order is chance, as that of {@code Set.copyOf} is. */
+  /** Whether it has a set or map of {@link ChanceOrder}. */
   boolean hasChanceOrder;
 
   Encoding(int capacity, Tracer tracer) {
@@ -100,10 +98,5 @@ final class Encoding extends CborOutput {
             : JsonNodeFactory.instance.objectNode();
       }
     };
-  }
-
-  void noteOrderOf(Collection<?> items) {
-    hasChanceOrder |=
-        items.size() > 1 && !items.spliterator().hasCharacteristics(Spliterator.ORDERED);
   }
 }

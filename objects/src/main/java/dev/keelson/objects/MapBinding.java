@@ -71,7 +71,7 @@ record MapBinding(Scalar key, Binding value, boolean textKeys, boolean isSorted)
   public void write(Encoding out, Object object) {
     Map<?, ?> map = (Map<?, ?>) object;
     int left = map.size();
-    out.noteOrderOf(map.entrySet());
+    out.hasChanceOrder |= ChanceOrder.isOf(map.entrySet());
     out.open(textKeys ? Cbor.MAP : Cbor.ARRAY, left);
     for (Map.Entry<?, ?> entry : map.entrySet()) {
       if (!textKeys) {

@@ -35,6 +35,7 @@ final class RecordBinding implements Binding {
   // These are set once all the fields have been added.
   private StoredFields stored;
   private List<RecordField> changeable = List.of();
+  private List<RecordField> shufflable = List.of();
 
   RecordBinding(Class<?> type) {
     this.type = type;
@@ -88,6 +89,7 @@ final class RecordBinding implements Binding {
   void complete() {
     stored = new StoredFields(this);
     changeable = fields.stream().filter(field -> Sharing.mayChange(field.binding())).toList();
+    shufflable = fields.stream().filter(field -> ChanceOrder.mayBeIn(field.binding())).toList();
   }
 
   Class<?> type() {
@@ -225,6 +227,9 @@ final class RecordBinding implements Binding {
       in.entriesLeft--;
     }
     Object record = construct(in);
+    for (int i = 0; i < shufflable.size(); i++) {
+      in.unknowns += ChanceOrder.isIn(shufflable.get(i).heldBy(record)) ? 1 : 0;
+    }
     if (in.entriesLeft > 0 || in.places != null || outerPlaces != null) {
       stored.finish(in);
       in.places = outerPlaces;

@@ -172,6 +172,21 @@ class StoredOrderTest {
   }
 
   @Test
+  void instancesKeepTheirOwnOrdersOfOneSetAlsoInACopy() {
+    Listing.Leg out = listed(1);
+    var back = new Listing.Leg(2, out.trays().reversed(), out.cores());
+    var route = new Listing.Route(List.of(listed(3), out, back));
+    Ref<Copying.Route> ref = db.update(tx -> tx.create(route)).as(Copying.Route.class);
+    db.write(tx -> tx.modify(ref, old -> new Copying.Route(old.legs.subList(1, 3))));
+    Ref<Copying.Route> copy = db.update(tx -> tx.create(tx.get(ref)));
+
+    for (Ref<Copying.Route> each : List.of(ref, copy)) {
+      assertThat(db.read(view -> view.get(each.as(Listing.Route.class))).toString())
+          .isEqualTo(new Listing.Route(List.of(out, back)).toString());
+    }
+  }
+
+  @Test
   void aSetThatHasAnOrderIsStoredInIt() {
     @StoredAs("Leg")
     record Ordered(int n, Set<String> trays, Map<String, Integer> cores) {}

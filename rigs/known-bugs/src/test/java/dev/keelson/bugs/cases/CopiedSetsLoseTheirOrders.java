@@ -7,7 +7,7 @@ import dev.keelson.objects.Ref;
 import java.util.List;
 import java.util.Set;
 
-/** A trip out and its return keep their orders when a tool that reads sets removes a third. */
+/** A trip out and its return keep their orders when a tool that reads sets renames them. */
 final class CopiedSetsLoseTheirOrders {
   interface Listing {
     record Trip(String name, List<String> stops) {}
@@ -20,9 +20,17 @@ final class CopiedSetsLoseTheirOrders {
       public Trip {
         stops = Set.copyOf(stops);
       }
+
+      Trip renamed() {
+        return new Trip("day " + name, stops);
+      }
     }
 
-    record Plan(List<Trip> trips) {}
+    record Plan(List<Trip> trips) {
+      Plan renamed() {
+        return new Plan(trips.stream().map(Trip::renamed).toList());
+      }
+    }
   }
 
   public static void main(String[] args) {
@@ -31,17 +39,15 @@ final class CopiedSetsLoseTheirOrders {
           Keelson db = Cluster.local("a", "--nodes", "1").connect();
           List<String> stops = List.of("sea chest", "strainer", "pump", "valve", "cooler", "tank");
           List<Listing.Trip> trips =
-              List.of(
-                  new Listing.Trip("out", stops),
-                  new Listing.Trip("back", stops.reversed()),
-                  new Listing.Trip("spare", List.of()));
+              List.of(new Listing.Trip("out", stops), new Listing.Trip("back", stops.reversed()));
           Ref<Listing.Plan> plan = db.update(tx -> tx.create(new Listing.Plan(trips)));
 
           Ref<Copying.Plan> copied = plan.as(Copying.Plan.class);
-          db.write(tx -> tx.modify(copied, old -> new Copying.Plan(old.trips().subList(0, 2))));
+          Rig.note(Rig.outcome(() -> db.write(tx -> tx.modify(copied, Copying.Plan::renamed))));
 
-          List<Listing.Trip> now = db.read(view -> view.get(plan)).trips();
-          Rig.expect(now.equals(trips.subList(0, 2)), "both trips keep their orders", now);
+          var now =
+              db.read(view -> view.get(plan)).trips().stream().map(Listing.Trip::stops).toList();
+          Rig.expect(now.equals(List.of(stops, stops.reversed())), "both keep their orders", now);
         });
   }
 }
