@@ -2,7 +2,10 @@ package dev.keelson.cli;
 
 import static dev.keelson.cli.Clusters.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.cli.backup.Backup;
+import dev.keelson.cli.backup.Meter;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
 import dev.keelson.server.node.WallClock;
@@ -25,6 +28,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Real nodes whose disks are replaced as the manual says, and whose clocks are wrong. */
 @Timeout(300)
 class HistorySurvivesTest {
+  private static final LocalCluster.Spec LIMITED = Clusters.small(3).withDiskLimitBytes(1L << 30);
+
   @TempDir Path folder;
 
   @Test
@@ -49,15 +54,8 @@ class HistorySurvivesTest {
 
   @Test
   void aSnapshotOlderThanTheHistorySurvivesThatToo() throws IOException {
-    LocalCluster.Spec spec = Clusters.small(3).withDiskLimitBytes(1L << 30);
-    try (LocalCluster cluster = LocalCluster.create(folder.resolve("cluster"), spec)) {
-      for (int node : cluster.nodes()) {
-        Path config = cluster.folder().configFile(node);
-        String others = Files.readString(config).replaceAll("(?m)^history_disk_percent.*$", "");
-        Files.writeString(config, "history_disk_percent = 2\n" + others);
-      }
-      cluster.start();
-      cluster.awaitReady(PATIENCE);
+    try (LocalCluster cluster = LocalCluster.create(folder.resolve("cluster"), LIMITED)) {
+      startWithShortHistory(cluster);
       try (Database db = Database.connect(cluster.clientOptions())) {
         long[] ids =
             db.update(tx -> LongStream.range(0, 100).map(_ -> tx.createApart(value(1))).toArray());
@@ -72,6 +70,34 @@ class HistorySurvivesTest {
           snapshot.scan((_, value) -> seen.add(value[0]));
           assertThat(seen).hasSize(ids.length).containsOnly((byte) 2);
         }
+      }
+    }
+  }
+
+  @Test
+  void aBackupStartsAgainIfOnlyADeadNodeMayHaveItsCommit() throws IOException {
+    Path file = folder.resolve("backup");
+    try (LocalCluster cluster = LocalCluster.create(folder.resolve("cluster"), LIMITED)) {
+      startWithShortHistory(cluster);
+      try (Database db = Database.connect(cluster.clientOptions())) {
+        long[] ids =
+            db.update(tx -> LongStream.range(0, 600).map(_ -> tx.createApart(value(1))).toArray());
+        Meter interrupting =
+            (_, _) -> {
+              throw new CommandException("interrupted");
+            };
+        assertThatThrownBy(
+                () -> Backup.take(cluster.clientOptions(), file, null, interrupting, _ -> {}))
+            .hasMessage("interrupted");
+        for (int round = 2; db.history().oldest() < 2; round++) {
+          overwrite(db, round, ids);
+        }
+        cluster.kill(3);
+
+        List<String> notes = new ArrayList<>();
+        Backup.take(cluster.clientOptions(), file, null, (_, _) -> {}, notes::add);
+        assertThat(notes).last().asString().contains("Starting again");
+        assertThat(file).exists();
       }
     }
   }
@@ -108,6 +134,16 @@ class HistorySurvivesTest {
       assertThat(log(cluster, printed).succeeds().lines()).isEqualTo(lines.subList(8, 10));
       log(cluster, Instant.now().plus(Duration.ofDays(1)).toString()).failsWith("not come yet");
     }
+  }
+
+  private static void startWithShortHistory(LocalCluster cluster) throws IOException {
+    for (int node : cluster.nodes()) {
+      Path config = cluster.folder().configFile(node);
+      String others = Files.readString(config).replaceAll("(?m)^history_disk_percent.*$", "");
+      Files.writeString(config, "history_disk_percent = 2\n" + others);
+    }
+    cluster.start();
+    cluster.awaitReady(PATIENCE);
   }
 
   private static Run log(LocalCluster cluster, String since) {

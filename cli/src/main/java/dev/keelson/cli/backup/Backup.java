@@ -3,6 +3,7 @@ package dev.keelson.cli.backup;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
@@ -56,6 +57,11 @@ public final class Backup {
             return backup.copy(snapshot, begun.header(), ledger);
           } catch (SnapshotTooOldException e) {
             notes.accept("The history no longer has commit " + commit + ". Starting again.");
+          } catch (UnavailableException e) {
+            if (commit >= admin.oldestInReach()) {
+              throw e;
+            }
+            notes.accept("No node that answers has commit " + commit + ". Starting again.");
           }
         }
         return backup.start();

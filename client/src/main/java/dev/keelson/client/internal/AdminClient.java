@@ -12,6 +12,8 @@ import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.view.CommitLog;
+import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.Scan;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
@@ -158,6 +160,12 @@ public final class AdminClient implements Admin {
   /** What the ledger holds, at least as new as any view that {@link #database} has opened. */
   public Reply.Described describe() {
     return call(new Request.Describe(), Reply.Described.class);
+  }
+
+  /** Where the history begins on the nodes that answer. */
+  public long oldestInReach() {
+    PastReads reads = new PastReads(client.session, client.fetcher, client.cache());
+    return new CommitLog(reads).earliest(reads.newest()).number();
   }
 
   /**

@@ -218,6 +218,34 @@ class HistoryTest {
   }
 
   @Test
+  void theSnapshotOfAKilledProcessGivesWayBeforeAnyHistory() {
+    scene.cluster.keepSilentPinsFor(Long.MAX_VALUE);
+    scene.cluster.limitHistory(60_000, 1 << 24);
+    User killed = scene.connect(scene.leader());
+    killed.call(Database::snapshot);
+    work(3);
+    killed.workstation.crash();
+    scene.world.run(scene.cluster.tuning().deadNodeMicros());
+    work(80);
+    long oldest = user.call(db -> db.history().oldest());
+
+    // Each disk is short of room until it has dropped anything.
+    Map<Machine, Long> cramped = new HashMap<>();
+    founders.forEach(machine -> cramped.put(machine, machine.measure("history_seconds")));
+    assertThat(cramped.values()).allMatch(seconds -> seconds > 300);
+    founders.forEach(machine -> machine.setSpareForHistory(-(1 << 20)));
+    for (int millis = 0; millis < 1000; millis++) {
+      scene.world.run(SECONDS / 1000);
+      founders.stream()
+          .filter(machine -> machine.measure("history_seconds") < cramped.get(machine))
+          .forEach(machine -> machine.setSpareForHistory(1 << 30));
+    }
+
+    assertThat(founders).allMatch(machine -> machine.measure("history_seconds") < 300);
+    assertThat(user.<Long>call(db -> db.history().oldest())).isEqualTo(oldest);
+  }
+
+  @Test
   void aFetchThatGetsNoAnswerIsNotDone() {
     work(10);
     boolean[] deaf = {true};

@@ -137,7 +137,6 @@ final class Retention {
     while (chargedBytes() + (context.now() >= nextDropMicros ? budget.snapshotBytes() : 0)
             > budget.shareBytes()
         && oldestClosing() instanceof Long millis) {
-      nextDropMicros = context.now() + SETTLING_MICROS;
       forgetClosedBy(millis);
     }
   }
@@ -145,7 +144,6 @@ final class Retention {
   private void makeRoom(long bytes) {
     long goal = history.fileBytes() - Math.max(1, bytes);
     while (history.fileBytes() > goal && oldestClosing() instanceof Long millis) {
-      nextDropMicros = context.now() + SETTLING_MICROS;
       long before = history.fileBytes();
       dropClosedBy(
           millis, (shard, through) -> shard.displaced = Math.max(shard.displaced, through));
@@ -233,6 +231,7 @@ final class Retention {
       while (shard.copies.lastEntry() instanceof Map.Entry<Long, Patch> last
           && !pinned.patches.contains(last.getValue())) {
         shard.dropCopies(last.getKey(), last.getKey());
+        awaitBudget();
       }
     }
   }
@@ -259,6 +258,7 @@ final class Retention {
       if (span.closedMillis <= millis && mayDrop(span)) {
         history.shards().forEach(shard -> onLost.accept(shard, span.through.get(shard.shard)));
         drop(span);
+        awaitBudget();
       }
     }
     for (ShardHistory shard : history.shards()) {
@@ -266,9 +266,15 @@ final class Retention {
         if (patch.stretch().closedMillis() <= millis && !pinned.patches.contains(patch)) {
           onLost.accept(shard, patch.stretch().through());
           shard.drop(patch);
+          awaitBudget();
         }
       }
     }
+  }
+
+  /** What has just gone may have made all the room that is needed. */
+  private void awaitBudget() {
+    nextDropMicros = context.now() + SETTLING_MICROS;
   }
 
   private boolean mayDrop(Span span) {
