@@ -41,6 +41,10 @@ final class ShardChanges {
   private long windowFrom;
   private long windowTo;
 
+  // The last damage that kept a window from beginning, and the id at which that was tried.
+  private @Nullable DamagedHistoryException damage;
+  private long damagedFrom;
+
   /** The stretch is after one number and up to another. The logs give their part of it by id. */
   ShardChanges(
       long after,
@@ -73,6 +77,11 @@ final class ShardChanges {
     return inLog == null ? null : inLog.write;
   }
 
+  /** Whether it is known that {@link #first} fails from each id of a range. */
+  boolean failsThroughout(long fromId, long toId) {
+    return damage != null && damagedFrom <= fromId && toId <= damage.lastId();
+  }
+
   private @Nullable Change firstInFiles(long fromId, long toId) {
     for (long id = fromId; id < toId; id = windowTo) {
       if (id < windowFrom || id >= windowTo) {
@@ -86,6 +95,9 @@ final class ShardChanges {
   }
 
   private void fillWindow(long fromId) {
+    if (damage != null && failsThroughout(fromId, fromId + 1)) {
+      throw damage;
+    }
     long shardEnd = Ids.firstOf(Ids.shard(fromId) + 1);
     window.clear();
     windowFrom = fromId;
@@ -110,6 +122,8 @@ final class ShardChanges {
       windowTo = room[0] > 0 ? shardEnd : windowTo;
     } catch (DamagedHistoryException e) {
       if (windowTo == fromId) {
+        damage = e;
+        damagedFrom = fromId;
         throw e;
       }
     }

@@ -140,7 +140,7 @@ final class ShardRebuild {
       failedInBlock |= e.page() != DamagedBlockException.MANY_PAGES;
       return false;
     } catch (DamagedHistoryException e) {
-      failedInBlock = true;
+      failedInBlock |= copy.later == null || !copy.later.failsThroughout(nextId, toId);
       return false;
     }
     if (isAhead[0]) {

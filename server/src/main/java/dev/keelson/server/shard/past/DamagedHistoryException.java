@@ -6,7 +6,15 @@ package dev.keelson.server.shard.past;
 public final class DamagedHistoryException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  DamagedHistoryException(long file, long offset) {
+  private final long lastId;
+
+  DamagedHistoryException(long file, long offset, long lastId) {
     super("History file %016x is damaged at byte %d".formatted(file, offset));
+    this.lastId = lastId;
+  }
+
+  /** The last object that the damaged section has, or leads to. */
+  public long lastId() {
+    return lastId;
   }
 }

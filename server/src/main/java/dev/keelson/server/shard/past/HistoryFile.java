@@ -83,20 +83,20 @@ public final class HistoryFile {
   ByteBuffer root() {
     ByteBuffer known = root;
     if (known == null) {
-      known = section(image.bytes - image.rootBytes, image.rootBytes);
+      known = section(image.bytes - image.rootBytes, image.rootBytes, image.lastId);
       root = known;
     }
     return known;
   }
 
-  /** Reads and checks a section, and returns it without its checksum. */
-  ByteBuffer section(long offset, int length) {
+  /** Reads and checks a section that ends with an object, and returns it without its checksum. */
+  ByteBuffer section(long offset, int length, long lastId) {
     ByteBuffer section = ByteBuffer.allocate(length).order(ORDER);
     int end = length - CHECKSUM_BYTES;
     if (!store.read(image.name, offset, section.array())
         || section.getInt(end) != checksum(image.name, offset, section.array(), end)) {
       damaged = true;
-      throw new DamagedHistoryException(image.name, offset);
+      throw new DamagedHistoryException(image.name, offset, lastId);
     }
     return section.limit(end);
   }
