@@ -89,7 +89,8 @@ final class HistoryCursor {
   private ByteBuffer child(ByteBuffer index, int entry) {
     return file.section(
         index.getLong(entry + HistoryFile.CHILD_OFFSET),
-        index.getInt(entry + HistoryFile.CHILD_LENGTH), index.getLong(entry));
+        index.getInt(entry + HistoryFile.CHILD_LENGTH),
+        index.getLong(entry));
   }
 
   /** Where the first entry is whose child does not end before this version, or else the end. */
