@@ -49,12 +49,12 @@ class ShardRebuildTest {
 
   @Test
   void aDamagedBlockOfAFileCostsNoMoreThanItsNeighbourhood() {
-    rebuild(10 * VALUE_BYTES);
+    rebuild(10L * VALUE_BYTES);
     assertThat(found).hasSizeGreaterThanOrEqualTo(OBJECTS.length - 2).isSorted();
   }
 
   /** The file is damaged so many bytes before its end. */
-  private void rebuild(int beforeEnd) {
+  private void rebuild(long beforeEnd) {
     HistoryStore disk =
         new HistoryStore() {
           @Override
