@@ -211,7 +211,8 @@ public final class Salvage {
         stored = Math.min(stored, commitNumber);
         changes.add(changesAfter(shard, stored, List.of()));
         copies.add(new ShardRebuild.Copy(span.objectsAt(stored), changes.getLast()));
-      } else if (stored >= commitNumber) {
+      } else if (stored >= commitNumber && span.covers(stored)) {
+        // One that is whole only further on may have skipped a version that was replaced later.
         standIns.add(new ShardRebuild.Copy(span.objectsAt(stored), null));
       } else if (stored >= knownAfter && span.from <= commitNumber) {
         standIns.add(new ShardRebuild.Copy(span.objectsAt(stored), all));

@@ -138,6 +138,16 @@ class SalvageTest {
   }
 
   @Test
+  void aNewerCopyThatHasSkippedAVersionDoesNotStandIn() throws Exception {
+    // It was not given the version of commit 2, which commit 9 had replaced by then.
+    Disk newer = new Disk(0, 8).holds(5).logs(9);
+    newer.olderVersions.put(5, 1);
+    newer.readableFrom = 9;
+    Salvage salvage = salvage(new Disk(0, 2).holds(5).damaged(5), newer, new Disk(1, 2));
+    assertThat(contents(salvage)).isEqualTo(Map.of(id(0), 2, id(0) + 5, LOST, id(1), 2));
+  }
+
+  @Test
   void mixedItGivesEachObjectsNewestVersionOnAnyDiskOrLog() throws Exception {
     Disk starved = new Disk(0, 4).holds(5, 6);
     starved.wholeThrough = 1;
@@ -214,6 +224,7 @@ class SalvageTest {
     private final Map<Integer, Integer> olderVersions = new HashMap<>();
     private int version;
     private int wholeThrough;
+    private int readableFrom;
     private long index = 10;
     private long term = 2;
 
@@ -277,7 +288,8 @@ class SalvageTest {
           new NodeImage(
               new LogSnapshot(10, 2, VOTERS, feed),
               new ShardsImage(
-                  List.of(new ReplicaImage(shard, checkpoint, wholeThrough, 0)), List.of()));
+                  List.of(new ReplicaImage(shard, checkpoint, wholeThrough, readableFrom)),
+                  List.of()));
       return new Recovered(NodeImage.CODEC.encode(image), this, log);
     }
 
