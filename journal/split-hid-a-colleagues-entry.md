@@ -12,6 +12,7 @@ A join does the same.
 the session's own. Remembering each entry is exact, but costs memory and time for every row of a long list.
 
 The first fix kept only each leaf's first and last key. Another tester broke it with a key that had been shown as free, and with an emptied leaf.
+The second forgot the clash once the edit was displayed and then discarded, so an edit now notes the leaf as shown at that time.
 
 **Fix.** `ShownSpans` keeps the range of keys of each leaf that was shown. A leaf that was never shown, but whose range has some of those keys,
 counts as shown at that time, unless the session's own save wrote it.

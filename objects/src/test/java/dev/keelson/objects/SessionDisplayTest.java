@@ -113,6 +113,9 @@ class SessionDisplayTest {
     bob.write(tx -> index.put(tx, 90, tx.create(new Pipe(100))));
     session.read(view -> index.get(view, 3));
 
+    Edit first = session.write("remove", tx -> index.remove(tx, 90));
+    session.read(view -> index.get(view, 90)); // It shows nothing of the colleague's entry.
+    session.discard(first);
     session.write("remove", tx -> index.remove(tx, 90));
     assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
     session.redo();

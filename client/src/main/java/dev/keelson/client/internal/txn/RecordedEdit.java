@@ -94,9 +94,10 @@ final class RecordedEdit implements EditingSession.Edit {
         replaced[indexOf(id)] = version;
         // The person may have computed the new value from the display, and so rests on that too.
         if (!isRedone && !readUnsaved.contains(id) && !created.contains(id)) {
-          ShownSpans.Span span = draft.spans.get(id);
-          long seen = shown.of(id).orElseGet(() -> span == null ? version : shownKeys.of(id, span));
-          versions[i + 1] = Math.min(version, seen);
+          if (draft.spans.get(id) instanceof ShownSpans.Span span) {
+            shownKeys.numberOf(id, span).ifPresent(number -> shown.putIfAbsent(id, number));
+          }
+          versions[i + 1] = Math.min(version, shown.of(id).orElse(version));
         }
       }
     }

@@ -3,6 +3,7 @@ package dev.keelson.client.internal.txn;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -102,11 +103,13 @@ final class ShownSpans {
 
   /**
    * For a part that was never shown, a number that no version of it has passed unless a colleague
-   * has moved shown keys into it.
+   * has moved shown keys into it. It is empty if none of its keys was shown.
    */
-  synchronized long of(long part, Span held) {
+  synchronized OptionalLong numberOf(long part, Span held) {
     long shown = overlapping(held).values().stream().reduce(forgottenAt, Math::min);
-    return Math.max(shown, saved.of(part).orElse(0));
+    return shown == Long.MAX_VALUE
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.max(shown, saved.of(part).orElse(0)));
   }
 
   synchronized void onSaved(SaveAttempt save, long commit) {

@@ -91,7 +91,17 @@ final class ShownVersions {
     }
   }
 
-  /** The same for a display that began when this was the session's last attempt to save. */
+  /** Counts an object as shown at this number, unless it has been shown itself. */
+  synchronized void putIfAbsent(long id, long number) {
+    if (of(id).isEmpty()) {
+      put(id, number, earliest);
+    }
+  }
+
+  /**
+   * The same as {@link #put} for a display that began when this was the session's last attempt to
+   * save.
+   */
   synchronized void put(long id, long version, long currentAt, SaveAttempt since) {
     put(id, since.countsAsShown(id, version), currentAt);
   }
