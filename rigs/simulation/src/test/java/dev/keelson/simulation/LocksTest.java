@@ -18,6 +18,7 @@ import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Connection;
+import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Tap;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +35,28 @@ class LocksTest {
   private final long[] ids = bob.create(2);
   private final long x = ids[0];
   private final long y = ids[1];
+
+  @Test
+  void aLockOutlastsAPatientLeaderThatHearsNoMajority() {
+    User user = scene.connectAnywhere();
+    Checkout checkout = user.call(db -> db.lock(x));
+    for (int terms = 0; terms < 10; terms++) {
+      Machine old = scene.leader();
+      old.program().freeze();
+      scene.await("a successor", () -> !scene.cluster.leader().orElse(old).equals(old));
+      old.program().thaw();
+      scene.world.run(SECONDS / 2);
+    }
+    Machine leader = scene.leader();
+    List<Machine> followers = scene.followers();
+    followers.forEach(machine -> machine.program().freeze());
+    scene.world.run(10 * SECONDS);
+    assertThat(scene.cluster.leader()).contains(leader);
+    followers.forEach(machine -> machine.program().thaw());
+    scene.world.run(2 * SECONDS);
+
+    assertKept(user, checkout);
+  }
 
   @Test
   void aLockOutlastsAnyNumberOfCommitsInDoubt() {

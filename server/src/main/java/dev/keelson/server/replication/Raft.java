@@ -82,6 +82,10 @@ public final class Raft {
   private @Nullable Follower following;
   private @Nullable Election election;
   private boolean rejoining = true;
+
+  /** While it leads, as of the last tick. */
+  private boolean hearsMajority;
+
   private long commitIndex;
   private long appliedIndex;
   private long awaitedIndex;
@@ -192,6 +196,11 @@ public final class Raft {
   /** Whether this node leads and has applied every entry of earlier terms. */
   public boolean isEstablishedLeader() {
     return leading != null && appliedIndex >= leading.openingIndex();
+  }
+
+  /** Whether this node leads and has lately heard a majority. It may go on leading without. */
+  public boolean hearsMajority() {
+    return leading != null && hearsMajority;
   }
 
   /** The weight of the entries that are appended and not yet applied. */
@@ -364,6 +373,7 @@ public final class Raft {
     }
     if (leading != null) {
       leading.updateFollowers();
+      hearsMajority = leading.hasHeardMajority(RaftLimits.QUORUM_SILENCE_MICROS);
       if (log.voterChanges() < FOUNDING_VOTER_CHANGES) {
         changeVoters(log.voters());
       }

@@ -93,8 +93,9 @@ final class SpeculativeState {
     if (!open) {
       open = true;
       long now = context.now();
-      // A paused leader must not make every lease expire when it wakes.
-      clockMicros = Math.max(clockMicros, now - LONGEST_TIME_STEP_MICROS);
+      // Leases must not run while nobody can renew them, as the leader is paused or cut off.
+      clockMicros =
+          raft.hearsMajority() ? Math.max(clockMicros, now - LONGEST_TIME_STEP_MICROS) : now;
       long millis = (now - clockMicros) / 1000;
       clockMicros += millis * 1000;
       ledger.advanceTo(ledger.timeMillis() + millis);
