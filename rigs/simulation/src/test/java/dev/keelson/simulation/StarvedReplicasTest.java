@@ -62,6 +62,24 @@ class StarvedReplicasTest {
     assertThat(first.disk().liveBytes()).isEqualTo(held + VALUE_BYTES);
   }
 
+  @Test
+  void aFullReplicaReachesTheDeletionsThoughAPeerDiesBeforeItHasSavedWhatThatLacks() {
+    long one = create();
+    long other = create();
+    scene.world.run(3 * SECONDS);
+    first.setCapacity(VALUE_BYTES * 3 / 2);
+    long missed = create();
+    second.crash();
+    scene.world.run(3 * SECONDS);
+
+    delete(one);
+    delete(other);
+    delete(missed);
+
+    scene.await("room", () -> !first.isOverCapacity());
+    create();
+  }
+
   private long create() {
     return user.call(db -> db.update(tx -> tx.create(new byte[VALUE_BYTES])));
   }

@@ -389,8 +389,9 @@ public final class NodeCore implements NodeLogic {
             raft.leader(),
             new PeerMessage.Report(
                 feed.identity(),
-                shards.lacksRoom(),
+                context.host().diskIsFull(),
                 context.host().diskSpace().spareBytes(),
+                shards.wantedBytes(),
                 shards.isBusy(),
                 shards.reports()));
       }

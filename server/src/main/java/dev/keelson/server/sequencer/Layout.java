@@ -125,6 +125,11 @@ public final class Layout {
         (move, zoneGain) -> isLost.test(move.from) || zoneGain > 0);
   }
 
+  /** A move off a node that lacks room, unless it would crowd a zone; or null. */
+  @Nullable Move relieve(Placement placement, int from) {
+    return firstMove(placement.replicas(), node -> node == from, (_, zoneGain) -> zoneGain >= 0);
+  }
+
   /** A move that evens out the nodes without crowding a zone, or null. */
   @Nullable Move balance(Placement placement) {
     int least = usable.stream().mapToInt(node -> loadOf(node.id())).min().orElse(0);

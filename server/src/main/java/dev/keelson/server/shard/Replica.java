@@ -225,9 +225,19 @@ final class Replica {
     return List.of();
   }
 
-  /** For a while it may fetch the writes that it lacks, whether or not there is room. */
+  /**
+   * For a while it may fetch the writes that it lacks into the disk's reserve, if that holds them
+   * both in the history and in the store.
+   */
   void useReserve() {
-    reserveUntilMicros = context.now() + STARVED_PERIOD_MICROS;
+    long lacking =
+        queue.stream()
+            .filter(pending -> !staging.has(shard, pending.decision.commit().stageKey()))
+            .mapToLong(Pending::weight)
+            .sum();
+    if (2 * lacking <= context.host().diskSpace().workingBytes()) {
+      reserveUntilMicros = context.now() + STARVED_PERIOD_MICROS;
+    }
   }
 
   /** Whether it has applied every write that a snapshot at this number could read. */

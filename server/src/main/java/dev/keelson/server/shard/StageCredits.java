@@ -133,9 +133,10 @@ final class StageCredits {
     return Status.OK;
   }
 
-  /** Whether it has lately declined a commit that would still not fit. */
-  boolean lacksRoom() {
-    return context.now() < wantedUntilMicros && !context.host().diskSpace().couldHold(wantedBytes);
+  /** The room for a commit that it has lately declined and that would still not fit, or 0. */
+  long wantedBytes() {
+    boolean fits = context.host().diskSpace().couldHold(wantedBytes);
+    return context.now() < wantedUntilMicros && !fits ? wantedBytes : 0;
   }
 
   void onRequest(int from, StageCredit request) {

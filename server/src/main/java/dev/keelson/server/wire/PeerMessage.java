@@ -295,12 +295,14 @@ public sealed interface PeerMessage {
    * A node's periodic word on its replicas, which are busy if they would decline to stage.
    *
    * @param spareBytes how much more data its disk would hold
+   * @param wantedBytes the room for a commit that it has lately declined and still lacks, or 0
    */
   @Tag(14)
   record Report(
       long identity,
       boolean diskIsFull,
       long spareBytes,
+      long wantedBytes,
       boolean busy,
       List<ReplicaReport> replicas)
       implements ToSequencer {}

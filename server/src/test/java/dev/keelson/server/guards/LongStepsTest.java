@@ -40,7 +40,10 @@ class LongStepsTest {
           }
         };
 
-    cluster.node(1).logic().onMessage(2, new Report(Cluster.IDENTITY, false, 0, false, replicas));
+    cluster
+        .node(1)
+        .logic()
+        .onMessage(2, new Report(Cluster.IDENTITY, false, 0, 0, false, replicas));
     cluster.run(600);
 
     assertThat(looks[0]).isBetween(shards, 2 * shards);

@@ -1,0 +1,151 @@
+package dev.keelson.simulation;
+
+import static dev.keelson.simulation.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.Request;
+import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Machine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Moving a replica off a node that lacks room never leaves its shard worse off. */
+class ReliefTest {
+  private static final int VALUE_BYTES = 50_000;
+
+  @Test
+  void aFullNodesReplicaDoesNotCrowdAZone() {
+    Scene scene = new Scene(cluster -> cluster.found(List.of("a", "b", "c", "c"), 1, 3));
+    create(scene);
+    fill(scene.cluster.machine(1));
+    scene.world.run(10 * SECONDS);
+
+    assertThat(shard(scene).replicas()).contains(1, 2);
+  }
+
+  @Test
+  void aCommitThatFitsNowhereDoesNotStopADeadNodesReplacement() {
+    Scene scene = new Scene(cluster -> cluster.found(3, 6, 3));
+    long id = create(scene);
+    Machine dead = scene.followers().getLast();
+    dead.crash();
+    Machine added = scene.cluster.addMachine();
+    scene.cluster.machines().forEach(machine -> machine.setCapacity(20 * VALUE_BYTES));
+    added.start();
+    scene.order(scene.leader(), new Request.Admin.AddNode(added.id(), added.address(), ""));
+    scene.order(scene.leader(), new Request.Admin.DrainNode(dead.id()));
+    User user = scene.connect(scene.leader());
+
+    for (int tries = 0; tries < 30 && scene.leader().status().members().size() > 3; tries++) {
+      var _ =
+          user.start(
+              db ->
+                  catchThrowable(
+                      () -> db.write(tx -> tx.overwrite(id, new byte[15 * VALUE_BYTES]))));
+      scene.world.run(SECONDS);
+    }
+
+    assertThat(scene.leader().status().members()).hasSize(3);
+  }
+
+  @Test
+  void theLastWholeReplicaIsRelievedOnlyAfterTheStarvedOne() {
+    Scene scene = new Scene(cluster -> cluster.found(5, 1, 3));
+    long id = starveSecondAndFillFirst(scene);
+    scene.cluster.machine(3).crash();
+    scene.world.run(3 * SECONDS);
+
+    scene.cluster.machine(4).setDiskFull(false);
+    scene.cluster.machine(5).setDiskFull(false);
+
+    awaitReplicas(scene, 1, 3, 4);
+    scene.order(scene.leader(), new Request.Admin.DrainNode(3));
+    awaitReplicas(scene, 4, 5);
+    assertTakesWrites(scene, id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMoveEndsThoughOneThatStaysIsStarvedAndTheOtherIsDead(boolean leaverStarves) {
+    Scene scene = new Scene(cluster -> cluster.found(6, 1, 3));
+    long id = create(scene);
+    Machine leaver = scene.cluster.machine(1);
+    Machine starved = scene.cluster.machine(2);
+    List<Machine> spare = List.of(scene.cluster.machine(5), scene.cluster.machine(6));
+    spare.forEach(machine -> machine.setDiskFull(true));
+    scene.cluster.machine(4).setDiskFull(true);
+    long other = create(scene);
+    starve(scene, starved);
+    scene.cluster.machine(3).crash();
+    scene.world.run(3 * SECONDS);
+    Probe.ask(scene.cluster.addWorkstation(), starved, new Request.Admin.DrainNode(1), _ -> {});
+    scene.world.run(5 * SECONDS);
+    scene.cluster.machine(4).setDiskFull(false);
+    awaitReplicas(scene, 2, 3, 4);
+    if (leaverStarves) {
+      fill(leaver);
+      scene.connect(starved).call(db -> db.write(tx -> tx.delete(other)));
+      scene.await("starving", () -> isStarved(leaver));
+    }
+
+    spare.forEach(machine -> machine.setDiskFull(false));
+    scene.order(scene.leader(), new Request.Admin.DrainNode(3));
+
+    awaitReplicas(scene, 4, 5, 6);
+    assertTakesWrites(scene, id);
+  }
+
+  /** Nodes 4 and 5 have no room either, so nothing moves yet. */
+  private static long starveSecondAndFillFirst(Scene scene) {
+    long id = create(scene);
+    scene.cluster.machine(4).setDiskFull(true);
+    scene.cluster.machine(5).setDiskFull(true);
+    starve(scene, scene.cluster.machine(2));
+    fill(scene.cluster.machine(1));
+    return id;
+  }
+
+  private static void starve(Scene scene, Machine machine) {
+    fill(machine);
+    scene.world.run(SECONDS);
+    create(scene);
+    assertThat(isStarved(machine)).isTrue();
+  }
+
+  private static boolean isStarved(Machine machine) {
+    return machine.status().waiting().stream().anyMatch(line -> line.contains("for disk space"));
+  }
+
+  private static void fill(Machine machine) {
+    machine.growReserve(4 * VALUE_BYTES);
+    machine.setCapacity(1);
+  }
+
+  private static long create(Scene scene) {
+    long id = scene.connectAnywhere().call(db -> db.update(tx -> tx.create(new byte[VALUE_BYTES])));
+    scene.world.run(5 * SECONDS);
+    return id;
+  }
+
+  private static void awaitReplicas(Scene scene, Integer... nodes) {
+    scene.await(
+        "replicas on " + List.of(nodes),
+        () ->
+            scene.cluster.leader().isPresent()
+                && shard(scene).replicas().containsAll(List.of(nodes)));
+  }
+
+  private static void assertTakesWrites(Scene scene, long id) {
+    User user = scene.connect(scene.cluster.machine(4));
+    user.call(db -> db.write(tx -> tx.overwrite(id, new byte[2 * VALUE_BYTES])));
+    assertThat(user.<byte[]>call(db -> db.read(view -> view.get(id)))).hasSize(2 * VALUE_BYTES);
+  }
+
+  private static NodeStatus.Shard shard(Scene scene) {
+    return scene.leader().status().shards().getFirst();
+  }
+}
