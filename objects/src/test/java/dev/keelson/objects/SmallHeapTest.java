@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
@@ -45,6 +46,7 @@ class SmallHeapTest {
         "anIdleTransactionKeepsNothingThatWasEvicted",
         "objectsThatTakeWholeRegionsCountSo",
         "viewsOfThePastShareOneBound",
+        "anUndoTakesNoMoreRoomThanItsCommit",
         "aCommitsChangesKeepOnlyWhatIsAskedFor",
         "aBusyListenerGetsItsBacklogInParts",
         "manyBusyListenersShareOneBound",
@@ -150,6 +152,18 @@ class SmallHeapTest {
       assertThat(db.history().changes(commit, Curve.class)).hasSize(1);
       assertThatThrownBy(() -> db.raw().history().changes(commit))
           .isInstanceOf(LimitExceededException.class);
+    }
+
+    public void anUndoTakesNoMoreRoomThanItsCommit() {
+      long[] ids = create(80, 200_000);
+      Database db = Database.connect(options);
+      byte[] value = new byte[200_000];
+      new Random(1).nextBytes(value);
+      long commit = db.write(tx -> Arrays.stream(ids).forEach(id -> tx.put(id, value)));
+
+      db.history().undo(commit);
+
+      assertThat(db.<byte[]>read(view -> view.get(ids[0]))).containsOnly(0);
     }
 
     public void viewsOfThePastShareOneBound() {

@@ -281,14 +281,14 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     }
   }
 
-  /** Makes an object hold this value or, given null, not exist, whatever it is now. */
+  /** Makes an object hold this value, which is not copied, or given null not exist, whatever it is now. */
   public void restore(long id, byte @Nullable [] value) {
     change(
         () -> {
           if (!isObject(id)) {
             throw new NoSuchObjectException(id + " is not an object's id");
           } else if (!Arrays.equals(get(id), value)) {
-            writes.put(
+            writes.putShared(
                 id,
                 value == null ? Write.Kind.DELETE : Write.Kind.PUT,
                 value == null ? NO_VALUE : value);

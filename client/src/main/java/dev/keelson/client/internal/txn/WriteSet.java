@@ -58,9 +58,15 @@ final class WriteSet {
 
   /** Adds a write with a copy of the value, or else throws and changes nothing. */
   void put(long id, Write.Kind kind, byte[] value) {
+    checkSize(value);
+    putShared(id, kind, value.clone());
+  }
+
+  /** The same without a copy, for a value that nobody will change. */
+  void putShared(long id, Write.Kind kind, byte[] value) {
     encode(id);
     count(id, value.length);
-    byId.put(id, new Write(id, kind, value.clone()));
+    byId.put(id, new Write(id, kind, value));
   }
 
   /** The bucket that was last given for this id, unless it has been read or replaced since. */
