@@ -16,6 +16,7 @@ import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Limits;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,12 +27,18 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's {@link History}. A commit number means nothing in another database, so no call starts
  * afresh if the database is replaced.
  */
 final class ClientHistory implements History {
+  /** Says what to keep of a value that a commit has left. */
+  private interface Keeper {
+    byte @Nullable [] keep(long id, byte @Nullable [] value);
+  }
+
   private final Client client;
 
   ClientHistory(Client client) {
@@ -79,6 +86,7 @@ final class ClientHistory implements History {
     return changes(
         reads,
         commit,
+        (id, value) -> value,
         each -> BaseView.isObject(each.id()) && wanted.test(each),
         reads.cache().budget.changesBytes,
         "this program's heap has room for");
@@ -101,6 +109,7 @@ final class ClientHistory implements History {
         changes(
             reads,
             commit,
+            Undo::fingerprint,
             each -> true,
             Limits.TRANSACTION_BYTES,
             "a transaction can write. Nothing was changed");
@@ -112,19 +121,24 @@ final class ClientHistory implements History {
 
   /** The limit is on the earlier values that it keeps. A commit may have deleted any amount. */
   private static List<Change> changes(
-      PastReads reads, long commit, Predicate<Change> wanted, long limitBytes, String limitedBy) {
+      PastReads reads,
+      long commit,
+      Keeper keeper,
+      Predicate<Change> wanted,
+      long limitBytes,
+      String limitedBy) {
     CommitRecord record = new CommitLog(reads).record(commit);
     long[] ids =
         LongStream.concat(Arrays.stream(record.written()), Arrays.stream(record.deleted()))
             .toArray();
-    Map<Long, Copy> after = reads.objects(commit, ids);
+    Map<Long, byte @Nullable []> after = new HashMap<>();
+    reads.forEachObject(commit, ids, (id, copy) -> after.put(id, keeper.keep(id, copy.value())));
     Set<Long> unseen = Arrays.stream(ids).boxed().collect(Collectors.toCollection(HashSet::new));
     Map<Long, Change> changes = new TreeMap<>();
     long[] bytes = {0};
     BiConsumer<Long, Copy> onBefore =
         (id, before) -> {
-          Change change =
-              new Change(id, before.value(), after.getOrDefault(id, Copy.NEVER_USED).value());
+          Change change = new Change(id, before.value(), after.get(id));
           if (wanted.test(change)) {
             changes.put(id, change);
             bytes[0] += change.before() instanceof byte[] value ? value.length : 0;

@@ -281,7 +281,10 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     }
   }
 
-  /** Makes an object hold this value, which is not copied, or given null not exist, whatever it is now. */
+  /**
+   * Makes an object hold this value, which is not copied, or given null not exist, whatever it is
+   * now.
+   */
   public void restore(long id, byte @Nullable [] value) {
     change(
         () -> {

@@ -10,6 +10,8 @@ import dev.keelson.client.internal.view.CommitLog;
 import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.CommitRecord;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -54,7 +56,24 @@ public final class Undo {
     this.past = new PastReads(tx.session, tx.fetcher, tx.cache);
   }
 
-  /** Reverses these changes, which include those to the objects that hold the roots. */
+  /**
+   * All that an undo needs of a value that the commit left. An object's is only compared, so a
+   * digest will do, and an undo then takes no more memory than a commit of the earlier values.
+   */
+  public static byte @Nullable [] fingerprint(long id, byte @Nullable [] value) {
+    try {
+      return value == null || !BaseView.isObject(id)
+          ? value
+          : MessageDigest.getInstance("SHA-256").digest(value);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("Every JDK has SHA-256", e);
+    }
+  }
+
+  /**
+   * Reverses these changes, which include those to the objects that hold the roots. Each has a
+   * {@link #fingerprint} in place of its later value.
+   */
   public static boolean apply(Tx tx, long commit, List<Change> changes) {
     Undo undo = new Undo(tx, commit);
     tx.prefetch(changes.stream().mapToLong(Change::id).toArray());
@@ -74,12 +93,13 @@ public final class Undo {
   }
 
   private void revertObject(Change change) {
-    if (!Arrays.equals(tx.get(change.id()), change.after())
-        || (IndexNodes.isNode(change.after()) && mayHaveAnotherRange(change.id()))) {
+    byte[] present = tx.get(change.id());
+    if (!Arrays.equals(fingerprint(change.id(), present), change.after())
+        || (IndexNodes.isNode(present) && mayHaveAnotherRange(change.id()))) {
       changedObjects.add(change.id());
     } else if (change.before() instanceof byte[] node
         && IndexNodes.isNode(node)
-        && Arrays.equals(node, change.after())) {
+        && Arrays.equals(node, present)) {
       tx.put(change.id(), node); // Its range changes, which a later undo must see.
     } else {
       tx.restore(change.id(), change.before());
@@ -104,7 +124,7 @@ public final class Undo {
           .forEach(
               (id, copy) -> {
                 if (IndexNodes.isNode(copy.value())) {
-                  nodes.add(new Change(id, copy.value(), copy.value()));
+                  nodes.add(new Change(id, copy.value(), fingerprint(id, copy.value())));
                 }
               });
     }
