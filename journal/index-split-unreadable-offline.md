@@ -11,9 +11,16 @@ The picture moves on only after that. It is in the byte layer, since a returning
 
 **Wrong guess.** The fetched nodes at first counted as lacking in the earlier picture, which ended it. Views taken while the next level was on its way then lacked entries, which the test caught.
 
+The bound was at first for one refill. An independent model tester let an index grow at the end that a laptop had looked at, and its new leaves pushed out all that the laptop had read.
+The bound is now for the connection, and the nodes take only free room.
+
+**What stays.** The same tester found two gaps, since a change is looked at once and remembered only in memory. A leaf that is first read later, through an older snapshot, is kept without its heirs: `IndexReadInOldSnapshot` in `rigs/known-bugs`.
+And a program that commits, and ends before the new nodes have come, saves the new branch with nothing to compare it with: `SplitForgottenAtRestart`. Closing them takes the range of keys of each wanted leaf, in the cache file too.
+The rule that needs no memory, to want all children of each cached branch, brings a whole index for one look-up.
+
 **Not taken.** Fetching all children of each changed branch needs no comparison, but would in time bring all of a growing index to every laptop.
 
 **Tests.** `IndexOfflineTest`.
 
 **Cost.** Only with a cache file: a few round trips in the background for each split beside what was read. A branch that splits brings all its children. The picture can be a second behind after an index has changed.
-One refill follows as many nodes as fit in about an eighth of the cache, so a larger load into a range that was read must be read again.
+A cache that is full, or has spent an eighth on such nodes, follows no more splits, so those ranges must be read again.

@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -85,9 +86,32 @@ class IndexOfflineTest {
     }
   }
 
+  @Test
+  void aGrowingIndexPushesOutNothingThatWasRead() {
+    record Part(String text) {}
+    padding = " ".repeat(100);
+    List<Ref<Part>> zone =
+        colleague.update(
+            tx -> Stream.generate(() -> tx.create(new Part("p".repeat(500)))).limit(200).toList());
+    add(IntStream.range(0, 1000));
+    try (Keelson laptop = Keelson.connect(options().withCacheBytes(2 << 20))) {
+      laptop.read(view -> view.get(stamp).number() + view.getAll(zone).size());
+      laptop.read(view -> list(view, 999, 1000));
+      Ref<Stamp> note = laptop.update(tx -> tx.createApart(new Stamp(0)));
+      for (int from = 1000; from < 50_000; from += 1000) {
+        add(IntStream.range(from, from + 1000));
+        laptop.write(tx -> tx.put(note, new Stamp(keys.size())));
+      }
+      assertThat(viewWith(nextStamp(), laptop).getAll(zone)).hasSameSizeAs(zone);
+    }
+  }
+
   private Keelson connectLaptop() {
-    ClientOptions options = DATABASE.options().withCacheFile(folder.resolve("cache"));
-    return Keelson.connect(options);
+    return Keelson.connect(options());
+  }
+
+  private ClientOptions options() {
+    return DATABASE.options().withCacheBytes(256 << 20).withCacheFile(folder.resolve("cache"));
   }
 
   private Stamp nextStamp() {

@@ -18,8 +18,10 @@ import java.util.Set;
  * branch that has changed too. Guarded by the client's lock.
  */
 public final class ChangedIndexes {
-  /** The needed nodes may take about an eighth of the cache, at 4 KiB each. */
-  private static final int CACHE_BYTES_A_NODE = 8 * 4096;
+  /** The nodes that it adds may take this share of the cache, since an index can grow for ever. */
+  private static final int CACHE_SHARE = 8;
+
+  private static final int ENTRIES_A_NODE = 64;
 
   /** Begins the run of the children before any that both versions have. */
   private static final long FIRST_RUN = 0;
@@ -29,6 +31,11 @@ public final class ChangedIndexes {
 
   private final Cache cache;
   private final Map<Long, Before> changed = new LinkedHashMap<>();
+
+  /** The nodes that were needed and not wanted, and the most that they are likely to take. */
+  private final PageMasks added = new PageMasks();
+
+  private long addedBytes;
 
   ChangedIndexes(Cache cache) {
     this.cache = cache;
@@ -54,9 +61,8 @@ public final class ChangedIndexes {
     changed.forEach(
         (id, before) -> {
           if (before.until < number && cache.find(id, number) instanceof Copy now) {
-            for (long child : inChangedRuns(before.children, IndexNodes.children(now.value()))) {
-              add(child, before.until, number, needed);
-            }
+            List<Long> nodes = inChangedRuns(before.children, IndexNodes.children(now.value()));
+            nodes.forEach(child -> add(child, now, before.until, number, needed));
           }
         });
     return needed;
@@ -109,13 +115,25 @@ public final class ChangedIndexes {
     return runs;
   }
 
-  private void add(long id, long since, long number, Set<Long> needed) {
-    if (needed.size() < cache.budgetBytes() / CACHE_BYTES_A_NODE
+  private void add(long id, Copy parent, long since, long number, Set<Long> needed) {
+    if ((isWanted(id) || added.contains(id) || findsRoom(id, parent))
         && needed.add(id)
         && cache.find(id, number) instanceof Copy node
         && node.number() > since) {
-      IndexNodes.children(node.value()).forEach(child -> add(child, since, number, needed));
+      IndexNodes.children(node.value()).forEach(child -> add(child, node, since, number, needed));
     }
+  }
+
+  /** Nobody has read the node, so it may push nothing out. Its keys are like its parent's. */
+  private boolean findsRoom(long id, Copy parent) {
+    long bytes = parent.weight() * ENTRIES_A_NODE / IndexNodes.children(parent.value()).size();
+    long total = addedBytes + bytes;
+    if (total > cache.budgetBytes() / CACHE_SHARE || !cache.hasRoomForSaved(total)) {
+      return false;
+    }
+    added.add(id);
+    addedBytes = total;
+    return true;
   }
 
   private boolean isWanted(long id) {
