@@ -18,7 +18,6 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +58,7 @@ class Attempt extends OnlineView {
   final PageMasks hotReads = new PageMasks();
 
   /** How many nested reads have shown the snapshot's number, and may still read. */
-  final AtomicInteger nestedAtNumber = new AtomicInteger();
+  private volatile int nestedAtNumber;
 
   /** A number that covers every commit acknowledged before the caller's call began (I3). */
   private long present;
@@ -318,9 +317,15 @@ class Attempt extends OnlineView {
     return !isKnownStale();
   }
 
+  /** Counts a nested read that shows the snapshot's number or, with -1, one of those that ends. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the holder of the view's lock writes.
+  final void countNestedAtNumber(int change) {
+    nestedAtNumber += change;
+  }
+
   /** Whether the body has been told the snapshot's number, and may still read. */
   final boolean standsStill() {
-    return (numberShown || nestedAtNumber.get() > 0) && !hasEnded();
+    return (numberShown || nestedAtNumber > 0) && !hasEnded();
   }
 
   /** Whether a read had to throw because the attempt is doomed. */

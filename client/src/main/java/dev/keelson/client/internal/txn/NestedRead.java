@@ -64,7 +64,7 @@ final class NestedRead extends OverlayView {
       checkOpen();
       run.beforeShowingNumber();
       if (!numberShown) {
-        run.nestedAtNumber.incrementAndGet();
+        run.countNestedAtNumber(1);
         numberShown = true;
       }
       return run.snapshot();
@@ -83,7 +83,7 @@ final class NestedRead extends OverlayView {
     try (var guard = viewLock.acquire()) {
       ended = true;
       if (numberShown) {
-        run.nestedAtNumber.decrementAndGet();
+        run.countNestedAtNumber(-1);
       }
     }
   }

@@ -68,7 +68,10 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   private long hits;
   private long misses;
 
-  /** Begins where the cache stands. */
+  /**
+   * Begins where the cache stands. Another thread may call {@link #needsPin} before a subclass has
+   * set its fields, so that must be right for their default values.
+   */
   public OnlineView(Session session, Fetcher fetcher, Cache cache) {
     super(session, cache);
     this.fetcher = fetcher;

@@ -11,8 +11,11 @@ import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.Client;
 import dev.keelson.client.internal.ScriptedCluster;
 import dev.keelson.client.internal.ScriptedTest;
+import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.ModelDatabase;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.view.Refiller;
+import dev.keelson.client.internal.view.Revalidator;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.PageImage;
 import dev.keelson.protocol.Reply;
@@ -22,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -156,6 +160,25 @@ class ReadGuardsTest extends ScriptedTest {
       set(1, Y);
       assertThat(tx.isDoomed()).isFalse();
     }
+  }
+
+  @Test
+  void aTransactionCanBeAskedForItsPinWhileItIsBeingMade() {
+    Client client = (Client) db;
+    Cache cache = client.session.cache();
+    var transactions =
+        new Transactions(client.session, client.fetcher, new Refiller(client.session, new Revalidator(client.session, client.fetcher)), 1);
+    var making =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int i = 0; i < 100_000; i++) {
+                new Tx(transactions, cache, 0, Tx.Start.FRESH, false).endReading();
+              }
+            });
+    while (!making.isDone()) {
+      assertThat(client.session.<long[]>callInOrder(() -> cache.pins(cluster.nanoTime()))).isEmpty();
+    }
+    making.join();
   }
 
   @Test
