@@ -13,12 +13,15 @@ A body that polls by nested reads would then never end, so the read throws once 
 **Wrong guess.** The read at first threw whenever it had shown a lost run a replaced value. An independent model tester showed that an update of 5 s over 240 busy objects then never committed:
 each run was cut short, so the next reserved only a few objects more.
 
+Letting it go on then let its exceptions out, since the run had seen all that was acknowledged before the update's call. An independent model tester found that too. Each nested read now raises what the run must have seen:
+`NestedCallTest.noExceptionThatComesOfAStaleNestedReadLeavesAnUpdate` and the one after it.
+
 The fix also made `needsPin` use a field that is null while a transaction is being made, and the session's tick threw now and then. The field is now a number:
 `ReadGuardsTest.aTransactionCanBeAskedForItsPinWhileItIsBeingMade`.
 
 **Not taken.** A `read` in a `read` stays a transaction of its own, since the outer one may neither fail nor run a third time.
 
-**Tests.** `NestedCallTest.noRunSeesOneStateThroughItsTransactionAndAnotherThroughANestedRead` and the six after it. The simulation no longer excuses a mixed snapshot in a run that nests a read.
+**Tests.** `NestedCallTest.noRunSeesOneStateThroughItsTransactionAndAnotherThroughANestedRead` and those after it. The simulation no longer excuses a mixed snapshot in a run that nests a read.
 
 Twelve clients that kept two counters equal, reading them by nested reads, saw 25 to 49 mixes in 5 s before and none after.
 

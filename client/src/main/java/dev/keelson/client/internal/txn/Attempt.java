@@ -271,6 +271,12 @@ class Attempt extends OnlineView {
     return advance(true);
   }
 
+  /** Like {@link #catchUp}, and from now on only a snapshot from after this call is confirmed. */
+  final boolean renewPresent() {
+    present = fetcher.readIndex(cache, deadline());
+    return advance(true);
+  }
+
   /**
    * Moves the snapshot to where the cache stands, if nothing that was read has changed. While it
    * {@link #standsStill}, this only checks.

@@ -461,12 +461,7 @@ public final class Editor implements EditingSession {
   private RecordedEdit append(
       EditLog to, String label, Consumer<Transaction> body, long present, PageMasks gone, Run run) {
     try (Draft draft = new Draft(shared, to, present)) {
-      shared.bodies.run(
-          draft,
-          () -> {
-            body.accept(draft);
-            return true;
-          });
+      runBody(draft, body);
       draft.checkOpen();
       draft.checkIntact();
       draft.endReading();
@@ -489,6 +484,25 @@ public final class Editor implements EditingSession {
       to.add(edit);
       draft.sharePages();
       return edit;
+    }
+  }
+
+  private void runBody(Draft draft, Consumer<Transaction> body) {
+    try {
+      shared.bodies.run(
+          draft,
+          () -> {
+            body.accept(draft);
+            return true;
+          });
+    } catch (RuntimeException e) {
+      // Only a nested read that the draft could not follow leaves it unconfirmed.
+      if (draft.isConfirmed() || draft.isBroken() || Runner.stands(e, draft)) {
+        throw e;
+      }
+      KeelsonException conflict = draft.lost();
+      conflict.initCause(e);
+      throw conflict;
     }
   }
 

@@ -26,7 +26,7 @@ final class NestedRead extends OverlayView {
     try (var guard = viewLock.acquire()) {
       run.checkOpen();
       run.checkIntact();
-      boolean isLost = run.isKnownStale() || !run.catchUp();
+      boolean isLost = !run.renewPresent();
       // No reservation helps so long a body, which may be waiting for a change that it cannot see.
       if (isLost && run.computeNanos() >= LONGEST_LOST_NANOS) {
         throw run.interrupt();

@@ -262,7 +262,7 @@ public final class Runner {
   }
 
   /** Whether what a body threw may reach the caller, since it does not come of stale data. */
-  private static boolean stands(Throwable thrown, Attempt attempt) {
+  static boolean stands(Throwable thrown, Attempt attempt) {
     if (thrown instanceof UnavailableException || thrown instanceof OverloadedException) {
       return true;
     }

@@ -218,6 +218,47 @@ class NestedCallTest extends ScriptedTest {
     assertThat(read(db, Y)).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noExceptionThatComesOfAStaleNestedReadLeavesAnUpdate(boolean standsStill) {
+    AtomicBoolean raced = new AtomicBoolean();
+    assertThat(db.<Long>update(tx -> divideByNestedY(tx, raced, standsStill))).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEditThatFailsOnAStaleNestedReadThrowsAConflict(boolean standsStill) {
+    assertThatThrownBy(
+            () ->
+                db.edit()
+                    .update("divide", tx -> divideByNestedY(tx, new AtomicBoolean(), standsStill)))
+        .isInstanceOf(ConflictException.class)
+        .hasCauseInstanceOf(ArithmeticException.class);
+  }
+
+  @Test
+  void anExceptionThatComesOfACurrentNestedReadReachesTheCaller() {
+    assertThatThrownBy(() -> db.update(_ -> 1 / read(db, Y)))
+        .isInstanceOf(ArithmeticException.class);
+    assertThatThrownBy(() -> db.edit().update("divide", _ -> 1 / read(db, Y)))
+        .isInstanceOf(ArithmeticException.class);
+  }
+
+  /**
+   * The first time, a colleague sets X and Y to 1 after the transaction is tied to its snapshot.
+   */
+  private long divideByNestedY(Transaction tx, AtomicBoolean raced, boolean standsStill) {
+    if (standsStill) {
+      tx.commitNumber();
+    } else {
+      read(db, X);
+    }
+    if (!raced.getAndSet(true)) {
+      set(1, X, Y);
+    }
+    return 1 / read(db, Y);
+  }
+
   @Test
   void aNestedViewEndsWithItsRead() {
     db.write(

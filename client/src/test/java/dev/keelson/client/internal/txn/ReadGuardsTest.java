@@ -167,7 +167,11 @@ class ReadGuardsTest extends ScriptedTest {
     Client client = (Client) db;
     Cache cache = client.session.cache();
     var transactions =
-        new Transactions(client.session, client.fetcher, new Refiller(client.session, new Revalidator(client.session, client.fetcher)), 1);
+        new Transactions(
+            client.session,
+            client.fetcher,
+            new Refiller(client.session, new Revalidator(client.session, client.fetcher)),
+            1);
     var making =
         CompletableFuture.runAsync(
             () -> {
@@ -176,7 +180,8 @@ class ReadGuardsTest extends ScriptedTest {
               }
             });
     while (!making.isDone()) {
-      assertThat(client.session.<long[]>callInOrder(() -> cache.pins(cluster.nanoTime()))).isEmpty();
+      assertThat(client.session.<long[]>callInOrder(() -> cache.pins(cluster.nanoTime())))
+          .isEmpty();
     }
     making.join();
   }
