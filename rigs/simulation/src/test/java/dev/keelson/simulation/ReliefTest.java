@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Moving a replica off a node that lacks room never leaves its shard worse off. */
+/** A full or hung disk neither holds up a shard's moves nor makes them leave it worse off. */
 class ReliefTest {
   private static final int VALUE_BYTES = 50_000;
 
@@ -97,6 +97,23 @@ class ReliefTest {
 
     awaitReplicas(scene, 4, 5, 6);
     assertTakesWrites(scene, id);
+  }
+
+  @Test
+  void aMoveToANodeWhoseDiskHangsIsGivenToAnother() {
+    Scene scene = new Scene(cluster -> cluster.found(5, 1, 3));
+    Machine leader = scene.leader();
+    scene.connect(leader).create(1);
+    scene.cluster.machine(3).crash();
+    scene.world.run(3 * SECONDS);
+    scene.order(leader, new Request.Admin.DrainNode(3));
+    scene.await("a move", () -> shard(scene).moving() != 0);
+    int hung = shard(scene).moving();
+    scene.cluster.machine(hung).setDiskStuck(true);
+
+    scene.await("a third copy", () -> !shard(scene).replicas().contains(3));
+
+    assertThat(shard(scene).replicas()).doesNotContain(hung);
   }
 
   /** Nodes 4 and 5 have no room either, so nothing moves yet. */

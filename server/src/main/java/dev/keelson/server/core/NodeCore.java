@@ -384,7 +384,8 @@ public final class NodeCore implements NodeLogic {
     }
     if (reporting.isDue(context.now())) {
       announceChanges();
-      if (raft.leader() != 0) {
+      // While its disk hangs it can store nothing, so the leader should take it for silent.
+      if (raft.leader() != 0 && !outliers.isDiskHung()) {
         context.send(
             raft.leader(),
             new PeerMessage.Report(
