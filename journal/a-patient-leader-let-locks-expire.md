@@ -8,4 +8,6 @@
 
 **Fix.** The log's clock runs only while the leader has heard a majority in the last 400 ms, however long it goes on leading. That covers claims, staged writes and pins too.
 
-**Test.** `LocksTest.aLockOutlastsAPatientLeaderThatHearsNoMajority`. **Cost.** None.
+**Test.** `LocksTest.aLockOutlastsAPatientLeaderThatHearsNoMajority`.
+
+**Cost.** None. Followers answer heartbeats without waiting for their disks, so slow fsyncs and long round trips do not stop the clock (`slowDisksOrLinksDoNotLengthenASilentClientsLock`).

@@ -26,6 +26,8 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A client in contact keeps its locks, and they cause no error but a true one. */
 class LocksTest {
@@ -56,6 +58,25 @@ class LocksTest {
     scene.world.run(2 * SECONDS);
 
     assertKept(user, checkout);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"600, 0", "0, 450"})
+  void slowDisksOrLinksDoNotLengthenASilentClientsLock(int fsyncMillis, int roundTripMillis) {
+    var _ = ann.call(db -> db.lock(x));
+    List<Machine> all = scene.cluster.machines();
+    int slowness = Math.max(1, 2 * fsyncMillis); // A calm disk takes half a millisecond.
+    for (Machine from : all) {
+      from.setDiskSlowness(slowness);
+      all.forEach(to -> scene.cluster.network().delay(from.id(), to.id(), roundTripMillis * 500L));
+    }
+    scene.world.run(10 * SECONDS);
+    assertThatThrownBy(() -> bob.increment(x)).isInstanceOf(LockedException.class);
+
+    ann.workstation.crash();
+    scene.world.run(8 * SECONDS);
+
+    bob.increment(x);
   }
 
   @Test
