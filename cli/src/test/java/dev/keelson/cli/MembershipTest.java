@@ -53,6 +53,16 @@ class MembershipTest {
   }
 
   @Test
+  void aRevokedNodeDoesNotCountAmongThoseThatADrainLeaves() {
+    try (LocalCluster cluster = Clusters.started(scratch.resolve("a"), small(4).withTls(true));
+        Admin admin = Admin.connect(cluster.clientOptions())) {
+      admin.revoke("node-4");
+      keelson("drain-node", 1, "--no-wait", at(cluster)).failsWith("Too few nodes");
+      keelson("drain-node", 4, at(cluster)).succeeds();
+    }
+  }
+
+  @Test
   void anInterruptedChangeOfTheLocalClusterIsFinishedAndNotRepeated() throws Exception {
     Path folder = scratch.resolve("local");
     try (LocalCluster first = Clusters.started(folder, small(1))) {
