@@ -126,7 +126,8 @@ final class SalvageCommand extends Subcommand {
         new Section.Members(
             salvage.nodes().stream().map(Topology.Node::id).toList(),
             salvage.nodes().stream().map(Topology.Node::address).toList(),
-            "");
+            "",
+            salvage.source());
     try (BackupWriter writer =
         new BackupWriter(file, header, salvage.revoked(), members, progress().meter("Salvaged"))) {
       salvage.forEach(

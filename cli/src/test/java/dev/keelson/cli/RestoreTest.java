@@ -603,6 +603,106 @@ class RestoreTest {
   }
 
   @Test
+  void aRehearsalsBackupIsNotPromotedWhileTheLiveDatabaseAnswers() throws IOException {
+    Cluster live = cluster(1);
+    Path file = backup(live);
+    for (int i = 0; i < 2; i++) {
+      Cluster rehearsal = successor(live, addresses(1));
+      keelson("restore", file, rehearsal.at()).succeeds();
+      file = scratch.resolve("rehearsed-" + i);
+      keelson("backup", "--rehearsal", file, rehearsal.at()).succeeds();
+      rehearsal.stop();
+    }
+    Cluster target = successor(live, addresses(1));
+    keelson("restore", "--promote", file, target.at())
+        .failsWith("still runs at " + live.addresses.getFirst());
+    live.stop();
+    keelson("restore", "--promote", file, target.at()).succeeds();
+  }
+
+  @Test
+  void whatIsSalvagedOfARehearsalIsNotPromotedWhileTheLiveDatabaseAnswers() throws IOException {
+    Cluster live = cluster(1);
+    Cluster rehearsal = successor(live, addresses(1));
+    keelson("restore", backup(live), rehearsal.at()).succeeds();
+    rehearsal.stop();
+    Path file = scratch.resolve("salvaged");
+    keelson("salvage", "--out", file, rehearsal.folder.config(2).data()).succeeds();
+    keelson("restore", "--promote", file, successor(live, addresses(1)).at())
+        .failsWith("still runs at " + live.addresses.getFirst());
+  }
+
+  @Test
+  void aRestoreIsNotPromotedWhileAnotherServesAtTheOriginalsAddress() throws IOException {
+    Cluster old = cluster(1);
+    Path file = backup(old);
+    replace(old, file);
+    keelson("restore", "--promote", file, successor(old, addresses(1)).at())
+        .failsWith("still runs at " + old.addresses.getFirst());
+  }
+
+  @Test
+  void theFolderLeadsToARestoreThatWasPromotedElsewhere() throws IOException {
+    Cluster old = cluster(1);
+    String folder = "--folder=" + old.folder.path();
+    Path file = backup(old);
+    old.stop();
+    start(old.addresses, "--authority-from=" + old.folder.path(), "--empty");
+    Cluster first = successor(old, addresses(1));
+    Cluster second = successor(old, addresses(1));
+    keelson("restore", file, second.at()).succeeds();
+    // Neither another rehearsal nor an unrelated database stands in the way.
+    keelson("restore", "--promote", file, folder, first.at()).succeeds();
+
+    keelson("promote", folder, second.at()).failsWith("runs at " + first.addresses.getFirst());
+    first.stop();
+    keelson("promote", folder, second.at()).succeeds();
+  }
+
+  @Test
+  void promotingALiveRestoreInPlaceOfItsRehearsalFails() throws IOException {
+    Cluster old = cluster(1);
+    Cluster live = restored(old, backup(old));
+    connect(live.options()).write(tx -> tx.create(VALUE));
+    Cluster meant = successor(live, addresses(1));
+    String atLive = "--cluster=" + live.addresses.getFirst();
+    keelson("promote", atLive, "--credentials", meant.folder.admin()).failsWith("no rehearsal");
+    for (Cluster own : List.of(live, old)) {
+      assertThat(keelson("promote", atLive, "--credentials", own.folder.admin()).succeeds())
+          .contains("was promoted earlier");
+    }
+  }
+
+  @Test
+  void aCommitBeforeTheLoadingDoesNotPassForAFinishedRestore() throws IOException {
+    Cluster old = cluster(1);
+    connect(old.options()).write(tx -> tx.setRoot("ship", tx.create(VALUE)));
+    Path file = backup(old);
+    Cluster whole = successor(old, addresses(1));
+    keelson("restore", file, whole.at()).succeeds();
+    Cluster target = successor(old, addresses(1));
+    try (AdminClient model = AdminClient.connect(whole.options()).ofEitherKind();
+        AdminClient admin = AdminClient.connect(target.options()).ofEitherKind()) {
+      // As if a run had been killed after its first step, and an admin's command had written.
+      admin.beginRestore(0, model.describe().source());
+      admin.database().write(tx -> tx.create(VALUE));
+    }
+    keelson("restore", file, target.at()).failsWith("not empty");
+  }
+
+  @Test
+  void initTakesTheFirstNodeThatARestoreNames() throws IOException {
+    Cluster old = cluster(1);
+    try (Admin admin = Admin.connect(old.options())) {
+      admin.revoke("node-2");
+    }
+    Path file = backup(old);
+    keelson("restore", file, successor(old, addresses(3)).at()).failsWith("--first-node 5");
+    Cluster target = start(addresses(1), "--authority-from=" + old.folder.path(), "--first-node=5");
+    keelson("restore", file, target.at()).succeeds();
+  }
+
+  @Test
   void anOriginalThatSpeaksAnotherVersionStopsAPromotion() throws Exception {
     Cluster old = cluster(1);
     Cluster target = successor(old, addresses(1));

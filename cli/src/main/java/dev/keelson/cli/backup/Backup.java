@@ -101,7 +101,8 @@ public final class Backup {
               new Section.Members(
                   ledger.nodes(),
                   ledger.gateways(),
-                  Section.Members.authorityOf(cluster.credentials()))));
+                  Section.Members.authorityOf(cluster.credentials()),
+                  ledger.source())));
       return copy(snapshot, header, ledger);
     }
   }

@@ -4,39 +4,54 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
- * The database that a restored one came from. The restored one keeps this as its source, in words
- * for the operator.
+ * A database that a restored one came from: the one that was backed up, the one that this was
+ * restored from, and so on. The restored one keeps them as its source, in words for the operator.
  *
  * @param addresses where its nodes ran at the backup, if the backup says
  */
 public record Original(long database, List<String> addresses) {
-  private static final Pattern SOURCE =
+  private static final Pattern TEXT =
       Pattern.compile("database (\\p{XDigit}{16}) as of .*?(?:, which ran at (.*))?");
+
+  private static final String EARLIER = "; that was restored from ";
+
+  /** A database keeps only a brief source, so past this length the earliest are left out. */
+  private static final int MAX_CHARS = 1 << 15;
 
   static String sourceOf(Preamble backup) {
     Section.Header header = backup.header();
-    List<String> addresses = backup.members().addresses();
-    return String.format(
-        Locale.ROOT,
-        "database %016x as of commit %d, backed up at %s%s",
-        header.database(),
-        header.commitNumber(),
-        Instant.ofEpochMilli(header.takenAtMillis()),
-        addresses.isEmpty() ? "" : ", which ran at " + String.join(", ", addresses));
+    Section.Members members = backup.members();
+    List<String> addresses = members.addresses();
+    String source =
+        String.format(
+            Locale.ROOT,
+            "database %016x as of commit %d, backed up at %s%s%s",
+            header.database(),
+            header.commitNumber(),
+            Instant.ofEpochMilli(header.takenAtMillis()),
+            addresses.isEmpty() ? "" : ", which ran at " + String.join(", ", addresses),
+            members.source().isEmpty() ? "" : EARLIER + members.source());
+    while (source.length() > MAX_CHARS && source.contains(EARLIER)) {
+      source = source.substring(0, source.lastIndexOf(EARLIER));
+    }
+    return source;
   }
 
-  public static Optional<Original> in(String source) {
-    Matcher text = SOURCE.matcher(source);
-    return text.matches()
-        ? Optional.of(
-            new Original(
-                HexFormat.fromHexDigitsToLong(text.group(1)),
-                text.group(2) == null ? List.of() : List.of(text.group(2).split(", "))))
-        : Optional.empty();
+  /** Those that a restored database's source names, latest first. */
+  public static List<Original> in(String source) {
+    return Stream.of(source.split(EARLIER, -1))
+        .map(TEXT::matcher)
+        .filter(Matcher::matches)
+        .map(
+            text ->
+                new Original(
+                    HexFormat.fromHexDigitsToLong(text.group(1)),
+                    text.group(2) == null ? List.of() : List.of(text.group(2).split(", "))))
+        .toList();
   }
 }

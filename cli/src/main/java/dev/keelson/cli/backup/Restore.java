@@ -126,10 +126,15 @@ public final class Restore {
    */
   private void leap(AdminClient admin) {
     long highest = Limits.HIGHEST_SKIPPED_COMMIT;
-    long lowest = Math.min(contents().header().commitNumber() + SKIPPED_COMMITS, highest);
+    long lowest = lowestLeap();
     if (admin.database().read(View::commitNumber) < lowest) {
       admin.skipTo(lowest + new SecureRandom().nextLong((highest - lowest) / LEAP_DIVISOR + 1));
     }
+  }
+
+  private long lowestLeap() {
+    return Math.min(
+        contents().header().commitNumber() + SKIPPED_COMMITS, Limits.HIGHEST_SKIPPED_COMMIT);
   }
 
   private void checkFollows(Path file, Preamble next) throws IOException {
@@ -166,9 +171,11 @@ public final class Restore {
         || !Collections.disjoint(revokedNodes, target.nodes())
         || (credentials != null && !Collections.disjoint(members.nodes(), target.nodes()))) {
       int highest = Math.max(highestRevoked, highestNode());
+      // The folder has noted this cluster's numbers as taken, too.
+      int unused = Math.max(highest, Collections.max(target.nodes())) + 1;
       throw new IllegalArgumentException(
-          "The backup's cluster has had a node %d, and this cluster numbers its nodes from %d. Make it again with `keelson init --first-node %d`."
-              .formatted(highest, firstNode, highest + 1));
+          "The backup's cluster has had a node %d, and this cluster numbers its nodes from %d. Make it again with `keelson init --first-node %d`, or a higher number if `init` asks for one."
+              .formatted(highest, firstNode, unused));
     } else if (credentials != null) {
       String own = Credentials.subjectOf(Credentials.load(credentials).certificate()).name();
       if (names.contains(own)) {
@@ -186,11 +193,14 @@ public final class Restore {
     return view.commitNumber();
   }
 
-  /** Whether an earlier run made the last commit of this restore, and no commit has followed. */
+  /**
+   * Whether an earlier run made the last commit of this restore, and no commit has followed. The
+   * leap comes after the mark is set, so it tells a mark that is gone from one that never was.
+   */
   private boolean isLoaded(View view, Reply.Described target) {
     return target.source().equals(source())
         && (target.restoring()
-            ? view.commitNumber() > 0 && view.root(UNFINISHED).isEmpty()
+            ? view.commitNumber() >= lowestLeap() && view.root(UNFINISHED).isEmpty()
             : view.commitNumber() == target.restoredAt());
   }
 

@@ -61,10 +61,12 @@ public sealed interface Section {
    * The database's nodes: their numbers, and the addresses at which they served.
    *
    * @param authority names the one that certified them, or is empty if that is not known
+   * @param source what the database was itself restored from, or empty. See {@link Original}.
    */
   @Tag(7)
-  record Members(List<Integer> nodes, List<String> addresses, String authority) implements Section {
-    public static final Members UNKNOWN = new Members(List.of(), List.of(), "");
+  record Members(List<Integer> nodes, List<String> addresses, String authority, String source)
+      implements Section {
+    public static final Members UNKNOWN = new Members(List.of(), List.of(), "", "");
 
     static String authorityOf(@Nullable Path credentials) throws IOException {
       return credentials == null

@@ -18,8 +18,8 @@ import java.util.stream.Stream;
  * The folder from which a cluster is set up.
  *
  * <pre>
- * authority/   the certificate authority, the names that were issued and revoked, and the last
- *              node number that another cluster with this authority has taken
+ * authority/   the certificate authority, the names that were issued and revoked, and the node
+ *              numbers and addresses that other clusters with this authority have taken
  * admin/       the first operator's credentials
  * node-N/      all that node N needs: keelson.toml, credentials/, and for node 1 the ticket
  * </pre>
@@ -67,6 +67,17 @@ public record ClusterFolder(Path path) {
     if (Files.isWritable(authorityFolder())) {
       PrivateFiles.append(takenFile(), List.of(CertificateAuthority.nodeName(lastNode)));
     }
+  }
+
+  /** Notes where a cluster that has taken over this one's authority is to run. */
+  public void noteSuccessorAt(List<String> addresses) throws IOException {
+    if (Files.isWritable(authorityFolder())) {
+      PrivateFiles.append(successorsFile(), addresses);
+    }
+  }
+
+  public List<String> successorsAddresses() throws IOException {
+    return lines(successorsFile());
   }
 
   private void issueAdmin(String name) throws IOException {
@@ -207,11 +218,14 @@ public record ClusterFolder(Path path) {
     }
   }
 
-  /**
-   * Whether it was made for this database, as far as the nodes' folders that are still here say.
-   */
+  /** The database that it was made for, or 0 if no node's folder that is still here says. */
+  public long database() {
+    List<Integer> nodes = nodes();
+    return nodes.isEmpty() ? 0 : config(nodes.getFirst()).database();
+  }
+
   public boolean isFor(long database) {
-    return nodes().stream().limit(1).anyMatch(node -> config(node).database() == database);
+    return database != 0 && database() == database;
   }
 
   /** The addresses of the nodes that have a folder here. */
@@ -246,6 +260,10 @@ public record ClusterFolder(Path path) {
 
   private Path takenFile() {
     return authorityFolder().resolve("taken");
+  }
+
+  private Path successorsFile() {
+    return authorityFolder().resolve("successors");
   }
 
   private Path revokedFile() {

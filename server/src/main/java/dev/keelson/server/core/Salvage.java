@@ -153,6 +153,10 @@ public final class Salvage {
     return history.isRestoring();
   }
 
+  public String source() {
+    return history.source();
+  }
+
   public List<String> revoked() {
     return List.copyOf(history.revoked());
   }
