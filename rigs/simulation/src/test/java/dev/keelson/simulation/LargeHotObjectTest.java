@@ -15,11 +15,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LargeHotObjectTest {
-  private final Scene scene = new Scene(3, Conditions.CALM, Tuning.forHeap(1 << 29));
-
+  /** Each exceeds some credit. Only on the smaller heap do the largest not all fit while waiting. */
   @ParameterizedTest
-  @CsvSource({"140000, 12", "6000000, 3"})
-  void commitsThatWaitForAReservationKeepNoCreditFromOthers(int bytes, int writers) {
+  @CsvSource({"140000, 12, 512, 0", "6000000, 3, 512, 2", "6000000, 3, 2048, 0"})
+  void commitsThatWaitForAReservationKeepNoCreditFromOthers(
+      int bytes, int writers, long heapMebibytes, int sentBack) {
+    Scene scene = new Scene(3, Conditions.CALM, Tuning.forHeap(heapMebibytes << 20));
     Scene.User other = scene.connect(scene.leader());
     long[] ids = other.create(2);
     List<Scene.User> users = Stream.generate(scene::connectAnywhere).limit(writers).toList();
@@ -36,10 +37,8 @@ class LargeHotObjectTest {
 
     other.call(db -> db.write(tx -> tx.overwrite(ids[1], new byte[bytes])));
 
-    assertThat(replies)
-        .filteredOn(reply -> !(reply instanceof Reply.MustWait))
-        .as("ended while the reader holds")
-        .hasSize(1);
+    assertThat(replies).filteredOn(Reply.MustWait.class::isInstance).hasSize(sentBack);
+    assertThat(replies).as("answered while the reader holds").hasSize(sentBack + 1);
     assertThat(parked.stream().map(Supplier::get)).doesNotHaveDuplicates();
   }
 }

@@ -3,6 +3,7 @@ package dev.keelson.simulation;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import dev.keelson.protocol.Ids;
@@ -92,10 +93,13 @@ class SalvageTest {
     small.setCapacity(small.disk().liveBytes() + 5L * VALUE_BYTES);
     work(scene, scene.leader(), random, 150);
     scene.world.run(30 * SECONDS);
+    assertThat(small.status().waiting()).anyMatch(line -> line.contains("waits for disk space"));
     small.crash();
 
-    Map<Long, ByteBuffer> found =
-        contents(new Salvage(List.of(Wreck.of(scene.cluster, small)), true));
+    assertThatThrownBy(() -> salvage(scene, small)).isInstanceOf(Salvage.NoCommonCommit.class);
+    Salvage mixed = new Salvage(List.of(Wreck.of(scene.cluster, small)), true);
+    assertThat(mixed.isMixed()).isTrue();
+    Map<Long, ByteBuffer> found = contents(mixed);
     Map<Long, Long> storedNumbers = new HashMap<>();
     found.keySet().forEach(id -> storedNumbers.put(id, whole));
     byCommit.get(whole).keySet().forEach(id -> storedNumbers.put(id, whole));
