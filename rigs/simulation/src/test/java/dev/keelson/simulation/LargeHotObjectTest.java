@@ -15,7 +15,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LargeHotObjectTest {
-  /** Each exceeds some credit. Only on the smaller heap do the largest not all fit while waiting. */
+  /**
+   * Each exceeds some credit. Only on the smaller heap do the largest not all fit while waiting.
+   */
   @ParameterizedTest
   @CsvSource({"140000, 12, 512, 0", "6000000, 3, 512, 2", "6000000, 3, 2048, 0"})
   void commitsThatWaitForAReservationKeepNoCreditFromOthers(
