@@ -71,6 +71,9 @@ public interface HistoryStore {
     return false;
   }
 
+  /** Lets this one file be written from the reserve, where others are refused. */
+  default void favour(long file) {}
+
   /** Fills the array, or returns false if those bytes cannot be read. Waits, on any thread. */
   default boolean read(long file, long offset, byte[] into) {
     return false;

@@ -80,6 +80,7 @@ final class History {
     final Generation generation;
     private final Span span;
     private final long name = context.randomId();
+    private final boolean favoured;
     private final HistoryImage before;
     private final SpanImage spanImage;
     private final Int2LongOpenHashMap through = new Int2LongOpenHashMap();
@@ -87,9 +88,11 @@ final class History {
     private final List<HistoryFile> needless = List.copyOf(replaced);
     private volatile @Nullable List<HistoryFile.Image> written;
     private volatile @Nullable Generation made;
+    private volatile boolean onReserve;
 
     private Cut(Span span) {
       this.span = span;
+      favoured = span.favoured;
       generation = Objects.requireNonNull(span.generation);
       spanImage = span.image();
       followedAfter.defaultReturnValue(Long.MAX_VALUE);
@@ -110,6 +113,11 @@ final class History {
       List<HistoryFile.Image> files = List.of();
       if (generation.pages() > 0) {
         HistoryFile.Image file = HistoryFileWriter.write(store, name, this::forEachApplied);
+        if (file == null && favoured) {
+          onReserve = true;
+          store.favour(name);
+          file = HistoryFileWriter.write(store, name, this::forEachApplied);
+        }
         if (file == null) {
           return without;
         }
@@ -142,6 +150,7 @@ final class History {
       if (written instanceof List<HistoryFile.Image> files) {
         span.files.addAll(open(files));
         span.saved = true;
+        span.onReserve = onReserve;
       }
       setStoreSnapshot(storeSnapshot);
       spare = made;

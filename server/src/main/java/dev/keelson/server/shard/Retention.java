@@ -74,6 +74,7 @@ final class Retention {
   void collect(LongUnaryOperator nextPin) {
     dropReplacedDamage();
     pinned = new PinnedParts(history, nextPin);
+    lendReserveToPins();
     freeMemory();
     unpinIfNeeded(context.host().diskSpace().state());
     HistoryStore.Budget budget = context.host().history().budget();
@@ -182,6 +183,18 @@ final class Retention {
         if (context.now() >= unpinMicros) {
           pinned = new PinnedParts(history, PinnedParts.NO_PINS);
         }
+      }
+    }
+  }
+
+  /** A full disk refuses files, but not one that a pin needs. That goes again with its pin. */
+  private void lendReserveToPins() {
+    DiskSpace space = context.host().diskSpace();
+    spans.getLast().favoured = pinned.spans.contains(spans.getLast()) && !space.overdrawn();
+    for (Span span : closed()) {
+      span.onReserve &= space.isShort();
+      if (span.onReserve && mayDrop(span)) {
+        drop(span);
       }
     }
   }

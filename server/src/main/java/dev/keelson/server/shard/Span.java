@@ -40,6 +40,12 @@ final class Span {
   /** Whether the files hold all its versions. */
   boolean saved;
 
+  /** Whether its file may take some of a full disk's reserve, since a pin needs it. */
+  boolean favoured;
+
+  /** Whether it did. It is then kept only while it is pinned, unless the disk has room again. */
+  boolean onReserve;
+
   /** Null while the checkpoint that makes it is being written. */
   private @Nullable StoredObjects storeSnapshot;
 
@@ -165,6 +171,7 @@ final class Span {
     }
     files.addAll(next.files);
     last = next.last;
+    onReserve &= next.onReserve;
     closedMillis = next.closedMillis;
     next.files.clear();
     next.release();

@@ -196,6 +196,33 @@ class HistoryTest {
   }
 
   @Test
+  void aSnapshotThatIsOpenedOnAFullDiskOutlastsARestart() {
+    disk.refusesWrites = true;
+    write(ID, 1);
+    long pin = number;
+    write(ID, -1);
+    collect(pin);
+    checkpoint();
+    writeGenerations(2, pin);
+    restart();
+    assertReadsAsItWas(pin);
+    assertThat(disk.files).hasSize(1);
+  }
+
+  @Test
+  void whatAFullDiskSavedForAPinGoesWithIt() {
+    host.space = DiskSpace.FULL;
+    disk.refusesWrites = true;
+    write(ID, 1);
+    collect(number);
+    checkpoint();
+    collect(0);
+    assertThat(disk.files).hasSize(1);
+    collect();
+    assertThat(disk.files).isEmpty();
+  }
+
+  @Test
   void aDamagedFileIsNoticedAndCountsAsLackingButIsKept() {
     writeGenerations(1);
     disk.files.values().forEach(bytes -> bytes[30] ^= 1);
@@ -450,6 +477,7 @@ class HistoryTest {
     final Map<Long, StoredObjects> views = new HashMap<>();
     Budget budget = new Budget(ROOMY, ROOMY, 0, ROOMY);
     boolean refusesWrites;
+    long favoured;
     int longestRead;
 
     @Override
@@ -480,12 +508,18 @@ class HistoryTest {
 
     @Override
     public boolean write(long file, Consumer<Sink> contents) {
-      if (!refusesWrites) {
+      boolean fits = !refusesWrites || file == favoured;
+      if (fits) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         contents.accept(bytes::write);
         files.put(file, bytes.toByteArray());
       }
-      return !refusesWrites;
+      return fits;
+    }
+
+    @Override
+    public void favour(long file) {
+      favoured = file;
     }
 
     @Override

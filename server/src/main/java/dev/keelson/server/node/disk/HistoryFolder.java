@@ -52,6 +52,8 @@ final class HistoryFolder implements HistoryStore, Closeable {
   /** On a disk that is short of room, no file is begun once the history has this size. */
   private volatile long mostBytes = Long.MAX_VALUE;
 
+  private volatile long favoured;
+
   HistoryFolder(Path folder, ObjectStore store, HistoryLimits limits, int mostOpen)
       throws IOException {
     this.folder = folder;
@@ -98,8 +100,13 @@ final class HistoryFolder implements HistoryStore, Closeable {
   }
 
   @Override
+  public void favour(long file) {
+    favoured = file;
+  }
+
+  @Override
   public boolean write(long file, Consumer<Sink> contents) {
-    if (mostBytes != Long.MAX_VALUE && bytes() >= mostBytes) {
+    if (mostBytes != Long.MAX_VALUE && bytes() >= mostBytes && file != favoured) {
       return false;
     }
     try {
