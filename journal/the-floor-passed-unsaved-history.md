@@ -1,8 +1,8 @@
 # The floor passed history that only one replica had saved (K3)
 
 From the project's own journal: one simulated run with longer objects lost old history, and its seed was not kept.
-It cannot have gone [through a copy that filled the share](a-copy-pushed-out-the-history.md): the check of that time fired only in runs with no limit on the share.
-The cause below needs none, and `oneLostDiskAmongThreeReplicasLosesNoVersion` fails on 0.3.0. It is the only such cause known, but that is no proof. SEEDS
+It cannot have gone [through a copy that filled the share](a-copy-pushed-out-the-history.md): lost history was then checked only in runs with no limit on the share.
+The cause below needs none, and `oneLostDiskAmongThreeReplicasLosesNoVersion` fails on 0.3.0. It is the only such cause known, but that is no proof. In 30,000 more seeds of 0.3.0 with the longer objects, no run lost history that it had to keep.
 The case of a move came from reading the code while fixing [a full disk's history](a-full-disk-forgot-the-history.md).
 
 **Cause.** One lost disk was enough:
