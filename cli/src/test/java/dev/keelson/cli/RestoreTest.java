@@ -533,6 +533,26 @@ class RestoreTest {
   }
 
   @Test
+  void aRestoredClusterGrowsPastALaterNumberThatItsBackupHasRevoked() throws IOException {
+    Cluster old = cluster(1);
+    try (Admin admin = Admin.connect(old.options())) {
+      admin.revoke("node-7");
+    }
+    Path file = backup(old);
+    old.stop();
+    Cluster target = successor(old, addresses(1));
+    keelson("restore", "--promote", file, target.at()).succeeds();
+
+    try (Admin admin = Admin.connect(target.options())) {
+      assertThatThrownBy(() -> admin.addNode(7, addresses(1).getFirst(), ""))
+          .hasMessageContaining("revoked");
+    }
+    keelson("add-node", addresses(1), "--no-wait", "--folder", target.folder.path(), target.at())
+        .succeeds();
+    assertThat(target.folder.nodes()).containsExactly(2, 8);
+  }
+
+  @Test
   void aBackupThatNamesNoNodesRulesOutEveryNumberUpToARevokedOne() throws IOException {
     Cluster old = cluster(1);
     Path file = scratch.resolve("backup");
