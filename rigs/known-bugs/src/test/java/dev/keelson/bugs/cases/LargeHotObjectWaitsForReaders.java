@@ -17,7 +17,7 @@ final class LargeHotObjectWaitsForReaders {
   private static final int CHANGES = 8;
 
   public static void main(String[] args) {
-    Rig.run(
+    Rig.race(
         () -> {
           Cluster cluster = Cluster.local("a", "--nodes", "1");
           Database writer = cluster.connect().raw();
