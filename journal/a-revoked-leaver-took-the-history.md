@@ -7,7 +7,8 @@
 **Cause.** A revocation was refused only for a node that some group needed for its majority. A leaving replica is in no group, and a revoked node is not waited for.
 
 **Fix.** It is also refused until the replicas that stay have saved the shard's last writes, and one of them has its history. A node that has been silent for five minutes is not waited for, as in a drain.
+A later reading found the same for a replica that stays, while all its peers refill new disks from it. That one is waited for only while it is up, so a node that is switched off is revoked at once.
 
-**Test.** `HistoryInAMoveTest.theOnlyHolderOfTheHistoryIsNotRevokedWhileItLeaves`.
+**Tests.** `HistoryInAMoveTest.theOnlyHolderOfTheHistoryIsNotRevokedWhileItLeaves` and `aReplicaIsNotRevokedWhileAllOthersFetchTheHistoryFromIt`.
 
 **Cost.** Such a revocation must be repeated, or left to the drain. Where a replica that stays has the whole history, as is usual with three copies, it waits only for a checkpoint.

@@ -203,6 +203,33 @@ class HistoryInAMoveTest implements Tap {
   }
 
   @Test
+  void aReplicaIsNotRevokedWhileAllOthersFetchTheHistoryFromIt() {
+    Scene scene = new Scene(cluster -> cluster.found(3, 1, 3), 1000);
+    Machine holder = scene.followers().getFirst();
+    User user = scene.connect(holder);
+    long counter = user.create(1)[0];
+    overwrite(user, counter, 9);
+    scene.world.run(5 * SECONDS);
+    scene.cluster.addTap(this);
+    fetches = false;
+    for (Machine other : scene.cluster.machines()) {
+      if (!other.equals(holder)) {
+        other.replaceDisk(new Disk());
+        other.start();
+        scene.world.run(10 * SECONDS);
+      }
+    }
+
+    Reply reply = scene.ask(scene.open(holder), new Request.Admin.Revoke("node-" + holder.id()));
+    fetches = true;
+    scene.world.run(10 * SECONDS);
+
+    assertThat(reply).asString().contains("UNAVAILABLE", "history");
+    assertWhole(scene, counter, 10);
+    scene.order(scene.leader(), new Request.Admin.Revoke("node-" + holder.id()));
+  }
+
+  @Test
   void historyThatDoesNotFitASmallDiskHoldsUpNoMove() {
     Scene scene = new Scene(cluster -> cluster.found(4, 1, 3), 1000);
     long counter = scene.connect(scene.leader()).create(1)[0];
