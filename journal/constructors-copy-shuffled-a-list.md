@@ -16,9 +16,14 @@ like one with unknown fields, so the order follows it.
 The second remembered no instances, to save heap, and another tester broke it by moving one. Sorting the result
 afterwards was dropped, since it would pair elements by position.
 
-**Test.** `StoredOrderTest.aConstructorsCopyKeepsTheOrder...`, and `aSetThatHasAnOrderIsStoredInIt` for a deliberate change.
+**A new bug from the fix.** A third tester saw a set grow at each write, in a program that was the only tool. Its records held equal arrays, and so were
+alike but not equal. The merge on trees, which such a program had seldom reached, took them for twins that a set shows as one. It now counts them.
+Copied sets inside one another were also merged again at each level, and 200 levels filled the heap.
 
-**Cost.** A write that changes a collection or nested record, in an object that has a `HashMap`, `Set.of` or the like, is merged on trees, which is slower.
+**Test.** `StoredOrderTest.aConstructorsCopyKeepsTheOrder...`, and `aSetThatHasAnOrderIsStoredInIt` for a deliberate change, and the two tests after it.
+
+**Cost.** A write that changes a collection or nested record, in an object that has a `HashMap`, `Set.of` or the like, is merged on trees, which is slower:
+2 to 9 times for 20,000 to 100,000 nested records, in single runs on a busy machine.
 A record whose constructor makes such a copy keeps its stored bytes and 128 more in the cache.
 
 **Still open** (`CopiedSetsLoseTheirOrders`). Two elements without a key that are both rebuilt may hold the same set in different orders.

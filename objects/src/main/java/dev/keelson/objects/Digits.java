@@ -6,12 +6,15 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the stored digits of the values that a program carries from the elements that it takes out
@@ -113,12 +116,18 @@ final class Digits {
 
   /** The written elements of a set, which may hold records that are passed on. */
   private Iterable<JsonNode> inStoredOrder(JsonNode set, String path) {
-    Map<Object, JsonNode> items = new HashMap<>();
-    set.forEach(item -> items.put(Views.exactly(item), item));
+    Map<Object, Deque<JsonNode>> items = new HashMap<>();
+    set.forEach(
+        item -> items.computeIfAbsent(Views.exactly(item), key -> new ArrayDeque<>()).add(item));
     JsonNode order = storedAs(set, path);
     return Views.identical(order, set)
         ? set
-        : order.valueStream().map(item -> items.getOrDefault(Views.exactly(item), item)).toList();
+        : order.valueStream().map(item -> next(items.get(Views.exactly(item)), item)).toList();
+  }
+
+  /** The last of those that are alike also stands for its twins. */
+  private static JsonNode next(@Nullable Deque<JsonNode> alike, JsonNode otherwise) {
+    return alike == null ? otherwise : alike.size() > 1 ? alike.remove() : alike.element();
   }
 
   private Stream<MapBinding.Entry> inStoredOrder(MapBinding map, JsonNode written, String path) {

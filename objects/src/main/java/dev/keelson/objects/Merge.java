@@ -143,7 +143,8 @@ final class Merge {
       }
       String fieldPath = PartlyKnown.pathOf(path, field.name());
       if (Views.unchanged(binding, view.path(field.name()), after)) {
-        if (Views.showsAsStored(binding, after, before)) {
+        if (Views.showsAsStored(binding, after, before)
+            || Views.content(binding, after).equals(Views.content(binding, before))) {
           continue;
         } else if (Views.readsAs(binding, before, after)) {
           if (!before.isMissingNode()) {

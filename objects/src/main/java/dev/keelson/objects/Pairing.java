@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pairs the stored elements of a changed list or set with those that a program writes.
@@ -39,6 +41,9 @@ final class Pairing {
   private final Map<Integer, List<Integer>> partners = new HashMap<>();
 
   private final Map<Integer, Inventory> inventories = new HashMap<>();
+
+  /** How many elements of each content the program's set had. */
+  private @Nullable Map<Object, Integer> shownCounts;
 
   Pairing(CollectionBinding collection, JsonNode stored, JsonNode written, String path) {
     this.collection = collection;
@@ -85,7 +90,9 @@ final class Pairing {
               this::storedContent,
               passedOn.stream().filter(partners::containsKey).toList(),
               this::writtenContent)) {
-        pair(twins.from, twins.to.getFirst());
+        if (showsAsOne(twins)) {
+          pair(twins.from, twins.to.getFirst());
+        }
       }
     }
   }
@@ -113,12 +120,22 @@ final class Pairing {
             this::storedContent,
             freeWritten(to -> !(written.get(to) instanceof PassedOn)),
             this::writtenContent)) {
-      if (collection.isSet()) {
+      if (showsAsOne(group)) {
         pair(group.from, group.to.getFirst());
       } else if (leavesNoChoice(group)) {
         pairInOrder(group);
       }
     }
+  }
+
+  /** A set shows equal elements as one, but not records that only hold arrays which are alike. */
+  private boolean showsAsOne(Group alike) {
+    if (shownCounts == null) {
+      Stream<JsonNode> shown =
+          collection.isSet() ? collection.view(stored).valueStream() : Stream.empty();
+      shownCounts = Views.counted(shown.map(item -> Views.content(element, item)).toList());
+    }
+    return shownCounts.getOrDefault(storedContent(alike.from.getFirst()), 0) == 1;
   }
 
   /** Of more equal values than were stored, any may be the old one. Each then gets its digits. */

@@ -3,7 +3,6 @@ package dev.keelson.objects;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -213,14 +212,14 @@ final class Views {
       case OptionalBinding optional -> fingerprint(optional.content(), view, identity);
       case SealedBinding family -> fingerprint(family.namedIn(view), view, identity);
       case CollectionBinding collection -> {
-        Collection<Object> items =
-            collection.kind() == CollectionBinding.Kind.SET ? new HashSet<>() : new ArrayList<>();
+        List<Object> items = new ArrayList<>();
         if (!identity || !collection.holdsRecords()) {
           for (JsonNode item : view) {
             items.add(content(collection.element(), item));
           }
         }
-        yield items;
+        // Records that hold arrays can be alike and yet be several elements of a set.
+        yield collection.kind() == CollectionBinding.Kind.SET ? counted(items) : items;
       }
       case MapBinding map -> {
         Map<Object, Object> entries = new LinkedHashMap<>();
@@ -242,6 +241,12 @@ final class Views {
         yield parts;
       }
     };
+  }
+
+  static Map<Object, Integer> counted(List<Object> items) {
+    Map<Object, Integer> counts = new HashMap<>();
+    items.forEach(item -> counts.merge(item, 1, Integer::sum));
+    return counts;
   }
 
   private static Object scalar(JsonNode node) {

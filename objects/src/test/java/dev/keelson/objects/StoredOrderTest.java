@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.testkit.TestDatabase;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,6 +18,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -77,6 +82,15 @@ class StoredOrderTest {
     record Leg(int n, List<String> trays, Map<String, Integer> cores) {}
 
     record Route(List<Leg> legs) {}
+  }
+
+  record Nest(int n, Set<Nest> parts) {
+    static final AtomicInteger BUILT = new AtomicInteger();
+
+    Nest {
+      parts = Set.copyOf(parts);
+      BUILT.incrementAndGet();
+    }
   }
 
   @AutoClose static final TestDatabase DATABASE = TestDatabase.start();
@@ -196,6 +210,52 @@ class StoredOrderTest {
     db.write(tx -> tx.put(ref.as(Ordered.class), turned));
 
     assertThat(db.read(view -> view.get(ref)).trays()).isEqualTo(reversed);
+  }
+
+  @Test
+  void aSetKeepsItsCountOfElementsWhoseArraysAreAlike() {
+    record Load(double[] at) {}
+    record Beam(int n, Set<Load> loads) {
+      Beam {
+        loads = Set.copyOf(loads);
+      }
+    }
+    Random random = new Random(7);
+    Supplier<Load> load = () -> new Load(new double[] {random.nextInt(3)});
+    Ref<Beam> ref = db.update(tx -> tx.create(new Beam(0, Set.of())));
+    Function<Beam, List<Double>> places =
+        beam -> beam.loads.stream().map(l -> l.at[0]).sorted().toList();
+    for (int step = 0; step < 200; step++) {
+      Beam read = db.read(view -> view.get(ref));
+      List<Load> loads = new ArrayList<>(read.loads);
+      loads.sort(Comparator.comparingDouble(each -> each.at[0]));
+      int kind = loads.size() < 4 ? 0 : random.nextInt(4);
+      if (kind == 0) {
+        loads.add(load.get());
+      } else if (kind == 1) {
+        loads.remove(random.nextInt(loads.size()));
+      }
+      Beam next = kind == 2 ? read : new Beam(step, new HashSet<>(loads));
+      db.write(tx -> tx.put(ref, next));
+      assertThat(places.apply(db.read(view -> view.get(ref)))).isEqualTo(places.apply(next));
+    }
+  }
+
+  @Test
+  void copiedSetsInsideOneAnotherAreNotMergedOnceForEachLevel() {
+    Nest nest = new Nest(0, Set.of());
+    for (int depth = 1; depth <= 60; depth++) {
+      nest = new Nest(depth, Set.of(nest, new Nest(-1, Set.of()), new Nest(-2, Set.of())));
+    }
+    Nest whole = nest;
+    Ref<Nest> ref = db.update(tx -> tx.create(whole));
+    Nest.BUILT.set(0);
+    db.write(tx -> tx.modify(ref, old -> new Nest(100, old.parts)));
+    Ref<Nest> copy = db.update(tx -> tx.create(tx.get(ref)));
+
+    assertThat(Nest.BUILT.get()).isLessThan(30 * 180);
+    Nest read = db.read(view -> view.get(copy));
+    assertThat(read).isEqualTo(new Nest(100, whole.parts));
   }
 
   private static Listing.Leg listed(int n) {
