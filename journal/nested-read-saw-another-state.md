@@ -16,6 +16,9 @@ each run was cut short, so the next reserved only a few objects more.
 Letting it go on then let its exceptions out, since the run had seen all that was acknowledged before the update's call. An independent model tester found that too. Each nested read now raises what the run must have seen:
 `NestedCallTest.noExceptionThatComesOfAStaleNestedReadLeavesAnUpdate` and the one after it.
 
+An edit still let out an `AssertionError` or a checked exception, since `Editor.runBody` caught only `RuntimeException`. An independent model tester found that as well.
+It now catches `Throwable`, as `Runner` does: `NestedCallTest.anErrorLeavesAnEditOnlyIfItsNestedReadWasCurrent`.
+
 The fix also made `needsPin` use a field that is null while a transaction is being made, and the session's tick threw now and then. The field is now a number:
 `ReadGuardsTest.aTransactionCanBeAskedForItsPinWhileItIsBeingMade`.
 

@@ -495,7 +495,7 @@ public final class Editor implements EditingSession {
             body.accept(draft);
             return true;
           });
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       // Only a nested read that the draft could not follow leaves it unconfirmed.
       if (draft.isConfirmed() || draft.isBroken() || Runner.stands(e, draft)) {
         throw e;

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -234,6 +235,25 @@ class NestedCallTest extends ScriptedTest {
                     .update("divide", tx -> divideByNestedY(tx, new AtomicBoolean(), standsStill)))
         .isInstanceOf(ConflictException.class)
         .hasCauseInstanceOf(ArithmeticException.class);
+  }
+
+  @Test
+  void anErrorLeavesAnEditOnlyIfItsNestedReadWasCurrent() {
+    AtomicBoolean raced = new AtomicBoolean();
+    AssertionError error = new AssertionError();
+    Consumer<Transaction> body =
+        tx -> {
+          tx.get(X);
+          if (!raced.getAndSet(true)) {
+            set(1, X, Y);
+          }
+          read(db, Y);
+          throw error;
+        };
+    assertThatThrownBy(() -> db.edit().write("stale", body))
+        .isInstanceOf(ConflictException.class)
+        .hasCause(error);
+    assertThatThrownBy(() -> db.edit().write("current", body)).isSameAs(error);
   }
 
   @Test
