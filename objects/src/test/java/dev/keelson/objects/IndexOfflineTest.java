@@ -106,6 +106,23 @@ class IndexOfflineTest {
     }
   }
 
+  @Test
+  void aQueueThatStaysShortIsFollowedLongAfterItsNodesHaveAddedUpToTheShare() {
+    padding = " ".repeat(200);
+    add(IntStream.range(0, 200));
+    try (Keelson laptop = Keelson.connect(options().withCacheBytes(8 << 20))) {
+      laptop.read(view -> view.get(stamp).number() + list(view, 0, 200).size());
+      Ref<Stamp> note = laptop.update(tx -> tx.createApart(new Stamp(0)));
+      for (int from = 200; from < 6000; from += 200) {
+        add(IntStream.range(from, from + 200));
+        remove(List.copyOf(keys.headSet(from)));
+        Stamp last = nextStamp();
+        laptop.write(tx -> tx.put(note, last)); // Has the cache catch up at once.
+        assertThat(list(viewWith(last, laptop), 0, 6000)).containsExactlyElementsOf(keys);
+      }
+    }
+  }
+
   private Keelson connectLaptop() {
     return Keelson.connect(options());
   }

@@ -2,6 +2,7 @@ package dev.keelson.client.internal.cache;
 
 import dev.keelson.protocol.Ids;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,9 +34,13 @@ public final class ChangedIndexes {
   private final Map<Long, Before> changed = new LinkedHashMap<>();
 
   /** The nodes that were needed and not wanted, and the most that they are likely to take. */
-  private final PageMasks added = new PageMasks();
+  private final Map<Long, Long> added = new HashMap<>();
 
+  /** How much of the share those take. */
   private long addedBytes;
+
+  /** The part of that which the cache does not hold yet. */
+  private long awaitedBytes;
 
   ChangedIndexes(Cache cache) {
     this.cache = cache;
@@ -58,6 +63,9 @@ public final class ChangedIndexes {
   /** The nodes that are needed at a commit, as far as the cached values tell. */
   public Set<Long> needed(long number) {
     Set<Long> needed = new LinkedHashSet<>();
+    if (!changed.isEmpty()) {
+      recount();
+    }
     changed.forEach(
         (id, before) -> {
           if (before.until < number && cache.find(id, number) instanceof Copy now) {
@@ -116,7 +124,7 @@ public final class ChangedIndexes {
   }
 
   private void add(long id, Copy parent, long since, long number, Set<Long> needed) {
-    if ((isWanted(id) || added.contains(id) || findsRoom(id, parent))
+    if ((isWanted(id) || added.containsKey(id) || findsRoom(id, parent))
         && needed.add(id)
         && cache.find(id, number) instanceof Copy node
         && node.number() > since) {
@@ -127,13 +135,36 @@ public final class ChangedIndexes {
   /** Nobody has read the node, so it may push nothing out. Its keys are like its parent's. */
   private boolean findsRoom(long id, Copy parent) {
     long bytes = parent.weight() * ENTRIES_A_NODE / IndexNodes.children(parent.value()).size();
-    long total = addedBytes + bytes;
-    if (total > cache.budgetBytes() / CACHE_SHARE || !cache.hasRoomForSaved(total)) {
+    if (addedBytes + bytes > cache.budgetBytes() / CACHE_SHARE
+        || !cache.hasRoomForSaved(awaitedBytes + bytes)) {
       return false;
     }
-    added.add(id);
-    addedBytes = total;
+    added.put(id, bytes);
+    addedBytes += bytes;
+    awaitedBytes += bytes;
     return true;
+  }
+
+  /**
+   * Charges the added nodes as they are now. One that is not cached must find room again. One that
+   * exists keeps room to fill up, and a deleted one still keeps its page in the cache.
+   */
+  private void recount() {
+    addedBytes = 0;
+    awaitedBytes = 0;
+    for (var nodes = added.entrySet().iterator(); nodes.hasNext(); ) {
+      Map.Entry<Long, Long> node = nodes.next();
+      long id = node.getKey();
+      Page page = cache.page(Ids.page(id));
+      if (page == null || (page.known() & Ids.bit(id)) == 0) {
+        nodes.remove();
+      } else if (page.length(Ids.slot(id)) == Cursor.ABSENT && page.number(Ids.slot(id)) != 0) {
+        addedBytes += Page.OVERHEAD_BYTES;
+      } else {
+        addedBytes += node.getValue();
+        awaitedBytes += Math.max(0, node.getValue() - Math.max(0, page.length(Ids.slot(id))));
+      }
+    }
   }
 
   private boolean isWanted(long id) {
