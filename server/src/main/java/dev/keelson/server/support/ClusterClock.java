@@ -10,6 +10,10 @@ import java.util.Set;
  * The time of day as most of this node's peers have it, so that a leader with a wrong clock still
  * dates commits rightly. Every node hears their times with their pulses and votes, and so knows it
  * as soon as it leads.
+ *
+ * <p>Only clocks that were heard lately vote. The silent ones might show anything, so several that
+ * were heard may be the median. Of those, the one counts that goes on from the time reached. Only
+ * more clocks than can be wrong move that time by a step.
  */
 public final class ClusterClock {
   /** Clocks that are this close agree. A reading that took longer to arrive says too little. */
@@ -24,17 +28,20 @@ public final class ClusterClock {
   /** A smaller leap of the monotonic clock is too small to make right clocks disagree. */
   private static final long LEAP_MILLIS = TOLERANCE_MILLIS / 10;
 
+  /** The time of day gains no more than this part of a pause on the monotonic clock. */
+  private static final long DRIFT_DIVISOR = 8;
+
   /** A clock that has been set is believed once it has stayed so for this long. */
   private static final long SETTLING_MILLIS = 30_000;
 
   /** No message is taken to have been on its way for longer. */
   private static final long LATEST_MILLIS = 30_000;
 
-  /** A peer's time of day, the steady time at which it arrived, and how late it may have been. */
+  /** A peer's time of day, the carried time at which it arrived, and how late it may have been. */
   private record Reading(long millis, long atMillis, long lateMillis) {
     /** What the peer's clock may show now that is nearest to this node's own. */
-    long nearestTo(long ownMillis, long steadyMillis) {
-      long least = millis + steadyMillis - atMillis;
+    long nearestTo(long ownMillis, long carriedMillis) {
+      long least = millis + carriedMillis - atMillis;
       return Math.clamp(ownMillis, least, least + lateMillis);
     }
   }
@@ -45,14 +52,14 @@ public final class ClusterClock {
 
   private Set<Integer> peers = Set.of();
 
-  /** A time of day that is known to have come, less the steady time at which it had. */
+  /** A time of day that is known to have come, less the carried time at which it had. */
   private long reachedOffsetMillis;
 
-  /** Whether most readings were fresh at the last tick. */
-  private boolean wasInTouch;
+  /** Whether enough clocks agreed on that time. If not, the present may be any amount later. */
+  private boolean isConfirmed;
 
-  /** Whether they outvoted this node's own clock when most were last fresh. */
-  private boolean wasOutvoted;
+  /** Whether more clocks were heard at the last tick than can be wrong. */
+  private boolean wasInTouch;
 
   // The last reading that was believed, and the steady time of it.
   private long believedMillis;
@@ -64,6 +71,7 @@ public final class ClusterClock {
   private long countedAtMillis;
 
   private long steadyMillis;
+  private long carriedMillis;
   private long lastMonotonicMillis;
   private long lastWallMillis;
 
@@ -84,7 +92,7 @@ public final class ClusterClock {
       return;
     }
     boolean isQuick = transitMicros <= TOLERANCE_MILLIS * 1000;
-    Reading reading = new Reading(millis, steadyMillis(), isQuick ? transitMicros / 1000 : 0);
+    Reading reading = new Reading(millis, carriedMillis(), isQuick ? transitMicros / 1000 : 0);
     // A first reading counts however long it took, unless that alone could put it so far behind.
     long behindMillis = host.wallMillis() - millis;
     boolean mayOnlyBeLate = behindMillis > TOLERANCE_MILLIS && behindMillis <= LATEST_MILLIS;
@@ -96,8 +104,11 @@ public final class ClusterClock {
 
   /** Notes the last time in the log, which is all that a restarted node knows to have come. */
   public void onLogged(long millis) {
+    if (isConfirmed) {
+      return;
+    }
     long before = millis();
-    reachedOffsetMillis = Math.max(reachedOffsetMillis, millis - steadyMillis());
+    reachedOffsetMillis = Math.max(reachedOffsetMillis, millis - carriedMillis());
     if (Math.abs(millis() - before) > STEP_MILLIS) {
       believe(); // It has broken a tie the other way.
     }
@@ -108,58 +119,109 @@ public final class ClusterClock {
    * that counts only as far as the time of day bears it out. So neither clock alone can move it.
    */
   public long steadyMillis() {
+    readHost();
+    return steadyMillis;
+  }
+
+  /**
+   * What carries other clocks' times on. It differs from steady time only over a pause, which it
+   * measures by the time of day unless that was set meanwhile, so that it loses none of it.
+   */
+  private long carriedMillis() {
+    readHost();
+    return carriedMillis;
+  }
+
+  private void readHost() {
     long monotonic = host.nowMicros() / 1000;
     long wall = host.wallMillis();
     long passed = monotonic - lastMonotonicMillis;
-    steadyMillis +=
-        passed <= LEAP_MILLIS ? passed : Math.clamp(wall - lastWallMillis + 1, 0, passed);
+    long wallPassed = wall - lastWallMillis;
+    boolean leaps = passed > LEAP_MILLIS;
+    boolean wasSet = wallPassed < 0 || wallPassed > passed + passed / DRIFT_DIVISOR;
+    steadyMillis += leaps ? Math.clamp(wallPassed + 1, 0, passed) : passed;
+    carriedMillis += leaps && !wasSet ? wallPassed : passed;
     lastMonotonicMillis = monotonic;
     lastWallMillis = wall;
-    return steadyMillis;
   }
 
   /** Called several times a second, with the nodes that are its peers now. */
   public void tick(Set<Integer> peers) {
     this.peers = Set.copyOf(peers);
     readings.keySet().retainAll(peers);
-    boolean regainsTouch = !wasInTouch && isInTouch();
-    wasInTouch = isInTouch();
-    if (wasInTouch) {
-      wasOutvoted = Math.abs(millis() - host.wallMillis()) > TOLERANCE_MILLIS;
-      if (2 * readings.size() >= peers.size()) {
-        reachedOffsetMillis = millis() - steadyMillis();
-      }
+    long carried = carriedMillis();
+    long[] clocks = heardClocks();
+    long time = choose(clocks);
+    long agreeing = Arrays.stream(clocks).filter(clock -> agree(clock, time)).count();
+    boolean isAgreed = agreeing > Math.max(1, mostWrong());
+    boolean goesOn = Math.abs(time - carried - reachedOffsetMillis) <= STEP_MILLIS;
+    if (isAgreed || goesOn) {
+      reachedOffsetMillis = time - carried;
     }
+    isConfirmed = isAgreed || (isConfirmed && goesOn);
+
+    boolean isInTouch = clocks.length > mostWrong();
+    boolean regainsTouch = isInTouch && !wasInTouch;
+    wasInTouch = isInTouch;
     countWait();
     if (regainsTouch || Math.abs(jumpMillis()) <= STEP_MILLIS || waitedMillis > SETTLING_MILLIS) {
       believe();
     }
   }
 
-  /** This node's own time, which is the most exact, unless it is outvoted. Then the median. */
+  /** This node's own time, which is the most exact, unless it is outvoted. */
   public long millis() {
-    long own = host.wallMillis();
-    if (!wasOutvoted && !isInTouch()) {
-      return own;
-    }
-    long steady = steadyMillis();
-    long[] times = new long[readings.size() + 1];
-    int count = 0;
-    for (Reading reading : readings.values()) {
-      times[count++] = reading.nearestTo(own, steady);
-    }
-    times[count] = own;
-    Arrays.sort(times);
-    long median = breakTie(times[count / 2], times[(count + 1) / 2], reachedOffsetMillis + steady);
-    return Math.abs(median - own) <= TOLERANCE_MILLIS ? own : median;
+    readHost();
+    long time = choose(heardClocks());
+    return agree(time, lastWallMillis) ? lastWallMillis : time;
   }
 
-  /**
-   * Of the middle two of an even number of clocks, the one that goes on from the time that has been
-   * reached. That is the nearer, unless it would set the time back.
-   */
-  private static long breakTie(long earlier, long later, long reached) {
-    return reached - earlier > Math.min(STEP_MILLIS, later - reached) ? later : earlier;
+  /** This node's clock and those heard lately, in order, as of the last {@link #readHost}. */
+  private long[] heardClocks() {
+    long[] clocks = new long[readings.size() + 1];
+    int count = 0;
+    clocks[count++] = lastWallMillis;
+    for (Reading reading : readings.values()) {
+      if (carriedMillis - reading.atMillis <= STEP_MILLIS) {
+        clocks[count++] = reading.nearestTo(lastWallMillis, carriedMillis);
+      }
+    }
+    Arrays.sort(clocks, 0, count);
+    return Arrays.copyOf(clocks, count);
+  }
+
+  private long choose(long[] clocks) {
+    long reached = reachedOffsetMillis + carriedMillis;
+    int count = clocks.length;
+    // The median of all, heard or not, may be any from the first of these to the last.
+    int last = Math.clamp(mostWrong(), count / 2, count - 1);
+    int first = count - 1 - last;
+    long nearest = clocks[first];
+    for (int i = first + 1; i <= last; i++) {
+      nearest = Math.abs(clocks[i] - reached) < Math.abs(nearest - reached) ? clocks[i] : nearest;
+    }
+    if (isConfirmed && count <= mostWrong() && !agree(nearest, reached)) {
+      return reached; // All that are heard may be wrong.
+    }
+    if (Math.abs(nearest - reached) <= STEP_MILLIS) {
+      return nearest;
+    }
+    // None goes on from it, as after an outage. Then the middle one, or the next that is not past.
+    for (int i = (count - 1) / 2; i <= last; i++) {
+      if (clocks[i] > reached) {
+        return clocks[i];
+      }
+    }
+    return clocks[count / 2];
+  }
+
+  /** How many of its own and its peers' clocks may be wrong: a minority, or one of two. */
+  private int mostWrong() {
+    return peers.size() == 1 ? 1 : peers.size() / 2;
+  }
+
+  private static boolean agree(long millis, long otherMillis) {
+    return Math.abs(millis - otherMillis) <= TOLERANCE_MILLIS;
   }
 
   /**
@@ -168,19 +230,6 @@ public final class ClusterClock {
    */
   public long doubtfulFromMillis() {
     return jumpMillis() > STEP_MILLIS ? believedMillis : Long.MAX_VALUE;
-  }
-
-  /**
-   * A silent peer's last reading still breaks a tie. But old readings alone outvote only a clock
-   * that fresh ones had outvoted.
-   */
-  private boolean isInTouch() {
-    long since = steadyMillis() - STEP_MILLIS;
-    int fresh = 1;
-    for (Reading reading : readings.values()) {
-      fresh += reading.atMillis >= since ? 1 : 0;
-    }
-    return 2 * fresh > readings.size() + 1;
   }
 
   private long jumpMillis() {

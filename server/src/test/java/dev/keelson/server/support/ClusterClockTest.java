@@ -3,11 +3,13 @@ package dev.keelson.server.support;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** How long a clock that was set forward is doubted. */
+/** Which clock counts, and how long one that was set forward is doubted. */
 class ClusterClockTest {
   private static final long HOUR = 3_600_000;
   private static final long TICK_MILLIS = 100;
@@ -38,6 +40,63 @@ class ClusterClockTest {
     }
     run(4, 0);
     assertThat(clock.doubtfulFromMillis()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void aRestartedNodeThatHearsTwoWrongClocksOfFiveFirstDoesNotKeepTheirTime() {
+    clock.onLogged(trueMillis() - 10_000);
+    hear(4, HOUR, HOUR);
+    hear(4, HOUR, HOUR, 0);
+    assertThat(clock.millis()).isEqualTo(trueMillis());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {HOUR, -HOUR, 1500, -1500})
+  void aClockThatIsSetBesideTwoDeadNodesOfFourLoses(long error) {
+    hear(3, 0, 0, 0);
+    hear(3, 0);
+    host.wallAheadMillis = error;
+    hear(3, 0);
+    assertThat(clock.millis()).isEqualTo(trueMillis());
+  }
+
+  @Test
+  void twoClocksOfFourThatAreMendedCountThoughTheOthersDiedWrong() {
+    host.wallAheadMillis = HOUR;
+    hear(3, HOUR, HOUR, HOUR);
+    host.wallAheadMillis = 0;
+    hear(3, 0);
+    assertThat(clock.millis()).isEqualTo(trueMillis());
+  }
+
+  @Test
+  void afterAnOutageTwoClocksOfFiveOutvoteASlowOne() {
+    clock.onLogged(trueMillis() - HOUR);
+    hear(4, -HOUR / 2, 0);
+    assertThat(clock.millis()).isEqualTo(trueMillis());
+  }
+
+  @Test
+  void aLogThatFastClocksDatedDoesNotMisleadANodeThatHasSeenThemMended() {
+    hear(2, 0, 0);
+    hear(2);
+    clock.onLogged(trueMillis() + HOUR);
+    assertThat(clock.millis()).isEqualTo(trueMillis());
+  }
+
+  /** For three seconds it hears only the first of its peers, whose clocks have these errors. */
+  private void hear(int peers, long... errors) {
+    for (long millis = 0; millis < 3000; millis += TICK_MILLIS) {
+      host.now += TICK_MILLIS * 1000;
+      clock.tick(IntStream.range(0, peers).boxed().collect(Collectors.toSet()));
+      for (int peer = 0; peer < errors.length; peer++) {
+        clock.onReading(peer, trueMillis() + errors[peer], 0);
+      }
+    }
+  }
+
+  private long trueMillis() {
+    return host.wallMillis() - host.wallAheadMillis;
   }
 
   /** The time of day passes truly, while the monotonic clock gains this much on it. */
