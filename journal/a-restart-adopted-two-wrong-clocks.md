@@ -1,0 +1,25 @@
+# A restarted node adopted two wrong clocks of five
+
+**Found by** an independent model tester.
+
+**How it showed.** Two clocks of five were an hour ahead, and a node with a right one was dead. After a few restarts of the leader, all commits were dated an hour ahead, whoever led.
+
+**Cause.** A node took the median for the time reached once it had heard half of its peers. If those were the two wrong ones, the next reading only made a tie, which went to the time reached. The log then carried it to the others.
+
+**Fix.** One rule replaces the tie-break and the exceptions for old readings. Only clocks that were heard lately vote. The silent ones might show anything, so several that were heard may be the median, and the one counts that goes on from the time reached.
+Only more clocks than can be wrong move that time by a step. A node that has seen them agree no longer takes the time from the log.
+
+**A sibling.** A clock that was set back during a pause made the node lose the pause, so that old readings seemed fresh and were that much behind.
+
+**An option not taken.** Always taking the clock nearest to the time reached would let one slow clock beat two right ones after an outage.
+
+## What cannot be closed
+
+A node restarts and hears two of its four peers. Its clock shows 10:00, theirs 11:00, and the last commit was at 9:00. Either may be right, as in [a tie](a-wrong-clock-won-a-tie.md). It takes 11:00 until it hears more, and keeps that in a tie only if a commit was dated so meanwhile.
+If the last commit was at 10:00 it takes its own time, which is wrong if its clock stood still for the whole outage.
+
+A clock that is set back during a pause, by less than the pause, looks like a leap of the monotonic clock. The node is behind by as much until it hears its peers again.
+
+**Tests.** `ClusterClockModelTest` runs three to seven nodes against the true time. `aRestartedNodeThatHearsTwoWrongClocksOfFiveFirstDoesNotKeepTheirTime` in `ClusterClockTest` is the case itself. Both fail without the fix.
+
+**Cost.** With three clocks of five heard, a slow one that shows the last commit's time now beats two right ones, until a fourth and fifth are heard.
