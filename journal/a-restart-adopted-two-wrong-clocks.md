@@ -9,8 +9,6 @@
 **Fix.** One rule replaces the tie-break and the exceptions for old readings. Only clocks that were heard lately vote. The silent ones might show anything, so several that were heard may be the median, and the one counts that goes on from the time reached.
 Only more clocks than can be wrong move that time by a step. A node that has seen them agree no longer takes the time from the log.
 
-**A sibling.** A clock that was set back during a pause made the node lose the pause, so that old readings seemed fresh and were that much behind.
-
 **An option not taken.** Always taking the clock nearest to the time reached would let one slow clock beat two right ones after an outage.
 
 ## What cannot be closed
@@ -18,7 +16,8 @@ Only more clocks than can be wrong move that time by a step. A node that has see
 A node restarts and hears two of its four peers. Its clock shows 10:00, theirs 11:00, and the last commit was at 9:00. Either may be right, as in [a tie](a-wrong-clock-won-a-tie.md). It takes 11:00 until it hears more, and keeps that in a tie only if a commit was dated so meanwhile.
 If the last commit was at 10:00 it takes its own time, which is wrong if its clock stood still for the whole outage.
 
-A clock that is set back during a pause, by less than the pause, looks like a leap of the monotonic clock. The node is behind by as much until it hears its peers again.
+A clock that is set back during a pause looks like a leap of the monotonic clock. The node is behind by up to the pause until it hears its peers again.
+Believing the monotonic clock there was tried, and the simulation's seed 3400, in which it does leap, dated a commit 210 s ahead.
 
 **Tests.** `ClusterClockModelTest` runs three to seven nodes against the true time. `aRestartedNodeThatHearsTwoWrongClocksOfFiveFirstDoesNotKeepTheirTime` in `ClusterClockTest` is the case itself. Both fail without the fix.
 

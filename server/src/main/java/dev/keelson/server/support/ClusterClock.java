@@ -124,8 +124,8 @@ public final class ClusterClock {
   }
 
   /**
-   * What carries other clocks' times on. It differs from steady time only over a pause, which it
-   * measures by the time of day unless that was set meanwhile, so that it loses none of it.
+   * What carries other clocks' times on. It is like steady time, except that a slow monotonic clock
+   * does not shorten a pause.
    */
   private long carriedMillis() {
     readHost();
@@ -138,9 +138,9 @@ public final class ClusterClock {
     long passed = monotonic - lastMonotonicMillis;
     long wallPassed = wall - lastWallMillis;
     boolean leaps = passed > LEAP_MILLIS;
-    boolean wasSet = wallPassed < 0 || wallPassed > passed + passed / DRIFT_DIVISOR;
+    boolean wasSetAhead = wallPassed > passed + passed / DRIFT_DIVISOR;
     steadyMillis += leaps ? Math.clamp(wallPassed + 1, 0, passed) : passed;
-    carriedMillis += leaps && !wasSet ? wallPassed : passed;
+    carriedMillis += leaps && !wasSetAhead ? Math.max(0, wallPassed) : passed;
     lastMonotonicMillis = monotonic;
     lastWallMillis = wall;
   }

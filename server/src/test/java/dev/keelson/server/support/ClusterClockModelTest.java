@@ -120,8 +120,8 @@ class ClusterClockModelTest {
       }
 
       /**
-       * Wrong clocks often agree. One that is set in a pause moves by far more than that lasts,
-       * since a small step back looks like a leap of the monotonic clock.
+       * Wrong clocks often agree. In a pause one is only set far ahead, since a step back
+       * looks like a leap of the monotonic clock.
        */
       void setClock() {
         long size = random.nextBoolean() ? 3_600_000 : 1000L << random.nextInt(30);
@@ -131,7 +131,8 @@ class ClusterClockModelTest {
             mends
                 ? random.nextLong(-SKEW_MILLIS, SKEW_MILLIS)
                 : size * (random.nextBoolean() ? 1 : -1);
-        if (now > pausedUntil || Math.abs(next - host.wallAheadMillis) > 600_000) {
+        boolean hasPaused = now - host.now / 1000 > TICK_MILLIS;
+        if (!hasPaused || next - host.wallAheadMillis > 600_000) {
           error = next;
           wrongUntil = mends ? Math.min(wrongUntil, now + REMEMBERED_MILLIS) : Long.MAX_VALUE;
         }

@@ -84,6 +84,23 @@ class ClusterClockTest {
     assertThat(clock.millis()).isEqualTo(trueMillis());
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {HOUR, -HOUR})
+  void aClockThatIsSetWhileNoPeerIsHeardLoses(long error) {
+    hear(2, 0, 0);
+    hear(2);
+    host.wallAheadMillis = error;
+    assertThat(clock.millis()).isEqualTo(trueMillis());
+  }
+
+  @Test
+  void aSlowMonotonicClockDoesNotOutvoteARightClockAfterAPause() {
+    hear(2, 0, 0);
+    host.now += 27_000_000;
+    host.wallAheadMillis += 3000;
+    assertThat(clock.millis()).isEqualTo(host.wallMillis());
+  }
+
   /** For three seconds it hears only the first of its peers, whose clocks have these errors. */
   private void hear(int peers, long... errors) {
     for (long millis = 0; millis < 3000; millis += TICK_MILLIS) {
