@@ -9,6 +9,8 @@
 **Fix.** One rule replaces the tie-break and the exceptions for old readings. Only clocks that were heard lately vote. The silent ones might show anything, so several that were heard may be the median, and the one counts that goes on from the time reached.
 Only more clocks than can be wrong move that time by a step. A node that has seen them agree no longer takes the time from the log.
 
+**A flaw on the way.** At the simulation's seed 3955 the monotonic clock leapt while the time of day was set ahead. The time reached leapt with steady time, so no epoch began, and the present was later refused. Steady time now leaves such a leap out.
+
 **An option not taken.** Always taking the clock nearest to the time reached would let one slow clock beat two right ones after an outage.
 
 ## What cannot be closed

@@ -124,8 +124,8 @@ public final class ClusterClock {
   }
 
   /**
-   * What carries other clocks' times on. It is like steady time, except that a slow monotonic clock
-   * does not shorten a pause.
+   * What carries other clocks' times on. It is like steady time, except that neither a slow
+   * monotonic clock nor a time of day that is set ahead shortens a pause.
    */
   private long carriedMillis() {
     readHost();
@@ -137,10 +137,15 @@ public final class ClusterClock {
     long wall = host.wallMillis();
     long passed = monotonic - lastMonotonicMillis;
     long wallPassed = wall - lastWallMillis;
-    boolean leaps = passed > LEAP_MILLIS;
-    boolean wasSetAhead = wallPassed > passed + passed / DRIFT_DIVISOR;
-    steadyMillis += leaps ? Math.clamp(wallPassed + 1, 0, passed) : passed;
-    carriedMillis += leaps && !wasSetAhead ? Math.max(0, wallPassed) : passed;
+    if (passed <= LEAP_MILLIS) {
+      steadyMillis += passed;
+      carriedMillis += passed;
+    } else if (wallPassed > passed + passed / DRIFT_DIVISOR + LEAP_MILLIS) {
+      carriedMillis += passed; // Most likely a pause, but a clock that was set bears nothing out.
+    } else {
+      steadyMillis += Math.clamp(wallPassed + 1, 0, passed);
+      carriedMillis += Math.max(0, wallPassed);
+    }
     lastMonotonicMillis = monotonic;
     lastWallMillis = wall;
   }

@@ -120,8 +120,8 @@ class ClusterClockModelTest {
       }
 
       /**
-       * Wrong clocks often agree. In a pause one is only set far ahead, since a step back
-       * looks like a leap of the monotonic clock.
+       * Wrong clocks often agree. In a pause one is only set far ahead, since a step back looks
+       * like a leap of the monotonic clock.
        */
       void setClock() {
         long size = random.nextBoolean() ? 3_600_000 : 1000L << random.nextInt(30);

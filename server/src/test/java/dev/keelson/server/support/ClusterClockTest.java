@@ -101,6 +101,14 @@ class ClusterClockTest {
     assertThat(clock.millis()).isEqualTo(host.wallMillis());
   }
 
+  @Test
+  void aClockThatIsSetAheadBearsOutNoLeapOfTheMonotonicClock() {
+    long before = clock.steadyMillis();
+    host.now += HOUR * 1000;
+    host.wallAheadMillis += 24 * HOUR;
+    assertThat(clock.steadyMillis()).isEqualTo(before);
+  }
+
   /** For three seconds it hears only the first of its peers, whose clocks have these errors. */
   private void hear(int peers, long... errors) {
     for (long millis = 0; millis < 3000; millis += TICK_MILLIS) {
