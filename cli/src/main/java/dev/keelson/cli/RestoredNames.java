@@ -1,9 +1,9 @@
 package dev.keelson.cli;
 
+import dev.keelson.cli.backup.NameClashes;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.internal.AdminClient;
-import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Reply;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,13 +46,9 @@ final class RestoredNames {
   private static void revokeAsIn(ClusterFolder folder, AdminClient admin, Path own)
       throws IOException {
     List<String> names = new ArrayList<>(folder.revoked());
-    names.removeAll(admin.describe().revoked());
-    String name = Credentials.subjectOf(Credentials.load(own).certificate()).name();
-    if (names.contains(name)) {
-      throw new CommandException(
-          "%s has revoked %s. Issue an admin's credentials under another name, and run this again with those."
-              .formatted(folder.path(), name));
-    }
+    Reply.Described target = admin.describe();
+    names.removeAll(target.revoked());
+    NameClashes.check(folder.path().toString(), names, List.of(), folder.highestNode(), target, own);
     names.forEach(admin::revoke);
   }
 }

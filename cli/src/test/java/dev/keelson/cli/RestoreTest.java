@@ -486,6 +486,25 @@ class RestoreTest {
   }
 
   @Test
+  void aTargetWhoseNodeTheOriginalsFolderHasSinceRevokedIsRefused() throws IOException {
+    Cluster old = cluster(1);
+    String folder = "--folder=" + old.folder.path();
+    Path file = backup(old);
+    old.stop();
+    Cluster target = successor(old, addresses(1));
+    old.folder.noteRevoked(List.of("node-2", "node-7"));
+
+    keelson("restore", file, folder, target.at()).failsWith("--first-node 8");
+    keelson("promote", folder, target.at()).failsWith("--first-node 8");
+    try (AdminClient admin = AdminClient.connect(target.options()).ofEitherKind()) {
+      assertThat(admin.describe().revoked()).isEmpty();
+      assertThat(admin.describe().rehearsal()).isTrue();
+    }
+    Cluster next = start(addresses(1), "--authority-from=" + old.folder.path(), "--first-node=8");
+    keelson("restore", "--promote", file, folder, next.at()).succeeds();
+  }
+
+  @Test
   void aNodeOfTheOriginalIsNotSaidToHaveLeftItsRestore() throws IOException {
     Cluster old = cluster(1);
     Path file = backup(old);

@@ -7,7 +7,6 @@ import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.client.internal.view.Roots;
-import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import java.io.IOException;
@@ -164,26 +163,13 @@ public final class Restore {
     }
     List<String> names = new ArrayList<>(contents().revoked());
     names.removeAll(target.revoked());
-    List<Integer> revokedNodes = ClusterFolder.nodeNumbers(names.stream()).toList();
-    int highestRevoked = revokedNodes.stream().reduce(0, Math::max);
-    // An older backup names no members, and they may have had any number below a revoked one.
-    if ((members.nodes().isEmpty() && highestRevoked >= firstNode)
-        || !Collections.disjoint(revokedNodes, target.nodes())
-        || (credentials != null && !Collections.disjoint(members.nodes(), target.nodes()))) {
-      int highest = Math.max(highestRevoked, highestNode());
-      // The folder has noted this cluster's numbers as taken, too.
-      int unused = Math.max(highest, Collections.max(target.nodes())) + 1;
-      throw new IllegalArgumentException(
-          "The backup's cluster has had a node %d, and this cluster numbers its nodes from %d. Make it again with `keelson init --first-node %d`, or a higher number if `init` asks for one."
-              .formatted(highest, firstNode, unused));
-    } else if (credentials != null) {
-      String own = Credentials.subjectOf(Credentials.load(credentials).certificate()).name();
-      if (names.contains(own)) {
-        throw new IllegalArgumentException(
-            "The backup has revoked %s. Issue an admin's credentials under another name, and restore with those."
-                .formatted(own));
-      }
+    List<Integer> taken = credentials == null ? List.of() : members.nodes();
+    if (members.nodes().isEmpty()) {
+      // An older backup names no members, and they may have had any number below a revoked one.
+      int highestRevoked = ClusterFolder.nodeNumbers(names.stream()).reduce(0, Math::max);
+      taken = target.nodes().stream().filter(node -> node <= highestRevoked).toList();
     }
+    NameClashes.check("The backup", names, taken, highestNode(), target, credentials);
     return names;
   }
 

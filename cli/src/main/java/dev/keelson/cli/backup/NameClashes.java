@@ -1,0 +1,51 @@
+package dev.keelson.cli.backup;
+
+import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.Reply;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a restored cluster from revoking its own nodes or admin along with the original's. */
+public final class NameClashes {
+  private NameClashes() {}
+
+  /**
+   * Refuses a target that goes by a name which the original has ruled out.
+   *
+   * @param source where the names come from, as the start of a sentence
+   * @param revoked the names that the target is about to revoke
+   * @param taken other node numbers that the target must not have
+   * @param highestNode the highest number among the original's nodes, or 0
+   */
+  public static void check(
+      String source,
+      List<String> revoked,
+      Collection<Integer> taken,
+      int highestNode,
+      Reply.Described target,
+      @Nullable Path credentials)
+      throws IOException {
+    List<Integer> revokedNodes = ClusterFolder.nodeNumbers(revoked.stream()).toList();
+    if (!Collections.disjoint(revokedNodes, target.nodes())
+        || !Collections.disjoint(taken, target.nodes())) {
+      int highest = revokedNodes.stream().reduce(highestNode, Math::max);
+      // The folder has noted this cluster's numbers as taken, too.
+      int unused = Math.max(highest, Collections.max(target.nodes())) + 1;
+      throw new IllegalArgumentException(
+          "%s rules out node numbers up to %d, and this cluster numbers its nodes from %d. Make it again with `keelson init --first-node %d`, or a higher number if `init` asks for one."
+              .formatted(source, highest, Collections.min(target.nodes()), unused));
+    } else if (credentials != null) {
+      String own = Credentials.subjectOf(Credentials.load(credentials).certificate()).name();
+      if (revoked.contains(own)) {
+        throw new IllegalArgumentException(
+            "%s has revoked %s. Issue an admin's credentials under another name, and run this again with those."
+                .formatted(source, own));
+      }
+    }
+  }
+}
