@@ -48,7 +48,8 @@ final class RestoredNames {
     List<String> names = new ArrayList<>(folder.revoked());
     Reply.Described target = admin.describe();
     names.removeAll(target.revoked());
-    NameClashes.check(folder.path().toString(), names, List.of(), folder.highestNode(), target, own);
+    NameClashes.check(
+        folder.path().toString(), names, List.of(), folder.highestNode(), target, own);
     names.forEach(admin::revoke);
   }
 }

@@ -19,12 +19,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Works out whether a commit's writes leave less data than they found, so that a full disk takes
  * them. It reads what they replace, but only until that outweighs what they add. So it never
- * fetches more bytes than the commit has. Roots count on neither side. Blind writes are looked at
- * last, since validation would not notice if what they replace has changed.
+ * fetches more than twice the bytes that the commit has. Roots count on neither side.
+ *
+ * <p>A blind write that is counted must be validated, and then loses to any other write. So blind
+ * writes are looked at last, and those that save the most are counted first.
  */
 final class Savings {
   /** The writes shrink the data, if these blindly written objects stay as they were at a number. */
   record Proof(long number, ObjectSet counted) {}
+
+  /** The bytes that a blind write replaces, and how many fewer it leaves. */
+  private record Overwritten(long id, long bytes, long savedBytes) {}
 
   /** What the store keeps beside each value, so that empty objects are not free. */
   private static final int OBJECT_BYTES = 12;
@@ -34,10 +39,16 @@ final class Savings {
   private final List<Write> writes;
   private final Consumer<@Nullable Proof> then;
 
-  /** What the writes add, less what those before {@link #next} replace. */
+  private final List<Overwritten> overwritten = new ArrayList<>();
+
+  /** What the writes add, less what those before {@link #next} replace unless they are blind. */
   private long growth;
 
+  /** What the blind writes before {@link #next} replace, if they make their objects smaller. */
+  private long shrunkBytes;
+
   private int next;
+  private int writesPerRead = Limits.FETCH_PAGES;
 
   private Savings(
       ShardReader reader, long snapshot, List<Write> all, Consumer<@Nullable Proof> then) {
@@ -64,52 +75,82 @@ final class Savings {
   }
 
   private void readOn() {
-    if (growth < 0 || next == writes.size()) {
-      then.accept(growth < 0 ? proofBy(next) : null);
+    if (growth < shrunkBytes || next == writes.size()) {
+      then.accept(proof());
       return;
     }
     Write first = writes.get(next);
     int shard = Ids.shard(first.id());
+    long creditBytes = growth - shrunkBytes + 1;
     List<PageQuery> queries = new ArrayList<>();
-    for (Write write : writes.subList(next, Math.min(writes.size(), next + Limits.FETCH_PAGES))) {
+    for (Write write : writes.subList(next, Math.min(writes.size(), next + writesPerRead))) {
       if (Ids.shard(write.id()) != shard || isBlind(write) != isBlind(first)) {
         break;
       }
       queries.add(new PageQuery(Ids.page(write.id()), Ids.bit(write.id()), 0, false));
+      creditBytes += isBlind(write) ? write.value().length : 0; // Its object may not shrink.
     }
     reader.read(
         shard,
         new PagesAt(snapshot, queries),
-        growth + 1,
+        creditBytes,
         result -> onRead(result, next + queries.size()));
   }
 
   private void onRead(ReadResult result, int end) {
-    if (result.status() != Status.OK) {
-      // If the answer is too large, the values pass the growth.
-      then.accept(result.status() == Status.TOO_LARGE ? proofBy(end) : null);
+    if (result.status() == Status.TOO_LARGE) {
+      onTooLarge(result.nextId(), end);
+      return;
+    } else if (result.status() != Status.OK) {
+      then.accept(null);
       return;
     }
     for (Version version : result.versions()) {
+      while (writes.get(next).id() != version.id()) {
+        next++;
+      }
       if (version.kind() == Version.Kind.WITHHELD) { // The answer was full.
-        while (writes.get(next).id() != version.id()) {
-          next++;
-        }
         readOn();
         return;
       } else if (version.kind() == Version.Kind.VALUE) {
-        growth -= OBJECT_BYTES + version.bytes().length;
+        onReplaced(writes.get(next), version.bytes().length);
       }
     }
     next = end;
     readOn();
   }
 
-  /** For the case that so many of the writes replace enough. */
-  private Proof proofBy(int count) {
-    long[] counted =
-        writes.subList(0, count).stream().filter(Savings::isBlind).mapToLong(Write::id).toArray();
-    return new Proof(snapshot, ObjectSet.of(counted));
+  /** These writes replace enough. If they are blind, it remains to find which of them do. */
+  private void onTooLarge(long valueBytes, int end) {
+    if (isBlind(writes.get(next)) && end - next > 1) {
+      writesPerRead = Math.ceilDiv(end - next, 2);
+    } else {
+      onReplaced(writes.get(next), valueBytes);
+      next = end;
+    }
+    readOn();
+  }
+
+  private void onReplaced(Write write, long valueBytes) {
+    long bytes = OBJECT_BYTES + valueBytes;
+    if (isBlind(write)) {
+      long savedBytes = valueBytes - write.value().length;
+      overwritten.add(new Overwritten(write.id(), bytes, savedBytes));
+      shrunkBytes += savedBytes > 0 ? bytes : 0;
+    } else {
+      growth -= bytes;
+    }
+  }
+
+  private @Nullable Proof proof() {
+    overwritten.sort(Comparator.comparingLong(Overwritten::savedBytes).reversed());
+    long rest = growth;
+    int count = 0;
+    while (rest >= 0 && count < overwritten.size()) {
+      rest -= overwritten.get(count++).bytes();
+    }
+    long[] counted = overwritten.stream().limit(count).mapToLong(Overwritten::id).toArray();
+    return rest < 0 ? new Proof(snapshot, ObjectSet.of(counted)) : null;
   }
 
   private static boolean isBlind(Write write) {

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which commits a full disk takes. No client has a say in that. */
@@ -83,6 +84,40 @@ class FullDiskGuardsTest {
     ann.commit(put(b, text(1000)), put(z, text(1000)));
     assertThat(decideTogether(List.of(blind(a, ""), delete(b)), List.of(blind(a, "2"), delete(z))))
         .hasOnlyElementsOfType(Reply.Committed.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, 1000, 8", "true, 1000, 8", "false, 1000, 7", "true, 1000, 7",
+    "false, 1000000, 8", "true, 1000000, 8", "false, 1000000, 7", "true, 1000000, 7"
+  })
+  void overwritesThatMakeRoomAreDecidedOnceThoughASmallOneBesideThemIsOvertaken(
+      boolean sameShard, int bytes, int statusBytes) {
+    long large = sameShard ? b : z;
+    ann.commit(put(a, text(8)), put(large, text(bytes)), put(large + 1, text(bytes)));
+    fillDisks();
+    var requests = cluster.hold(Decide.class, 3, 1);
+    Client bob = cluster.connect(3);
+    var reply =
+        bob.send(
+            bob.transaction(
+                blind(a, text(statusBytes)),
+                blind(large, text(bytes / 2)),
+                blind(large + 1, text(bytes / 2))));
+    cluster.runUntil(() -> !requests.held().isEmpty());
+    ann.commit(blind(a, ""));
+
+    requests.release();
+    assertThat(bob.await(reply)).isInstanceOf(Reply.Committed.class);
+    assertThat(cluster.sent(Decide.class, 3, 1)).hasSize(1);
+  }
+
+  @Test
+  void anOverwriteThatGrowsItsObjectIsCountedIfItsBytesAreNeeded() {
+    ann.commit(put(a, text(1000)), put(z, text(100)));
+    fillDisks();
+    assertFull(blind(a, text(1100)), blind(z, ""));
+    ann.commit(blind(a, text(1099)), blind(z, ""));
   }
 
   /** Both commits are weighed on full disks and staged, and are then decided in this order. */

@@ -1,0 +1,17 @@
+# An overwrite starved on a full disk
+
+**Found by** an independent model tester. [An earlier fix](two-overwrites-counted-the-same-bytes.md) had caused it, and no release has it.
+
+**How it showed.** A transaction halved four objects of 4 MB on a full disk. It also overwrote a status of 8 bytes, which another client overwrote about 30 times a second.
+It was staged again and again, and timed out.
+
+**Cause.** `Savings` counted every blind write in the order of ids, up to the one that made the room. So the status was validated, though its bytes were not needed.
+
+**Fix.** `Savings` reads until the blind writes that shrink their objects suffice, and then counts those that save the most, as few as make the room.
+If an answer is too large, it halves the read until it knows which objects hold the bytes.
+
+**Not closed.** A commit that needs a busy object's bytes to make its room is still weighed again each time that it loses the race for that object.
+
+**Test.** `FullDiskGuardsTest.overwritesThatMakeRoomAreDecidedOnceThoughASmallOneBesideThemIsOvertaken`. Its first form passed without the fix, since it began to watch for a second decision too late.
+
+**Cost.** On a full disk, weighing blind writes may fetch up to twice the commit's bytes, and takes a few more reads.
