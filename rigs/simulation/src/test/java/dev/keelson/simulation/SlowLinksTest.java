@@ -104,6 +104,43 @@ class SlowLinksTest {
     assertThat(carried).isLessThan(11_000_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {600, 1200, 2000})
+  void updatesCommitAcrossLongRoundTrips(int millis) {
+    long id = user.create(1)[0];
+    setRoundTrips(millis);
+    scene.world.run(10 * World.SECONDS);
+
+    user.increment(id);
+    user.increment(id);
+
+    assertThat(user.read(id)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 700", "600, 1300"})
+  void aGatewayThatIsCutOffAfterLongRoundTripsSendsItsClientsAway(int millisNow, int limitMillis) {
+    setRoundTrips(600);
+    scene.world.run(10 * World.SECONDS);
+    var _ = scene.connect(slow);
+    setRoundTrips(millisNow);
+    scene.world.run(2 * World.SECONDS);
+    long dropped = slow.measure("sessions_dropped");
+
+    scene.cut(slow, leader);
+    scene.cut(slow, other);
+    scene.world.run(limitMillis * World.MILLIS);
+
+    assertThat(slow.measure("sessions_dropped")).isGreaterThan(dropped);
+  }
+
+  private void setRoundTrips(int millis) {
+    List<Machine> all = scene.cluster.machines();
+    for (Machine from : all) {
+      all.forEach(to -> scene.cluster.network().delay(from.id(), to.id(), millis * 500L));
+    }
+  }
+
   private boolean hasCaughtUp() {
     return slow.status().commitNumber() == leader.status().commitNumber()
         && slow.measure("unapplied_decisions") == 0

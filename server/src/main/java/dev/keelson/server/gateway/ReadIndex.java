@@ -37,6 +37,14 @@ final class ReadIndex {
   /** When the unanswered probe was sent, or never. */
   private long probeMicros = Long.MAX_VALUE;
 
+  private long lastProbeTookMicros;
+
+  /**
+   * The quicker of the last two probes, so that one which waited out a fault does not count. A probe
+   * is not late until it has taken half as long again, or slow links would close every session.
+   */
+  private long usualProbeMicros;
+
   private long startingUntilMicros;
   private int inFlight;
 
@@ -110,15 +118,18 @@ final class ReadIndex {
   }
 
   private void onProbed() {
-    if (context.now() - probeMicros < PROBE_MICROS) {
+    long tookMicros = context.now() - probeMicros;
+    if (tookMicros < PROBE_MICROS) {
       startingUntilMicros = Long.MIN_VALUE;
     }
+    usualProbeMicros = Math.min(tookMicros, lastProbeTookMicros);
+    lastProbeTookMicros = tookMicros;
     probeMicros = Long.MAX_VALUE;
   }
 
   private boolean isStalled(long now) {
     return now > startingUntilMicros
-        && probeMicros < now - GatewayLimits.CUT_OFF_MICROS
+        && probeMicros < now - Math.max(GatewayLimits.CUT_OFF_MICROS, usualProbeMicros * 3 / 2)
         && (probeMicros < now - GatewayLimits.STALLED_MICROS || core.isCutOff())
         && !feed.members().equals(List.of(context.node()));
   }

@@ -51,7 +51,7 @@ public final class GatewayLimits {
 
   /**
    * A gateway that cannot reach a majority for this long closes its sessions, so that their
-   * workstations try another.
+   * workstations try another. It waits longer where reaching one usually takes about as long.
    */
   public static final long CUT_OFF_MICROS = 500_000;
 
