@@ -6,10 +6,12 @@
 
 **Cause.** A gateway probes for a read index, and closed its sessions once a probe had waited 0.5 s for a majority. On such links every probe does, at every gateway.
 
-**Fix.** A probe is not late until it has also taken one and a half times as long as the quicker of the last two. One probe that waited out a fault therefore changes nothing, and one prompt probe restores the usual limit.
-Sessions are still closed while the first two slow probes are under way.
+**Fix.** A probe is not late until it has also taken one and a half times the usual. Any quicker probe lowers the usual at once. It rises only with a probe that was sent while no session was open, and only as far as
+the probe before took, so one that waited out a fault changes nothing. When links turn slow, sessions are therefore still closed at first.
+
+**A wrong turn.** At first the usual was simply the quicker of the last two probes. On full links it then grew with the gateway's own queue, from 0.5 to 1 s, and `FullLinksAndDisksTest.theLinksBetweenNodesAreFull` saw a node judged slow.
 
 **Tests.** `SlowLinksTest.updatesCommitAcrossLongRoundTrips`, at 0.6, 1.2 and 2 s, and `aGatewayThatIsCutOffAfterLongRoundTripsSendsItsClientsAway`.
 
 **Cost.** None while a read index takes under a third of a second. Beyond that, a gateway that is cut off keeps its clients longer: 0.9 s at round trips of 600 ms.
-A single node behind such a link no longer closes its sessions either.
+A single node behind such a link keeps its sessions too.

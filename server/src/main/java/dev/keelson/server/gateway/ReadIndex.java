@@ -40,8 +40,10 @@ final class ReadIndex {
   private long lastProbeTookMicros;
 
   /**
-   * The quicker of the last two probes, so that one which waited out a fault does not count. A probe
-   * is not late until it has taken half as long again, or slow links would close every session.
+   * What a probe takes without this gateway's own load. One is not late until it has taken half as
+   * long again, or slow links would close every session. Only a probe sent while no session is open
+   * raises it, so that it does not grow with a queue, and only as far as the probe before took, so
+   * that one which waited out a fault does not count.
    */
   private long usualProbeMicros;
 
@@ -113,16 +115,17 @@ final class ReadIndex {
         && !sessions.all().isEmpty()
         && (probing.isDue(now) || eager)) {
       probeMicros = now;
-      core.whenPresent(this::onProbed);
+      boolean unloaded = sessions.all().stream().noneMatch(session -> session.open);
+      core.whenPresent(() -> onProbed(unloaded));
     }
   }
 
-  private void onProbed() {
+  private void onProbed(boolean unloaded) {
     long tookMicros = context.now() - probeMicros;
     if (tookMicros < PROBE_MICROS) {
       startingUntilMicros = Long.MIN_VALUE;
     }
-    usualProbeMicros = Math.min(tookMicros, lastProbeTookMicros);
+    usualProbeMicros = Math.min(tookMicros, unloaded ? lastProbeTookMicros : usualProbeMicros);
     lastProbeTookMicros = tookMicros;
     probeMicros = Long.MAX_VALUE;
   }
