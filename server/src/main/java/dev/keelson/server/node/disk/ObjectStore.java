@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
@@ -53,6 +54,9 @@ final class ObjectStore implements Closeable {
 
   /** A checkpoint that comes this soon after the last has more behind it. */
   private static final long SOON_NANOS = 500_000_000;
+
+  /** The first deletions give a full disk room. The rest of them come in the next checkpoints. */
+  private static final int CHECKPOINTS_TO_CLEAR = 3;
 
   private static final long MAX_SPARE_BYTES = 2L << 30;
 
@@ -122,6 +126,9 @@ final class ObjectStore implements Closeable {
 
   /** Whether the disk has been full, and there may still be waste to clear. */
   private boolean reclaiming;
+
+  /** How many more checkpoints may bring the deletions that a full disk has called for. */
+  private final AtomicInteger checkpointsToClear = new AtomicInteger();
 
   /** Whether the record keeps tables alive only because there is no room to replace it. */
   private boolean isRecordStale;
@@ -254,6 +261,7 @@ final class ObjectStore implements Closeable {
     FullDisk.outlast("a checkpoint", () -> commit(checkpoint.droppedShards(), runs, cut, state));
     warm(runs);
     storedNanos = System.nanoTime();
+    checkpointsToClear.updateAndGet(left -> Math.max(0, left - 1));
     onChange();
   }
 
@@ -268,7 +276,10 @@ final class ObjectStore implements Closeable {
       tables.retire(table);
     }
     Space space = gauge.measure();
-    reclaiming |= space.isShort();
+    if (space.isShort()) {
+      checkpointsToClear.set(CHECKPOINTS_TO_CLEAR);
+    }
+    reclaiming |= checkpointsToClear.get() > 0;
     tables.trimSpares(Math.clamp(space.roomBytes() / 8, 0, MAX_SPARE_BYTES));
     boolean merged = false;
     try {

@@ -429,6 +429,17 @@ class ObjectStoreTest {
   }
 
   @Test
+  void deletionsThatComeJustAfterAFullDiskHasRoomAgainAreClearedToo() throws Exception {
+    NavigableMap<Long, Row> model = assemblies();
+    long loaded = store.bytes();
+    mergeAll(FULL);
+    model.putAll(deleteBodies(model));
+    while (store.merge(() -> within(3 * loaded))) {}
+    assertThat(store.bytes()).isLessThan(loaded / 4);
+    assertShows(store.snapshot(), model);
+  }
+
+  @Test
   void largeObjectsThatOnlyTheHistoryHoldsCountAsRoom() throws Exception {
     NavigableMap<Long, Row> model = assemblies();
     long limit = store.bytes() / 2;
