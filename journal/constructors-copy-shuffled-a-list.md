@@ -29,3 +29,5 @@ A record whose constructor makes such a copy keeps its stored bytes and 128 more
 **Still open** (`CopiedSetsLoseTheirOrders`). Two elements without a key that are both rebuilt may hold the same set in different orders.
 Sorted sets refuse that. Here a refusal would also hit a single tool, whose own runs store equal sets in several orders.
 Nor is the order kept of the sets in a list or map that changes, if a constructor copies each: the merge would have to be told which nodes have no order.
+A fourth tester found that items which hold arrays have other hashes at each decoding, so their set never looks unchanged (`CopiedSetOfArraysIsShuffled`).
+Marking the nodes that have no order, and writing their stored items in the stored order, should close these last two. That has not been tried.
