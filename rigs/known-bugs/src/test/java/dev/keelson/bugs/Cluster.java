@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.client.ClientOptions;
 import dev.keelson.objects.Keelson;
+import dev.keelson.server.node.WallClock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +20,8 @@ import java.util.stream.Stream;
 
 /** Nodes in processes of their own, driven through the {@code keelson} command. */
 public final class Cluster {
+  private static final Path CLOCKS = Rig.FOLDER.resolve("clocks");
+
   public final Path folder;
 
   public record Ran(int code, String text) {}
@@ -54,7 +59,13 @@ public final class Cluster {
 
   /** The files of three nodes on free ports. Not started. */
   public static Cluster ofThree(String name) throws Exception {
-    return init(name, Stream.generate(() -> "127.0.0.1:" + Rig.freePort()).limit(3).toList());
+    return of(name, 3);
+  }
+
+  /** The files of so many nodes on free ports. Not started. */
+  public static Cluster of(String name, int nodes, String... options) throws Exception {
+    return init(
+        name, Stream.generate(() -> "127.0.0.1:" + Rig.freePort()).limit(nodes).toList(), options);
   }
 
   /** Nodes called db1.test and so on, which this process reaches only through the cables. */
@@ -90,6 +101,29 @@ public final class Cluster {
   public Cluster start() throws Exception {
     cli("local", "start");
     return this;
+  }
+
+  /** Starts one node with a clock that is so far ahead, and does not wait for it. */
+  public void launch(int node, Duration ahead) throws Exception {
+    must(
+        """
+        export KEELSON_JAVA_OPTS+=' -D%s=%s'; cd %s/node-%d
+        echo -n %d > ahead
+        (mv ahead %2$s/$BASHPID && exec $K node --config $PWD/keelson.toml) > output 2>&1 &
+        echo $! > pid
+        """
+            .formatted(
+                WallClock.PROPERTY,
+                Files.createDirectories(CLOCKS),
+                folder,
+                node,
+                ahead.toMillis()));
+  }
+
+  /** Sets the clock of a node that {@link #launch} started. */
+  public void setClock(int node, Duration ahead) throws IOException {
+    Path draft = Files.writeString(CLOCKS.resolve("draft"), Long.toString(ahead.toMillis()));
+    Files.move(draft, CLOCKS.resolve(Long.toString(pid(node))), StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** Runs a command of {@code keelson}, and returns its output. Only {@code status} may fail. */

@@ -3,9 +3,6 @@ package dev.keelson.bugs.cases;
 import dev.keelson.bugs.Cluster;
 import dev.keelson.bugs.Rig;
 import dev.keelson.client.Database;
-import dev.keelson.server.node.WallClock;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 
@@ -22,22 +19,8 @@ final class SlowClockAfterAnOutage {
           }
           cluster.cli("local", "stop");
           Thread.sleep(LOST);
-          Path clocks = Files.createDirectory(Rig.FOLDER.resolve("clocks"));
-          for (int node = 1; node <= 2; node++) {
-            cluster.must(
-                """
-                export KEELSON_JAVA_OPTS+=' -D%s=%s'; cd %s/node-%d
-                echo -n %d > lost
-                (mv lost %2$s/$BASHPID && exec $K node --config $PWD/keelson.toml) > output 2>&1 &
-                echo $! > pid
-                """
-                    .formatted(
-                        WallClock.PROPERTY,
-                        clocks,
-                        cluster.folder,
-                        node,
-                        node == 1 ? -LOST.toMillis() : 0));
-          }
+          cluster.launch(1, LOST.negated());
+          cluster.launch(2, Duration.ZERO);
           String vouch = "$K vouch 1 2 --cluster " + cluster.address(1);
           Rig.within(180, () -> cluster.sh(vouch).code() == 0);
           Database db = Database.connect(cluster.via(1).withTimeout(Duration.ofMinutes(3)));
