@@ -15,3 +15,6 @@ If an answer is too large, it halves the read until it knows which objects hold 
 **Test.** `FullDiskGuardsTest.overwritesThatMakeRoomAreDecidedOnceThoughASmallOneBesideThemIsOvertaken`. Its first form passed without the fix, since it began to watch for a second decision too late.
 
 **Cost.** On a full disk, weighing blind writes may fetch up to twice the commit's bytes, and takes a few more reads.
+
+**The fix is incomplete,** as another tester showed. A transaction that deletes 4 MB, and overwrites two large objects at their old size and a busy one of 8 bytes, still times out.
+`Savings` takes overwrites in order of what they save, though each pays off its whole old size, so the small one is counted first. Dropping those that the rest make needless has not been tried.
