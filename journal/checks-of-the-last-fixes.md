@@ -10,4 +10,4 @@ Three failed. `K8CutAndRebuild` and `UndoBulkDelete` are among the README's know
 **The upgrades** from all three releases are `ReleaseSamplesTest`, which every test run includes. An independent model tester also upgraded five running clusters of 0.3.0 and one of 0.2.0, at `ff928818`.
 
 **The changed tests** were read by independent model reviewers, up to `2bd1eae6`. The first found five checks too loose, and the second found those closed, and tightened three more tests.
-Nobody has reviewed those three changes. One excuse stays in the simulation: once history has been cut, "unavailable" passes for any past commit while a node is away.
+Nobody has reviewed those three changes. One excuse stays in the torture run: once history has been cut, "unavailable" passes for any past commit while a node is away.
