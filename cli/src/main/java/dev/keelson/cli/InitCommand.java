@@ -103,7 +103,7 @@ final class InitCommand extends Subcommand {
     FoundingTicket ticket = ticket(first).succeeding(predecessor.revoked(), !empty);
     PrivateFiles.newFolder(folder);
     predecessor.noteNodesTaken(ticket.nodes().getLast().id());
-    predecessor.noteSuccessorAt(sites.stream().map(Site::address).toList());
+    predecessor.noteKinAt(sites.stream().map(Site::address).toList());
     cluster.secureLike(predecessor, first);
     return ticket;
   }

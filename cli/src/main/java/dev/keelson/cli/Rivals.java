@@ -42,7 +42,7 @@ final class Rivals {
     if (originals.stream().anyMatch(original -> folder.isFor(original.database()))
         || (own != null && folder.hasIssued(own))) {
       addresses.addAll(folder.addresses());
-      addresses.addAll(folder.successorsAddresses());
+      addresses.addAll(folder.kinsAddresses());
     }
     try (Admin admin = Admin.connect(cluster)) {
       List<String> running =

@@ -793,6 +793,22 @@ class RestoreTest {
   }
 
   @Test
+  void aLaterFolderLeadsToTheRestoresThatWereMadeBeforeIt() throws IOException {
+    Cluster old = cluster(1);
+    Path file = backup(old);
+    Cluster promoted = restored(old, file);
+    Cluster later = successor(old, addresses(1));
+    Cluster target = successor(later, addresses(1));
+    keelson("restore", file, target.at()).succeeds();
+    keelson("promote", "--folder", later.folder.path(), target.at())
+        .failsWith("original still runs at " + promoted.addresses.getFirst());
+
+    promoted.stop();
+    later.stop();
+    keelson("promote", "--folder", later.folder.path(), target.at()).succeeds();
+  }
+
+  @Test
   void anAdminCanLookAtAClusterThatWaitsForItsRestore() throws IOException {
     Cluster target = successor(cluster(1), addresses(1));
     for (String command : List.of("roots", "claims")) {

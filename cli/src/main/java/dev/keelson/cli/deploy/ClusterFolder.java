@@ -51,6 +51,7 @@ public record ClusterFolder(Path path) {
   public void secureLike(ClusterFolder earlier, int firstNode) throws IOException {
     earlier.authority().writeTo(authorityFolder());
     noteRevoked(earlier.revoked());
+    noteKinAt(earlier.kinsAddresses());
     if (Files.exists(earlier.issuedFile())) {
       PrivateFiles.write(issuedFile(), Files.readString(earlier.issuedFile()));
     }
@@ -69,15 +70,15 @@ public record ClusterFolder(Path path) {
     }
   }
 
-  /** Notes where a cluster that has taken over this one's authority is to run. */
-  public void noteSuccessorAt(List<String> addresses) throws IOException {
+  /** Notes where another cluster with this one's authority runs, or is to run. */
+  public void noteKinAt(List<String> addresses) throws IOException {
     if (Files.isWritable(authorityFolder())) {
-      PrivateFiles.append(successorsFile(), addresses);
+      PrivateFiles.append(kinFile(), addresses);
     }
   }
 
-  public List<String> successorsAddresses() throws IOException {
-    return lines(successorsFile());
+  public List<String> kinsAddresses() throws IOException {
+    return lines(kinFile());
   }
 
   private void issueAdmin(String name) throws IOException {
@@ -262,8 +263,8 @@ public record ClusterFolder(Path path) {
     return authorityFolder().resolve("taken");
   }
 
-  private Path successorsFile() {
-    return authorityFolder().resolve("successors");
+  private Path kinFile() {
+    return authorityFolder().resolve("kin");
   }
 
   private Path revokedFile() {
