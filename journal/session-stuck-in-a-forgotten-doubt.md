@@ -11,7 +11,9 @@ If all have changed, the save may be among those changes. The edits can then onl
 
 **Not taken.** Taking equal values for proof of a commit: a colleague's increment gives the same bytes. Taking unknown for aborted: the edits would clash with their own save, and `redo` would apply them twice.
 
-**What stays.** A deferred commit stands even if its client is forgotten in the seconds before it has a number. A session that asks just then takes it for aborted, and its edits clash with it.
+**A false lead.** A deferred commit stands even if its client is forgotten before it has a number. It was feared that a session which asks just then takes it for aborted, so that `redo` applies it twice.
+It cannot: the sequencer numbers a lane's deferred commit before it answers `Resolve`, whether or not it knows the client, and answers only once that entry is committed. The session's read comes later, and so has the save.
+`DeferralGuardsTest.deferredCommitOfAForgottenClientCanBeReadOnceItsOutcomeIsUnknown` stages this with 50,000 clients. It passed with no change, and fails if `Resolve` does not number the commit.
 
 **Tests.** `EditorTest.editsThatLeftNoTraceAreSavedOnceTheClusterHasForgottenTheDoubt` and the two after it. They script the answer "unknown".
 

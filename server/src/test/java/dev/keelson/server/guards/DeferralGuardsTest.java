@@ -18,6 +18,7 @@ import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Write;
+import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.support.ScriptedNode;
 import dev.keelson.server.wire.PeerMessage.Append;
 import dev.keelson.server.wire.PeerMessage.Appended;
@@ -38,6 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ValueSource(longs = {0, 1 << 10})
 class DeferralGuardsTest {
   private static final long READER = 1;
+  private static final int FEW = 50;
 
   private final Cluster cluster;
   private final Client reader;
@@ -58,8 +60,7 @@ class DeferralGuardsTest {
     b = cluster.b;
     z = cluster.z;
     created = cluster.created;
-    reader.ask(
-        new Request.Reserve(READER, ObjectSet.of(a), ObjectSet.EMPTY, 900, 2000, List.of(), false));
+    reader.ask(reading(READER));
   }
 
   @Test
@@ -190,6 +191,22 @@ class DeferralGuardsTest {
     assertThat(ann.ask(new Request.Resolve(commit.id()))).isEqualTo(committed(1));
   }
 
+  /** An editing session takes a forgotten save for aborted if a later read lacks it. */
+  @Test
+  void deferredCommitOfAForgottenClientCanBeReadOnceItsOutcomeIsUnknown() {
+    register(SequencerLimits.MAX_CLIENTS - FEW);
+    reader.ask(reading(++lastReservation));
+    Request.Commit commit = change(ann, put(a, "1"));
+    var outcome = defer(ann, commit);
+    register(FEW);
+    assertThat(outcome).isNotDone();
+    assertThat(reader.readPage()).isEqualTo("0,0");
+
+    Client returned = cluster.connect(3, "ann");
+    assertThat(returned.ask(new Request.Resolve(commit.id()))).isEqualTo(new Reply.Unknown());
+    assertThat(returned.readPage()).isEqualTo("1,0");
+  }
+
   @Test
   void laterCommitOfItsLaneComesAfterADeferredOne() {
     Request.Commit commit = change(ann, put(a, "1"));
@@ -311,6 +328,20 @@ class DeferralGuardsTest {
 
     assertThat(ann.await(outcome)).isEqualTo(committed(1));
     assertThat(cluster.measure(1, "commits_deferred")).isZero();
+  }
+
+  private void register(int clients) {
+    for (int done = 0; done < clients; done += FEW) {
+      Stream.generate(() -> bob.send(new Request.Register()))
+          .limit(FEW)
+          .toList()
+          .forEach(reply -> assertThat(bob.await(reply)).isInstanceOf(Reply.Registered.class));
+    }
+  }
+
+  private Request.Reserve reading(long reservation) {
+    return new Request.Reserve(
+        reservation, ObjectSet.of(a), ObjectSet.EMPTY, 900, 2000, List.of(), false);
   }
 
   private Request.Reserve reserving(ObjectSet shared, ObjectSet exclusive) {

@@ -70,7 +70,10 @@ final class SaveAttempt {
     return shown;
   }
 
-  /** Whether a snapshot is sure to lack it, since something that it writes is still as it was. */
+  /**
+   * Whether a snapshot is sure to lack it, since something that it writes is still as it was. After
+   * the answer "unknown" it then never commits: had it been deferred, asking has numbered it (I12).
+   */
   boolean isMissingFrom(Attempt view) {
     try (var guard = view.viewLock.acquire()) {
       view.prefetch(replaced.ids);
