@@ -78,15 +78,15 @@ public interface History {
   Follower follow(long after);
 
   /**
-   * The values of a commit's objects before and after it, in order of id.
-   *
-   * @throws LimitExceededException if the earlier values would take over a quarter of the heap
+   * The values of a commit's objects before and after it, in order of id. If the earlier values
+   * exceed a quarter of the heap, the list is not {@link java.util.RandomAccess}, and fetches them
+   * in parts as it is read. It then needs the connection and the history, as a stream here does.
    */
   default List<Change> changes(long commit) {
     return changes(commit, change -> true);
   }
 
-  /** The same for those that pass a test. The others are not kept, and so may be of any size. */
+  /** The same for those that pass a test. The others are not kept. */
   List<Change> changes(long commit, Predicate<Change> wanted);
 
   /**

@@ -5,9 +5,10 @@ import dev.keelson.client.History;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.UndoRefusedException;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.Optional;
+import java.util.RandomAccess;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -83,23 +84,35 @@ public final class ObjectHistory {
     return history.commitAt(time);
   }
 
-  /** What a commit did to objects of this type, in order of id. Others are left out. */
+  /**
+   * What a commit did to objects of this type, in order of id. Others are left out. A list that is
+   * {@linkplain History#changes(long) too large to hold} is fetched and decoded as it is read.
+   */
   public <T> List<Difference<T>> changes(long commit, Class<T> type) {
     ObjectCodec<T> codec = ObjectCodec.of(type);
-    List<Difference<T>> differences = new ArrayList<>();
     Predicate<History.Change> isOfType =
         raw ->
             (raw.after() != null ? raw.after() : raw.before()) instanceof byte[] known
                 && codec.isTypeOf(known);
-    for (History.Change raw : history.changes(commit, isOfType)) {
-      Ref<T> ref = new Ref<>(codec, raw.id());
-      differences.add(
-          new Difference<>(
-              ref,
-              new Change<>(ref, commit - 1, raw.before()).value(),
-              new Change<>(ref, commit, raw.after()).value()));
-    }
-    return List.copyOf(differences);
+    List<History.Change> changes = history.changes(commit, isOfType);
+    List<Difference<T>> differences =
+        new AbstractList<>() {
+          @Override
+          public Difference<T> get(int index) {
+            History.Change raw = changes.get(index);
+            Ref<T> ref = new Ref<>(codec, raw.id());
+            return new Difference<>(
+                ref,
+                new Change<>(ref, commit - 1, raw.before()).value(),
+                new Change<>(ref, commit, raw.after()).value());
+          }
+
+          @Override
+          public int size() {
+            return changes.size();
+          }
+        };
+    return changes instanceof RandomAccess ? List.copyOf(differences) : differences;
   }
 
   /** Who made a commit, when, and to which objects. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.EditingSession;
+import dev.keelson.client.History;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.Snapshot;
@@ -48,6 +49,7 @@ class SmallHeapTest {
         "viewsOfThePastShareOneBound",
         "anUndoTakesNoMoreRoomThanItsCommit",
         "aCommitsChangesKeepOnlyWhatIsAskedFor",
+        "changesThatExceedTheHeapAreAllGiven",
         "aBusyListenerGetsItsBacklogInParts",
         "manyBusyListenersShareOneBound",
         "theCacheFilesIndexIsBounded",
@@ -150,8 +152,32 @@ class SmallHeapTest {
               });
 
       assertThat(db.history().changes(commit, Curve.class)).hasSize(1);
-      assertThatThrownBy(() -> db.raw().history().changes(commit))
-          .isInstanceOf(LimitExceededException.class);
+    }
+
+    public void changesThatExceedTheHeapAreAllGiven() {
+      Keelson db = Keelson.connect(options);
+      List<Ref<Part>> parts = new ArrayList<>();
+      for (int i = 0; i < 250; i++) {
+        Part part = new Part("part " + i, Blob.of(new byte[LARGE]));
+        parts.add(db.update(tx -> tx.create(part)));
+      }
+      Part small = new Part("small", Blob.of(new byte[1]));
+      long commit =
+          db.write(
+              tx -> {
+                parts.stream().skip(1).map(Ref::id).forEach(tx.raw()::delete);
+                tx.put(parts.getFirst(), small);
+              });
+
+      assertThat(db.raw().history().changes(commit).stream().map(History.Change::id).toList())
+          .isEqualTo(parts.stream().map(Ref::id).sorted().toList());
+      var changes = db.history().changes(commit, Part.class);
+      assertThat(changes.size()).isEqualTo(parts.size());
+      for (var change : changes.reversed()) {
+        int number = parts.indexOf(change.ref());
+        assertThat(change.before().map(Part::name)).contains("part " + number);
+        assertThat(change.after().orElse(null)).isEqualTo(number == 0 ? small : null);
+      }
     }
 
     public void anUndoTakesNoMoreRoomThanItsCommit() {

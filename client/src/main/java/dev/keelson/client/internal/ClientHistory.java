@@ -4,7 +4,6 @@ import dev.keelson.client.Commit;
 import dev.keelson.client.History;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.Snapshot;
-import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.txn.Undo;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.CommitLog;
@@ -15,14 +14,14 @@ import dev.keelson.client.internal.view.Timeline;
 import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Limits;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -83,13 +82,11 @@ final class ClientHistory implements History {
   @Override
   public List<Change> changes(long commit, Predicate<Change> wanted) {
     PastReads reads = reads();
-    return changes(
-        reads,
-        commit,
-        (id, value) -> value,
+    return ChangeList.of(
+        (ids, each) -> forEachChange(reads, commit, ids, (id, value) -> value, each),
+        changedBy(reads, commit),
         each -> BaseView.isObject(each.id()) && wanted.test(each),
-        reads.cache().budget.changesBytes,
-        "this program's heap has room for");
+        reads.cache().budget.changesBytes);
   }
 
   @Override
@@ -105,61 +102,53 @@ final class ClientHistory implements History {
           "There is no commit 0 to undo. A write or save returns 0 if it wrote nothing.");
     }
     PastReads reads = reads();
-    List<Change> changes =
-        changes(
-            reads,
-            commit,
-            Undo::fingerprint,
-            each -> true,
-            Limits.TRANSACTION_BYTES,
-            "a transaction can write. Nothing was changed");
+    List<Change> changes = changesToUndo(reads, commit);
     return client
         .runner
         .update(reads.cache(), tx -> Undo.apply(tx, commit, changes))
         .commitNumber();
   }
 
-  /** The limit is on the earlier values that it keeps. A commit may have deleted any amount. */
-  private static List<Change> changes(
-      PastReads reads,
-      long commit,
-      Keeper keeper,
-      Predicate<Change> wanted,
-      long limitBytes,
-      String limitedBy) {
+  /** A commit may have deleted more than a transaction can put back. */
+  private static List<Change> changesToUndo(PastReads reads, long commit) {
+    List<Change> changes = new ArrayList<>();
+    long[] bytes = {0};
+    Consumer<Change> keep =
+        change -> {
+          changes.add(change);
+          bytes[0] += ChangeList.lengthOf(change.before());
+          if (bytes[0] > Limits.TRANSACTION_BYTES) {
+            throw new LimitExceededException(
+                ("Commit %d replaced or deleted over %d bytes, which is more than a transaction"
+                        + " can write. Nothing was changed. The values can be read as of commit %d.")
+                    .formatted(commit, Limits.TRANSACTION_BYTES, commit - 1));
+          }
+        };
+    forEachChange(reads, commit, changedBy(reads, commit), Undo::fingerprint, keep);
+    return ChangeList.inOrder(changes);
+  }
+
+  private static long[] changedBy(PastReads reads, long commit) {
     CommitRecord record = new CommitLog(reads).record(commit);
-    long[] ids =
-        LongStream.concat(Arrays.stream(record.written()), Arrays.stream(record.deleted()))
-            .toArray();
+    return LongStream.concat(Arrays.stream(record.written()), Arrays.stream(record.deleted()))
+        .toArray();
+  }
+
+  /** Keeps only the later values meanwhile, which one transaction's limit bounds. */
+  private static void forEachChange(
+      PastReads reads, long commit, long[] ids, Keeper keeper, Consumer<Change> each) {
     Map<Long, byte @Nullable []> after = new HashMap<>();
     reads.forEachObject(commit, ids, (id, copy) -> after.put(id, keeper.keep(id, copy.value())));
     Set<Long> unseen = Arrays.stream(ids).boxed().collect(Collectors.toCollection(HashSet::new));
-    Map<Long, Change> changes = new TreeMap<>();
-    long[] bytes = {0};
-    BiConsumer<Long, Copy> onBefore =
-        (id, before) -> {
-          Change change = new Change(id, before.value(), after.get(id));
-          if (wanted.test(change)) {
-            changes.put(id, change);
-            bytes[0] += change.before() instanceof byte[] value ? value.length : 0;
-          }
-          if (bytes[0] > limitBytes) {
-            throw new LimitExceededException(
-                ("Commit %d replaced or deleted over %d bytes, which is more than %s."
-                        + " The values can be read as of commit %d.")
-                    .formatted(commit, limitBytes, limitedBy, commit - 1));
-          }
-        };
     reads.forEachObject(
         commit - 1,
         ids,
         (id, before) -> {
           if (unseen.remove(id)) {
-            onBefore.accept(id, before);
+            each.accept(new Change(id, before.value(), after.get(id)));
           }
         });
-    unseen.forEach(id -> onBefore.accept(id, Copy.NEVER_USED));
-    return List.copyOf(changes.values());
+    unseen.forEach(id -> each.accept(new Change(id, null, after.get(id))));
   }
 
   private PastReads reads() {

@@ -30,7 +30,7 @@ public final class Budget {
   /** Where the cache file's pages lie. The file forgets the least recently used. */
   public final Account fileIndex;
 
-  /** The earlier values that one call for a commit's changes returns. More are refused. */
+  /** The earlier values that a list of a commit's changes holds. More are fetched in parts. */
   public final long changesBytes;
 
   private final long cacheBytes;

@@ -4,10 +4,12 @@ import dev.keelson.client.EditingSession;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.protocol.ObjectSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +18,14 @@ import org.jspecify.annotations.Nullable;
  * version of all else that it reads, and is never committed: a {@link RecordedEdit} is made of it.
  */
 final class Draft extends Tx implements EditingSession.Structures {
+  /** What a nested read saw as of a commit to which the draft could not move. */
+  record ReadApart(ObjectSet objects, long number) {}
+
   /** An id and then its version, for each committed object that was read. */
   final LongStream.Builder versions = LongStream.builder();
+
+  /** The objects of each {@link ReadApart}, with the first number at which they were read. */
+  final Map<Long, Long> readApart = new TreeMap<>();
 
   final PageMasks readUnsaved = new PageMasks();
   final Set<RecordedEdit> restsOn = new HashSet<>();
@@ -119,6 +127,18 @@ final class Draft extends Tx implements EditingSession.Structures {
     if (earlier.latest(id) instanceof EditLog.Unsaved unsaved) {
       unsaved.state().checkFits(id, inspectVersion(id));
     }
+  }
+
+  /** What the draft has read already is checked from an earlier number. */
+  void dependOn(ReadApart read) {
+    change(
+        () ->
+            read.objects.forEach(
+                id -> {
+                  if (!reads.contains(id)) {
+                    readApart.putIfAbsent(id, read.number);
+                  }
+                }));
   }
 
   /** Makes this edit depend on the earlier one that last wrote the object, if any did. */

@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * A {@code read} in the body of an update or an edit. It shows the committed objects at that run's
  * own snapshot and adds to its read set, so the run never sees two states.
  *
- * <p>It first moves the run to the present. A run that cannot move is lost, and goes on at its old
- * snapshot, so that the next attempt can reserve all that the body needs.
+ * <p>The run has been moved to the present. An update that cannot move is lost, and goes on at its
+ * old snapshot, so that the next attempt can reserve all that the body needs. An edit is never
+ * thrown away, so in one that cannot move the {@link Runner} reads the present apart from it.
  */
 final class NestedRead extends OverlayView {
   private static final long LONGEST_LOST_NANOS = Limits.RESERVATION_LIFE_MILLIS * 1_000_000L;
@@ -23,14 +24,22 @@ final class NestedRead extends OverlayView {
   private NestedRead(Tx run) {
     super(run, id -> null);
     this.run = run;
-    try (var guard = viewLock.acquire()) {
+  }
+
+  /** Moves the run to the present if it can, and tells whether the read is to be a view of it. */
+  static boolean joins(Tx run) {
+    try (var guard = run.viewLock.acquire()) {
       run.checkOpen();
       run.checkIntact();
       boolean isLost = !run.renewPresent();
+      if (run instanceof Draft) {
+        return !isLost && run.isConfirmed();
+      }
       // No reservation helps so long a body, which may be waiting for a change that it cannot see.
       if (isLost && run.computeNanos() >= LONGEST_LOST_NANOS) {
         throw run.interrupt();
       }
+      return true;
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What one run of an edit's body read and wrote. It does not change. */
@@ -77,17 +78,24 @@ final class RecordedEdit implements EditingSession.Edit {
     message = draft.message;
     writes = draft.writes.inOrder();
     created = draft.created.toSet();
-    reads = draft.reads.toSet();
+    PageMasks allReads = new PageMasks();
+    allReads.addAll(draft.reads);
+    draft.readApart.keySet().forEach(allReads::add);
+    reads = allReads.toSet();
     readUnsaved = draft.readUnsaved.toSet();
     restsOn = Set.copyOf(draft.restsOn);
-    versions = draft.versions.build().toArray();
+    long[] own = draft.versions.build().toArray();
+    LongStream apart =
+        draft.readApart.entrySet().stream()
+            .flatMapToLong(read -> LongStream.of(read.getKey(), read.getValue()));
+    versions = LongStream.concat(Arrays.stream(own), apart).toArray();
     newestRead =
         IntStream.range(0, versions.length / 2).mapToLong(i -> versions[2 * i + 1]).max().orElse(0);
     snapshot = draft.snapshot();
     parts = Map.copyOf(draft.parts);
     replaced = new long[writes.size()];
     Arrays.fill(replaced, snapshot);
-    for (int i = 0; i < versions.length; i += 2) {
+    for (int i = 0; i < own.length; i += 2) {
       long id = versions[i];
       if (draft.writes.get(id) != null) {
         long version = versions[i + 1];

@@ -15,6 +15,7 @@ import dev.keelson.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -83,15 +84,18 @@ public final class Runner {
   }
 
   public <T extends @Nullable Object> T read(Cache cache, Function<View, T> body) {
-    if (shared.bodies.updateAround() instanceof Tx update) {
-      return NestedRead.<T>run(update, body);
+    Tx around = shared.bodies.updateAround();
+    if (around != null && NestedRead.joins(around)) {
+      return NestedRead.<T>run(around, body);
+    } else if (around instanceof Draft edit) {
+      return readApart(edit, body);
     }
     Deadline deadline = shared.fetcher.newDeadline();
     boolean isNested = shared.bodies.isInside();
     T value;
     // A nested read runs in its outer call's place, and waiting would only hold that up.
     try (var permit = isNested ? null : readLimiter.enter(deadline)) {
-      value = read(cache, body, deadline);
+      value = read(cache, body, deadline, attempt -> {});
       readLimiter.onCommitted(false);
     }
     if (!isNested) {
@@ -119,11 +123,29 @@ public final class Runner {
     return result;
   }
 
+  /** The edit rests on what the last attempt read, whether that returns or throws. */
+  private <T extends @Nullable Object> T readApart(Draft edit, Function<View, T> body) {
+    List<Draft.ReadApart> attempts = new ArrayList<>();
+    try {
+      return read(
+          edit.cache,
+          body,
+          shared.fetcher.newDeadline(),
+          ended -> attempts.add(new Draft.ReadApart(ended.reads.toSet(), ended.snapshot())));
+    } finally {
+      if (!attempts.isEmpty()) {
+        edit.dependOn(attempts.getLast());
+      }
+    }
+  }
+
   /**
    * The second attempt starts from a read index sent after the call began, so there is no third.
+   *
+   * @param onEnded is given each attempt once its body has ended
    */
   private <T extends @Nullable Object> T read(
-      Cache cache, Function<View, T> body, Deadline deadline) {
+      Cache cache, Function<View, T> body, Deadline deadline, Consumer<Attempt> onEnded) {
     long present =
         asksFirst(reads)
             ? shared.fetcher.readIndex(cache, cache.favourite(), Request.Sync.NOW, deadline)
@@ -137,7 +159,12 @@ public final class Runner {
       }
       attempt.settleForPresentAtStart();
       earlier = attempt;
-      Returned<T> returned = run(attempt, body, deadline);
+      Returned<T> returned;
+      try {
+        returned = run(attempt, body, deadline);
+      } finally {
+        onEnded.accept(attempt);
+      }
       if (returned == null || attempt.wasInterrupted()) {
         present = retry(attempt);
         continue;

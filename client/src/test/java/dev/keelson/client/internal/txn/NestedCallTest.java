@@ -163,18 +163,73 @@ class NestedCallTest extends ScriptedTest {
   }
 
   @Test
-  void anEditIsNotMadeOfTwoStates() {
+  void aNestedReadSeesThePresentInAnEditThatHasLostAndThatEditClashes() {
     EditingSession session = db.edit();
-    long sum =
+    List<Long> seen =
         session.update(
-            "sum",
+            "look",
             tx -> {
               long x = value(tx, X);
               set(1, X, Y);
-              return x + read(db, Y);
+              return List.of(x, read(db, Y), value(tx, Y));
             });
-    assertThat(sum).isZero();
+    assertThat(seen).containsExactly(0L, 1L, 0L);
+    assertThat(session.clashes()).extracting(EditingSession.Clash::id).containsExactly(X, Y);
     assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
+  }
+
+  @Test
+  void anEditThatCanMoveIsMadeOfOneState() {
+    read(db, Y);
+    read(db, NEAR_X);
+    List<Long> seen =
+        db.edit()
+            .update(
+                "look",
+                tx -> {
+                  value(tx, X);
+                  set(1, NEAR_X, Y);
+                  return List.of(read(db, NEAR_X), value(tx, Y));
+                });
+    assertThat(seen).containsExactly(1L, 1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEditThatStandsStillRestsOnWhatItsNestedReadSaw(boolean readThrows) {
+    EditingSession session = db.edit();
+    session.write(
+        "copy",
+        tx -> {
+          tx.commitNumber();
+          set(1, X);
+          long[] x = {0};
+          try {
+            db.read(view -> (x[0] = value(view, X)) / (readThrows ? 0 : 1));
+          } catch (ArithmeticException e) {
+            assertThat(readThrows).isTrue();
+          }
+          assertThat(x[0]).isEqualTo(1);
+          tx.put(Y, bytes(x[0]));
+        });
+    assertThat(session.clashes()).isEmpty();
+    set(2, X);
+    assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
+  }
+
+  @Test
+  void aNestedReadNeverFailsInALongEditThatHasLost() {
+    long y =
+        db.edit()
+            .update(
+                "wait",
+                tx -> {
+                  value(tx, X);
+                  set(1, X, Y);
+                  cluster.compute(Duration.ofMillis(2 * Limits.RESERVATION_LIFE_MILLIS));
+                  return read(db, Y);
+                });
+    assertThat(y).isEqualTo(1);
   }
 
   @Test
@@ -228,13 +283,10 @@ class NestedCallTest extends ScriptedTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void anEditThatFailsOnAStaleNestedReadThrowsAConflict(boolean standsStill) {
-    assertThatThrownBy(
-            () ->
-                db.edit()
-                    .update("divide", tx -> divideByNestedY(tx, new AtomicBoolean(), standsStill)))
-        .isInstanceOf(ConflictException.class)
-        .hasCauseInstanceOf(ArithmeticException.class);
+  void noNestedReadIsStaleInAnEdit(boolean standsStill) {
+    long quotient =
+        db.edit().update("divide", tx -> divideByNestedY(tx, new AtomicBoolean(), standsStill));
+    assertThat(quotient).isEqualTo(1);
   }
 
   @Test
