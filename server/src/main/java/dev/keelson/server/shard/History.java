@@ -2,7 +2,6 @@ package dev.keelson.server.shard;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.host.HistoryStore;
-import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.shard.HistoryImage.PatchImage;
 import dev.keelson.server.shard.HistoryImage.ShardImage;
@@ -10,11 +9,9 @@ import dev.keelson.server.shard.HistoryImage.SpanImage;
 import dev.keelson.server.shard.ShardHistory.Patch;
 import dev.keelson.server.shard.past.CopiedObjects;
 import dev.keelson.server.shard.past.HistoryFile;
-import dev.keelson.server.shard.past.HistoryFileWriter;
 import dev.keelson.server.shard.past.PastObjects;
 import dev.keelson.server.shard.past.RefCount;
 import dev.keelson.server.support.CoreContext;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -78,65 +75,40 @@ final class History {
   /** A generation that has ended, on its way through a checkpoint. */
   final class Cut {
     final Generation generation;
-    private final Span span;
-    private final long name = context.randomId();
-    private final boolean favoured;
-    private final HistoryImage before;
-    private final SpanImage spanImage;
-    private final Int2LongOpenHashMap through = new Int2LongOpenHashMap();
-    private final Int2LongOpenHashMap followedAfter = new Int2LongOpenHashMap(copiesFollowAfter);
-    private final List<HistoryFile> needless = List.copyOf(replaced);
-    private volatile @Nullable List<HistoryFile.Image> written;
-    private volatile @Nullable Generation made;
-    private volatile boolean onReserve;
 
-    private Cut(Span span) {
-      this.span = span;
-      favoured = span.favoured;
-      generation = Objects.requireNonNull(span.generation);
-      spanImage = span.image();
-      followedAfter.defaultReturnValue(Long.MAX_VALUE);
-      spanImage.coverage().forEach(each -> through.put(each.shard(), each.through()));
+    /** Its own file, and those that the disk declined before a pin needed them. */
+    private final List<SpanFile> files;
+
+    private final HistoryImage before;
+    private final List<HistoryFile> needless = List.copyOf(replaced);
+    private volatile @Nullable Generation made;
+
+    private Cut(Span closed) {
+      generation = Objects.requireNonNull(closed.generation);
+      files =
+          spans.stream()
+              .filter(span -> span.equals(closed) || isAwaitingFile(span))
+              .map(span -> new SpanFile(store, context.randomId(), span))
+              .toList();
       before =
           new HistoryImage(
               current.first,
-              span.closedMillis,
-              span.through.get(CommitLog.SHARD),
+              closed.closedMillis,
+              closed.through.get(CommitLog.SHARD),
               spans.stream().filter(each -> each.saved).map(Span::image).toList(),
               shards.values().stream().map(ShardHistory::image).toList(),
               List.of());
     }
 
-    /** Writes the generation's file, if there is room, and returns what to record. Any thread. */
+    /** Writes the files for which there is room, and returns what to record. Any thread. */
     HistoryImage save() {
-      HistoryImage without = skip();
-      List<HistoryFile.Image> files = List.of();
-      if (generation.pages() > 0) {
-        HistoryFile.Image file = HistoryFileWriter.write(store, name, this::forEachApplied);
-        if (file == null && favoured) {
-          onReserve = true;
-          store.favour(name);
-          file = HistoryFileWriter.write(store, name, this::forEachApplied);
+      HistoryImage image = skip();
+      for (SpanFile file : files) {
+        if (file.write() instanceof SpanImage saved) {
+          image = image.with(saved);
         }
-        if (file == null) {
-          return without;
-        }
-        files = List.of(file);
       }
-      written = files;
-      return before.with(spanImage.with(files));
-    }
-
-    /**
-     * Leaves out a shard's copy, which is no history and may be many times its share. What the
-     * replica applied meanwhile stays, since it may be the last that has those writes.
-     */
-    private void forEachApplied(ObjectVisitor visitor) {
-      generation.forEachVersion(
-          shard -> through.containsKey(shard) || followedAfter.containsKey(shard),
-          (id, number, bytes, offset, length) ->
-              (number > through.get(Ids.shard(id)) && number <= followedAfter.get(Ids.shard(id)))
-                  || visitor.visit(id, number, bytes, offset, length));
+      return image;
     }
 
     /** Instead of {@link #save}: the generation ends with its memory. Any thread. */
@@ -147,11 +119,7 @@ final class History {
 
     /** The checkpoint is stored, and this is the store snapshot that it left. */
     void onStored(StoredObjects storeSnapshot) {
-      if (written instanceof List<HistoryFile.Image> files) {
-        span.files.addAll(open(files));
-        span.saved = true;
-        span.onReserve = onReserve;
-      }
+      files.forEach(file -> file.onStored(spans));
       setStoreSnapshot(storeSnapshot);
       spare = made;
       needless.forEach(file -> file.references().release());
@@ -211,7 +179,12 @@ final class History {
   }
 
   boolean needsCheckpoint() {
-    return checkpointRequested;
+    return checkpointRequested
+        || spans.stream().anyMatch(span -> isAwaitingFile(span) && !span.triedReserve);
+  }
+
+  private boolean isAwaitingFile(Span span) {
+    return span.favoured && !span.saved && !span.equals(current);
   }
 
   /** The size of what the next checkpoint would store. */
@@ -436,6 +409,7 @@ final class History {
     spare = null;
     current = begin(closed.last + 1, closed.closedMillis, generation);
     current.from.putAll(applied);
+    closed.copiesFollowAfter = Map.copyOf(copiesFollowAfter);
     Cut cut = new Cut(closed);
     copiesFollowAfter.clear();
     for (int shard : copying) {

@@ -7,6 +7,7 @@ import dev.keelson.server.shard.past.HistoryFile;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Status;
 import dev.keelson.server.wire.PinHold;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -54,12 +55,12 @@ public record HistoryImage(
     return new HistoryImage(generation, cutMillis, commitNumber, spans, shards, held);
   }
 
-  HistoryImage with(SpanImage newest) {
+  HistoryImage with(SpanImage saved) {
     return new HistoryImage(
         generation,
         cutMillis,
         commitNumber,
-        Stream.concat(spans.stream(), Stream.of(newest)).toList(),
+        Stream.concat(spans.stream(), Stream.of(saved)).sorted(Comparator.comparingLong(SpanImage::first)).toList(),
         shards,
         pins);
   }

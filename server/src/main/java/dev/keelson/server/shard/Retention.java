@@ -190,7 +190,7 @@ final class Retention {
   /** A full disk refuses files, but not one that a pin needs. That goes again with its pin. */
   private void lendReserveToPins() {
     DiskSpace space = context.host().diskSpace();
-    spans.getLast().favoured = pinned.spans.contains(spans.getLast()) && !space.overdrawn();
+    spans.forEach(span -> span.favoured = pinned.spans.contains(span) && !space.overdrawn());
     for (Span span : closed()) {
       span.onReserve &= space.isShort();
       if (span.onReserve && mayDrop(span)) {

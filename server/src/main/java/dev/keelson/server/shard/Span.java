@@ -9,6 +9,7 @@ import dev.keelson.server.shard.past.RefCount;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,13 @@ final class Span {
   /** Whether its file may take some of a full disk's reserve, since a pin needs it. */
   boolean favoured;
 
-  /** Whether it did. It is then kept only while it is pinned, unless the disk has room again. */
+  /** Whether a checkpoint has been given that leave. */
+  boolean triedReserve;
+
+  /** For each shard that was copied in it, the number after which the replica applied writes. */
+  Map<Integer, Long> copiesFollowAfter = Map.of();
+
+  /** Whether its file took some. It is then kept only while it is pinned, unless the disk has room again. */
   boolean onReserve;
 
   /** Null while the checkpoint that makes it is being written. */

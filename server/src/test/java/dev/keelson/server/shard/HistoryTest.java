@@ -210,6 +210,42 @@ class HistoryTest {
   }
 
   @Test
+  void aSnapshotThatIsOpenedAfterAFullDiskDeclinedItsCommitOutlastsARestart() {
+    long pin = writeDeclinedCommit();
+    collect(pin);
+    assertThat(history.needsCheckpoint()).isTrue();
+    checkpoint();
+    collect(pin);
+    assertThat(history.needsCheckpoint()).isFalse();
+    restart();
+    assertReadsAsItWas(pin);
+    assertThat(disk.files).hasSize(1);
+  }
+
+  @Test
+  void aFileIsNotLeftBehindIfItsPinEndsWhileItIsWritten() {
+    collect(writeDeclinedCommit());
+    History.Cut cut = history.cut(Map.of(0, number));
+    cut.save();
+    host.now += 3600 * SECOND;
+    collect();
+    cut.onStored(stored.copy());
+    assertThat(disk.files).isEmpty();
+  }
+
+  /** Returns a commit that is in memory alone, and that no store snapshot shows. */
+  private long writeDeclinedCommit() {
+    host.space = DiskSpace.FULL;
+    disk.refusesWrites = true;
+    write(ID, 1);
+    write(ID, 2);
+    checkpoint();
+    write(ID, -1);
+    checkpoint();
+    return number - 2;
+  }
+
+  @Test
   void whatAFullDiskSavedForAPinGoesWithIt() {
     host.space = DiskSpace.FULL;
     disk.refusesWrites = true;
