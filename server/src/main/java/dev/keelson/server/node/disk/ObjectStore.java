@@ -280,7 +280,8 @@ final class ObjectStore implements Closeable {
       checkpointsToClear.set(CHECKPOINTS_TO_CLEAR);
     }
     reclaiming |= checkpointsToClear.get() > 0;
-    tables.trimSpares(Math.clamp(space.roomBytes() / 8, 0, MAX_SPARE_BYTES));
+    // What is cleared from a full disk is given back, and not kept to be overwritten.
+    tables.trimSpares(reclaiming ? 0 : Math.clamp(space.roomBytes() / 8, 0, MAX_SPARE_BYTES));
     boolean merged = false;
     try {
       merged = archive() || merge(gauge.measure());

@@ -440,6 +440,16 @@ class ObjectStoreTest {
   }
 
   @Test
+  void whatIsClearedFromAFullDiskIsNotKeptInSpareFiles() throws Exception {
+    NavigableMap<Long, Row> model = assemblies();
+    long loaded = store.bytes();
+    mergeAll(FULL);
+    deleteBodies(model);
+    while (store.merge(() -> within(20 * loaded))) {}
+    assertThat(store.bytes()).isLessThan(loaded / 4);
+  }
+
+  @Test
   void largeObjectsThatOnlyTheHistoryHoldsCountAsRoom() throws Exception {
     NavigableMap<Long, Row> model = assemblies();
     long limit = store.bytes() / 2;
