@@ -9,7 +9,7 @@
 **Fix.** The file of a pinned generation is written from the reserve, unless the node has no room left to work in. It goes again with its last pin, if the disk is still full.
 A fixed second allowance was tried first, and only moved the loss to the next snapshot.
 
-**Left as it is.** A commit whose file every replica has refused stays in memory for seconds. If `asOf` pins it only then, it is not saved afterwards.
+**Left open then.** [A commit that was pinned only after its file had been refused](a-declined-commit-was-pinned-too-late.md).
 
 **Tests.** `HistoryTest.aSnapshotThatIsOpenedOnAFullDiskOutlastsARestart` and `whatAFullDiskSavedForAPinGoesWithIt`, in the server.
 

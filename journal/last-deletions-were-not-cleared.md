@@ -12,6 +12,6 @@
 
 **Test.** `ObjectStoreTest.deletionsThatComeJustAfterAFullDiskHasRoomAgainAreClearedToo`.
 
-**What stays.** The program wants under 40 MB. In four runs with the fix, nodes ended at 28 to 41 MB, so it failed twice. The rest is probably the history, which may take 25 MB, and spare files. That was not confirmed.
+**What stays.** The program wants under 40 MB. In four runs with the fix, nodes ended at 28 to 41 MB, so it failed twice. The rest is probably the history, which may take 25 MB, and spare files. That was [confirmed later](a-cleared-disk-kept-spare-files.md).
 
 **Cost.** Files with 2% of waste are rewritten for two more checkpoints.

@@ -60,7 +60,9 @@ public record HistoryImage(
         generation,
         cutMillis,
         commitNumber,
-        Stream.concat(spans.stream(), Stream.of(saved)).sorted(Comparator.comparingLong(SpanImage::first)).toList(),
+        Stream.concat(spans.stream(), Stream.of(saved))
+            .sorted(Comparator.comparingLong(SpanImage::first))
+            .toList(),
         shards,
         pins);
   }

@@ -50,7 +50,10 @@ final class Span {
   /** For each shard that was copied in it, the number after which the replica applied writes. */
   Map<Integer, Long> copiesFollowAfter = Map.of();
 
-  /** Whether its file took some. It is then kept only while it is pinned, unless the disk has room again. */
+  /**
+   * Whether its file took some. It is then kept only while it is pinned, unless the disk has room
+   * again.
+   */
   boolean onReserve;
 
   /** Null while the checkpoint that makes it is being written. */
