@@ -77,18 +77,24 @@ sealed interface Binding
    * types. It is {@link #NOTHING} if the program cannot read the node.
    */
   default JsonNode view(JsonNode stored) {
-    return view(stored, false);
+    return view(stored, false, true);
   }
 
   /** A {@link #view} in which each record knows its stored node. */
   default JsonNode tracedView(JsonNode stored) {
-    return holdsRecords() ? view(stored, true) : view(stored);
+    return holdsRecords() ? view(stored, true, true) : view(stored);
   }
 
-  private JsonNode view(JsonNode stored, boolean traced) {
+  /** A {@link #view} without the stored orders that constructors lose. */
+  default JsonNode shownView(JsonNode stored) {
+    return view(stored, false, false);
+  }
+
+  private JsonNode view(JsonNode stored, boolean traced, boolean keepsOrders) {
     CborOutput item = new CborOutput(Literal.INLINE);
     item.node(stored);
     Decoding in = new Decoding(item.toArray(), 0, traced);
+    in.keepsOrders = keepsOrders;
     Object value;
     try {
       value = stored.isMissingNode() ? whenMissing() : Items.read(this, in);
@@ -106,6 +112,6 @@ sealed interface Binding
     }
     Encoding out = new Encoding(item.size(), tracer);
     Items.write(this, out, value);
-    return new CborInput(out.toArray(), 0).node(out.nodes(), 0);
+    return out.tree(out.toArray(), 0);
   }
 }

@@ -14,7 +14,8 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads CBOR in place, in the forms that {@link CborOutput} writes. Any other form, and any damage,
@@ -176,28 +177,32 @@ class CborInput {
 
   /** The next item as a tree. */
   final JsonNode node() {
-    return node(JsonNodeFactory.instance::objectNode, 0);
+    return node(offset -> null, 0);
   }
 
-  /** The same, inside this many containers, with an empty node for each map from a supplier. */
-  final JsonNode node(Supplier<ObjectNode> maps, int depth) {
+  /**
+   * The same, inside this many containers.
+   *
+   * @param special the empty node for the array or map at an offset, or null for a plain one
+   */
+  final JsonNode node(IntFunction<@Nullable JsonNode> special, int depth) {
     if (!is(Cbor.MAP) && !is(Cbor.ARRAY)) {
       return scalar();
     } else if (depth >= Document.MAX_DEPTH) {
       throw new Irregular();
     } else if (is(Cbor.ARRAY)) {
-      ArrayNode array = JsonNodeFactory.instance.arrayNode();
+      ArrayNode array = special.apply(at) instanceof ArrayNode own ? own : JsonNodeFactory.instance.arrayNode();
       for (int left = length(); left > 0; left--) {
-        array.add(node(maps, depth + 1));
+        array.add(node(special, depth + 1));
       }
       return array;
     }
-    ObjectNode object = maps.get();
+    ObjectNode object = special.apply(at) instanceof ObjectNode own ? own : JsonNodeFactory.instance.objectNode();
     for (int left = length(); left > 0; left--) {
       if (!is(Cbor.TEXT)) {
         throw new Irregular();
       }
-      object.set(text(), node(maps, depth + 1));
+      object.set(text(), node(special, depth + 1));
     }
     return object;
   }

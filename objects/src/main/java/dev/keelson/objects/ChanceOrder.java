@@ -2,20 +2,44 @@ package dev.keelson.objects;
 
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedCollection;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.Spliterator;
+import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the sets and maps that have no defined order, such as those of {@code Set.copyOf}. One that
- * a constructor has made of a stored value has lost that value's order.
+ * Keeps the stored order of the sets and maps that have no order of their own, such as those of
+ * {@code Set.copyOf}.
+ *
+ * <p>If a constructor makes one of what was read, {@link Origins} remembers the order for that
+ * instance, and it is written in that order wherever it goes. Any other is written as it comes, and
+ * is {@link Unordered} to a merge.
  */
 final class ChanceOrder {
+  /** An item of a remembered order. */
+  private static final int ITEM_BYTES = 8;
+
   private ChanceOrder() {}
 
-  static boolean isOf(Collection<?> items) {
-    return items.size() > 1 && !items.spliterator().hasCharacteristics(Spliterator.ORDERED);
+  /** Whether a set or map has several items, in no defined order. */
+  static boolean isOf(Object value) {
+    Collection<?> items = value instanceof Map<?, ?> map ? map.entrySet() : (Collection<?>) value;
+    return items.size() > 1
+        && !items.spliterator().hasCharacteristics(Spliterator.ORDERED)
+        // These have an order, which their spliterators may not report.
+        && !(value instanceof SequencedCollection
+            || value instanceof SequencedMap
+            || value instanceof CopyOnWriteArraySet);
   }
 
   /** Whether a binding's values can have one, outside any record. */
@@ -29,15 +53,96 @@ final class ChanceOrder {
     };
   }
 
-  /** Whether a value has one, outside any record. */
-  static boolean isIn(@Nullable Object value) {
-    return switch (value) {
-      case Optional<?> optional -> isIn(optional.orElse(null));
-      case Collection<?> items -> isOf(items) || items.stream().anyMatch(ChanceOrder::isIn);
-      case Map<?, ?> map ->
-          isOf(map.entrySet()) || map.values().stream().anyMatch(ChanceOrder::isIn);
-      case Object[] items -> Arrays.stream(items).anyMatch(ChanceOrder::isIn);
-      case null, default -> false;
-    };
+  /** Notes the orders that a constructor has lost, which was given one value and keeps another. */
+  static void note(Binding binding, @Nullable Object read, @Nullable Object held, Decoding in) {
+    if (read == null || held == null || read == held || !mayBeIn(binding)) {
+      return;
+    }
+    switch (binding) {
+      case OptionalBinding optional ->
+          note(
+              optional.content(),
+              ((Optional<?>) read).orElse(null),
+              ((Optional<?>) held).orElse(null),
+              in);
+      case MapBinding map -> {
+        Map<?, ?> entries = new HashMap<>((Map<?, ?>) read);
+        if (isOf(held)) {
+          remember(held, ((Map<?, ?>) read).keySet(), ((Map<?, ?>) held).keySet(), in);
+        }
+        ((Map<?, ?>) held).forEach((key, value) -> note(map.value(), entries.get(key), value, in));
+      }
+      case CollectionBinding collection -> {
+        if (collection.isSet() && isOf(held)) {
+          remember(held, (Set<?>) read, (Set<?>) held, in);
+        }
+        if (mayBeIn(collection.element())) {
+          noteItems(collection.element(), itemsOf(read), itemsOf(held), in);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  /** A copy stands for the item that it equals, or else for the one in its place. */
+  private static void noteItems(Binding element, List<?> read, List<?> held, Decoding in) {
+    Map<@Nullable Object, Integer> places = placesOf(read);
+    for (int i = 0; i < held.size(); i++) {
+      Object copy = held.get(i);
+      boolean isInPlace = i < read.size() && Objects.equals(read.get(i), copy);
+      int place = isInPlace ? i : places.getOrDefault(copy, i);
+      note(element, place < read.size() ? read.get(place) : null, copy, in);
+    }
+  }
+
+  private static List<?> itemsOf(Object value) {
+    return Arrays.asList(value instanceof Collection<?> items ? items.toArray() : (Object[]) value);
+  }
+
+  private static Map<@Nullable Object, Integer> placesOf(Collection<?> items) {
+    Map<@Nullable Object, Integer> places = new HashMap<>();
+    int place = 0;
+    for (Object item : items) {
+      places.putIfAbsent(item, place++);
+    }
+    return places;
+  }
+
+  private static void remember(Object copy, Set<?> read, Set<?> held, Decoding in) {
+    in.unknowns++; // An accessor may hand out yet another copy, so the record is remembered too.
+    Map<@Nullable Object, Integer> places = placesOf(read);
+    if (in.keepsOrders && places.keySet().containsAll(held)) {
+      Object[] order = held.toArray();
+      sort(order, places, item -> item);
+      Origins.rememberOrder(copy, order);
+      in.orderBytes += Origins.ENTRY_BYTES + (long) ITEM_BYTES * order.length;
+    }
+  }
+
+  /**
+   * Is called before a set or map is opened. It puts the items in the order in which that instance
+   * was read, with any that have been added since at the end.
+   */
+  static <T> void settle(Encoding out, Object value, T[] items, Function<T, ?> key) {
+    if (!isOf(value)) {
+      return;
+    }
+    Object[] order = Origins.orderOf(value);
+    if (order == null) {
+      out.markUnordered();
+      return;
+    }
+    Map<@Nullable Object, Integer> places = new IdentityHashMap<>(order.length);
+    for (Object item : order) {
+      places.put(item, places.size());
+    }
+    sort(items, places, key);
+  }
+
+  private static <T> void sort(
+      T[] items, Map<@Nullable Object, Integer> places, Function<T, ?> key) {
+    Arrays.sort(
+        items,
+        Comparator.comparingInt(item -> places.getOrDefault(key.apply(item), Integer.MAX_VALUE)));
   }
 }

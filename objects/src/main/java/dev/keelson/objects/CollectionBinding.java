@@ -129,7 +129,9 @@ record CollectionBinding(Binding element, Class<?> elementType, Kind kind) imple
     }
     // One call takes the elements, whatever the class of the collection, and they cannot change.
     Object[] items = kind == Kind.ARRAY ? (Object[]) value : ((Collection<?>) value).toArray();
-    out.hasChanceOrder |= kind == Kind.SET && ChanceOrder.isOf((Set<?>) value);
+    if (kind == Kind.SET) {
+      ChanceOrder.settle(out, value, items, item -> item);
+    }
     out.open(Cbor.ARRAY, items.length);
     for (Object item : items) {
       Items.write(element, out, item);

@@ -36,6 +36,15 @@ final class Decoding extends CborInput {
   /** How often a {@link Fallback} was stored under its own name. */
   int fallbacks;
 
+  /** Whether it remembers the orders that constructors lose. See {@link ChanceOrder}. */
+  boolean keepsOrders = true;
+
+  /** The heap that those take. */
+  long orderBytes;
+
+  /** What was read for the fields that can hold a set or map, of the records not yet complete. */
+  final List<@Nullable Object> arguments = new ArrayList<>();
+
   // Of the innermost record. See StoredFields.
   int recordStart;
   int entriesLeft;

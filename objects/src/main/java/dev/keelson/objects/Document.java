@@ -2,7 +2,6 @@ package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BinaryNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -88,7 +87,7 @@ public record Document(String type, ObjectNode fields) {
     try {
       if (takeStart(in)
           && in.node() instanceof TextNode type
-          && in.node(JsonNodeFactory.instance::objectNode, 1) instanceof ObjectNode fields) {
+          && in.node(offset -> null, 1) instanceof ObjectNode fields) {
         return new Document(type.textValue(), fields);
       }
     } catch (CborInput.Irregular e) {

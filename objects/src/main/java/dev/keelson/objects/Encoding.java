@@ -1,10 +1,10 @@
 package dev.keelson.objects;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One writing of a value as bytes. They hold what the program gives, and no unknown fields. */
@@ -25,18 +25,16 @@ final class Encoding extends CborOutput {
 
   private final Tracer tracer;
 
-  /** The records that were traced, by how many maps come before each. */
+  /** The records that were traced, by their offsets. */
   private @Nullable Map<Integer, Passed> passed;
 
-  private int maps;
+  /** The offsets of the sets and maps whose order is chance. */
+  private @Nullable Set<Integer> unordered;
 
   /** Where each of an object's own fields begins. It is empty unless this is a whole object. */
   private int[] fieldStarts = NO_FIELDS;
 
   boolean hasFallbacks;
-
-  /** Whether it has a set or map of {@link ChanceOrder}. */
-  boolean hasChanceOrder;
 
   Encoding(int capacity, Tracer tracer) {
     super(capacity);
@@ -66,7 +64,6 @@ final class Encoding extends CborOutput {
   void open(int major, int size) {
     DeepStack.check(descend());
     head(major, size);
-    maps += major == Cbor.MAP ? 1 : 0;
   }
 
   /** Notes the record whose map is opened next. */
@@ -75,7 +72,7 @@ final class Encoding extends CborOutput {
       if (passed == null) {
         passed = new HashMap<>();
       }
-      passed.put(maps, new Passed(binding, origin));
+      passed.put(size(), new Passed(binding, origin));
     }
   }
 
@@ -83,20 +80,30 @@ final class Encoding extends CborOutput {
     return passed != null;
   }
 
-  /**
-   * Gives the nodes for a tree of these bytes, in order: a {@link PassedOn} where one was traced.
-   */
-  Supplier<ObjectNode> nodes() {
-    Map<Integer, Passed> traced = passed == null ? Map.of() : passed;
-    return new Supplier<>() {
-      private int next;
+  /** Notes that the set or map which is opened next has its order by chance. */
+  void markUnordered() {
+    if (unordered == null) {
+      unordered = new HashSet<>();
+    }
+    unordered.add(size());
+  }
 
-      @Override
-      public ObjectNode get() {
-        return traced.get(next++) instanceof Passed record
-            ? new PassedOn(record.binding, record.origin)
-            : JsonNodeFactory.instance.objectNode();
-      }
-    };
+  boolean hasUnordered() {
+    return unordered != null;
+  }
+
+  /** The tree of an item of these bytes, with its {@link PassedOn} and {@link Unordered} nodes. */
+  JsonNode tree(byte[] bytes, int start) {
+    CborInput in = new CborInput(bytes, start);
+    return in.node(
+        offset -> {
+          if (passed != null && passed.get(offset) instanceof Passed record) {
+            return new PassedOn(record.binding, record.origin);
+          } else if (unordered != null && unordered.contains(offset)) {
+            return in.is(Cbor.MAP) ? new Unordered.TextMap() : new Unordered.Array();
+          }
+          return null;
+        },
+        0);
   }
 }

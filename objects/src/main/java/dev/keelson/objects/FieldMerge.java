@@ -91,9 +91,9 @@ final class FieldMerge {
     return true;
   }
 
-  /** A constructor's copy may have put a stored set or map in another order, which is no change. */
+  /** A set or map may be in another order than the stored one by chance, which is no change. */
   private boolean mayBeShuffled(RecordField field) {
-    return written.encoding().hasChanceOrder && !(field.binding() instanceof Scalar);
+    return written.encoding().hasUnordered() && !(field.binding() instanceof Scalar);
   }
 
   private boolean skipIfSame(RecordField field) {

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What some nodes hold, and which of it this program cannot see or cannot represent exactly. */
@@ -22,15 +21,8 @@ final class Inventory {
   /**
    * Such a value as it is stored, and as this program sees it. Of a set or a map only the order and
    * the duplicates count here, since what is inside it has readings of its own.
-   *
-   * @param isShuffled whether only a constructor's copy makes the two differ. That refuses no
-   *     write, since a single program with such copies stores equal sets in several orders
    */
-  record Reading(String path, JsonNode stored, JsonNode view, boolean isShuffled) {
-    Reading(String path, JsonNode stored, JsonNode view) {
-      this(path, stored, view, false);
-    }
-
+  record Reading(String path, JsonNode stored, JsonNode view) {
     Value value() {
       return Value.of(path, view);
     }
@@ -42,10 +34,7 @@ final class Inventory {
 
     /** A decimal's scale is part of its value. */
     boolean isExact() {
-      return isShuffled
-          || (stored.isBigDecimal()
-              ? Views.identical(view, stored)
-              : Views.sameValue(view, stored));
+      return stored.isBigDecimal() ? Views.identical(view, stored) : Views.sameValue(view, stored);
     }
 
     WrongTypeException uncertainValue() {
@@ -56,6 +45,9 @@ final class Inventory {
               .formatted(path, view));
     }
   }
+
+  /** A stored set, or a map that is not sorted. */
+  record Ordered(Binding binding, JsonNode node, String path) {}
 
   /** A record that is passed on, and where to. */
   record Arrival(PassedOn instance, String path) {}
@@ -91,7 +83,7 @@ final class Inventory {
   private final List<Nested> withUnknown = new ArrayList<>();
   private final Set<String> recordNames = new HashSet<>();
   private final List<Supplier<Reading>> readings = new ArrayList<>();
-  private final List<Supplier<Stream<Reading>>> shuffles = new ArrayList<>();
+  private final List<Ordered> ordered = new ArrayList<>();
 
   Inventory() {
     this((record, path) -> false);
@@ -156,6 +148,7 @@ final class Inventory {
         }
         if (collection.isSet()) {
           addOrder(collection, collection.asList(), node, path);
+          ordered.add(new Ordered(collection, node, path));
         }
       }
       case MapBinding map -> {
@@ -165,6 +158,8 @@ final class Inventory {
         }
         if (map.isSorted()) {
           addOrder(map, map.unsorted(), node, path);
+        } else {
+          ordered.add(new Ordered(map, node, path));
         }
       }
       case RecordBinding record when node instanceof PassedOn instance ->
@@ -182,7 +177,6 @@ final class Inventory {
         for (RecordField field : record.fields()) {
           String inner = PartlyKnown.pathOf(path, field.name());
           add(field.binding(), node.path(field.name()), inner, around);
-          addShuffle(record, field, node, inner);
         }
       }
     }
@@ -191,26 +185,6 @@ final class Inventory {
   /** It decodes the whole node, and most inventories are never asked for their readings. */
   private void addOrder(Binding binding, Binding inStoredOrder, JsonNode node, String path) {
     readings.add(() -> new Reading(path, inStoredOrder.view(node), binding.view(node)));
-  }
-
-  private void addShuffle(RecordBinding record, RecordField field, JsonNode node, String path) {
-    Binding inStoredOrder =
-        switch (field.binding()) {
-          case CollectionBinding set when set.kind() == CollectionBinding.Kind.SET -> set.asList();
-          case MapBinding map when !map.isSorted() -> map;
-          default -> null;
-        };
-    JsonNode stored = node.path(field.name());
-    if (inStoredOrder != null && stored.size() > 1) {
-      shuffles.add(
-          () -> {
-            JsonNode view = record.view(node).path(field.name());
-            return Views.readsAs(field.binding(), stored, view)
-                    && !Views.identical(field.binding().view(stored), view)
-                ? Stream.of(new Reading(path, inStoredOrder.view(stored), view, true))
-                : Stream.empty();
-          });
-    }
   }
 
   void addName(RecordBinding record) {
@@ -239,9 +213,11 @@ final class Inventory {
   }
 
   List<Reading> readings() {
-    return Stream.concat(
-            readings.stream().map(Supplier::get), shuffles.stream().flatMap(Supplier::get))
-        .toList();
+    return readings.stream().map(Supplier::get).toList();
+  }
+
+  List<Ordered> ordered() {
+    return ordered;
   }
 
   boolean has(RecordBinding record) {

@@ -54,7 +54,7 @@ final class Losses {
         continue; // It has a constant or kind that the program cannot have built.
       }
       // The records inside it may have brought their own unknown fields along.
-      checkIsNoCopy(Fingerprints.of(DeepStack.call(() -> binding.view(record))), id, place);
+      checkIsNoCopy(Fingerprints.of(DeepStack.call(() -> binding.shownView(record))), id, place);
       for (Loss loss : editable.getOrDefault(Likeness.of(binding, record), Map.of()).values()) {
         if (loss.place < place && loss.removal.from().id() != id) {
           throw loss.removal.refusal(

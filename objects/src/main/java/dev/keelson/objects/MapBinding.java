@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.JsonNodeType;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import java.util.AbstractMap;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.ConcurrentModificationException;
 import java.util.LinkedHashMap;
@@ -70,10 +72,17 @@ record MapBinding(Scalar key, Binding value, boolean textKeys, boolean isSorted)
   @Override
   public void write(Encoding out, Object object) {
     Map<?, ?> map = (Map<?, ?>) object;
-    int left = map.size();
-    out.hasChanceOrder |= ChanceOrder.isOf(map.entrySet());
-    out.open(textKeys ? Cbor.MAP : Cbor.ARRAY, left);
-    for (Map.Entry<?, ?> entry : map.entrySet()) {
+    int size = map.size();
+    List<Map.Entry<?, ?>> listed = new ArrayList<>(size);
+    // Some maps hand out one entry again and again.
+    map.forEach((k, v) -> listed.add(new AbstractMap.SimpleImmutableEntry<>(k, v)));
+    if (listed.size() != size) {
+      throw new ConcurrentModificationException("A map changed while it was being stored");
+    }
+    Map.Entry<?, ?>[] entries = listed.toArray(new Map.Entry<?, ?>[0]);
+    ChanceOrder.settle(out, map, entries, Map.Entry::getKey);
+    out.open(textKeys ? Cbor.MAP : Cbor.ARRAY, size);
+    for (Map.Entry<?, ?> entry : entries) {
       if (!textKeys) {
         out.open(Cbor.ARRAY, 2);
       }
@@ -82,10 +91,6 @@ record MapBinding(Scalar key, Binding value, boolean textKeys, boolean isSorted)
       if (!textKeys) {
         out.ascend();
       }
-      left--;
-    }
-    if (left != 0) {
-      throw new ConcurrentModificationException("A map changed while it was being stored");
     }
     out.ascend();
   }

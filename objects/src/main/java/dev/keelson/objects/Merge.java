@@ -82,10 +82,13 @@ final class Merge {
   static ObjectNode record(
       RecordBinding record, JsonNode stored, ObjectNode written, Consumer<PartlyKnown> onRemoved) {
     JsonNode view = record.tracedView(stored);
-    if (Views.sameBytes(view, stored)) {
-      return (ObjectNode) PassedOn.restoreParts(written);
+    if (Views.sameBytes(view, stored) && !Unordered.isIn(written)) {
+      return Views.unchanged(record, view, written) && Views.sameBytes(written, stored)
+          ? JsonNodeFactory.instance.objectNode().setAll((ObjectNode) stored)
+          : (ObjectNode) PassedOn.restoreParts(written);
     }
     record.checkIsVersion(stored);
+    Unordered.arrange(record, view, written);
     Merge merge = new Merge();
     ObjectNode merged = merge.fields(record, stored, view, written, "");
     List<PartlyKnown> removed = merge.certainRemovals();
@@ -266,6 +269,7 @@ final class Merge {
   private JsonNode nested(RecordBinding record, JsonNode stored, JsonNode written, String path) {
     record.checkIsVersion(stored);
     JsonNode view = record.tracedView(stored);
+    Unordered.arrange(record, view, written);
     boolean sameIdentity = Views.identity(record, view).equals(Views.identity(record, written));
     if (written instanceof PassedOn instance) {
       if (Views.identical(instance.origin(), stored)) {
@@ -301,6 +305,7 @@ final class Merge {
 
   private JsonNode entries(MapBinding map, JsonNode stored, JsonNode written, String path) {
     Map<Object, MapBinding.Entry> before = map.entries(stored);
+    Unordered.arrangeKeys(map, stored, written);
     Map<Object, MapBinding.Entry> after = map.entries(written);
     List<JsonNode> gone = valuesOnlyIn(before, after);
     Digits digits = vacate(map.value(), gone, gone, valuesOnlyIn(after, before), path);
@@ -329,7 +334,9 @@ final class Merge {
     if (!stored.isArray()) {
       throw WrongTypeException.expected("a list", stored).at("field " + path);
     }
-    if (Views.unchanged(collection, collection.tracedView(stored), written)) {
+    JsonNode view = collection.tracedView(stored);
+    Unordered.arrange(collection, view, written);
+    if (Views.unchanged(collection, view, written)) {
       return asConstructed(collection, stored, path);
     }
     Binding element = collection.element();

@@ -34,7 +34,7 @@ final class MoveGuard {
       Likeness likeness) {
     static Removal of(Ref<?> from, PartlyKnown record) {
       RecordBinding binding = record.binding();
-      JsonNode view = DeepStack.call(() -> binding.view(record.stored()));
+      JsonNode view = DeepStack.call(() -> binding.shownView(record.stored()));
       return new Removal(
           from,
           binding,

@@ -136,7 +136,7 @@ final class ObjectCodec<T> implements Decoder<T> {
       hasMetUnknown = true;
       return read(bytes, true);
     }
-    return new Remembered(value, Origins.remember(bytes, in.traces));
+    return new Remembered(value, Origins.remember(bytes, in.traces) + in.orderBytes);
   }
 
   private Object readObject(Decoding in) {

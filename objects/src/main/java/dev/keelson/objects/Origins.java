@@ -3,6 +3,7 @@ package dev.keelson.objects;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,6 +36,9 @@ final class Origins {
   private static final class Entry extends WeakReference<Object> {
     /** Null for an object that is held exactly. */
     final @Nullable Origin origin;
+
+    /** Of a set or map: its items or keys as they were stored, unless there were several orders. */
+    volatile Object @Nullable [] order;
 
     private final int hash;
 
@@ -95,6 +99,22 @@ final class Origins {
     add(record, null);
   }
 
+  /** Remembers the stored order of a set or map of {@link ChanceOrder}. */
+  static void rememberOrder(Object copy, Object[] order) {
+    forgetTheDead();
+    Entry entry = new Entry(copy, null, DEAD);
+    entry.order = order;
+    // A constructor may give one instance to many records.
+    if (ENTRIES.putIfAbsent(entry, entry) instanceof Entry shared
+        && !Arrays.equals(shared.order, order)) {
+      shared.order = null;
+    }
+  }
+
+  static Object @Nullable [] orderOf(Object copy) {
+    return entryOf(copy) instanceof Entry entry ? entry.order : null;
+  }
+
   /** Where this very instance was read from, if that holds more than the instance does. */
   static @Nullable Origin of(RecordBinding binding, Object record) {
     return binding.isRemembered() && entryOf(record) instanceof Entry entry ? entry.origin : null;
@@ -110,10 +130,14 @@ final class Origins {
   }
 
   private static void add(Object record, @Nullable Origin origin) {
+    forgetTheDead();
+    Entry entry = new Entry(record, origin, DEAD);
+    ENTRIES.put(entry, entry);
+  }
+
+  private static void forgetTheDead() {
     while (DEAD.poll() instanceof Entry dead) {
       ENTRIES.remove(dead);
     }
-    Entry entry = new Entry(record, origin, DEAD);
-    ENTRIES.put(entry, entry);
   }
 }

@@ -80,6 +80,7 @@ final class RecordBinding implements Binding {
             binding,
             isKey,
             binding.hasPrimitiveForm(),
+            ChanceOrder.mayBeIn(binding),
             lookalike);
     fields.add(field);
     byName.put(key, field);
@@ -89,7 +90,7 @@ final class RecordBinding implements Binding {
   void complete() {
     stored = new StoredFields(this);
     changeable = fields.stream().filter(field -> Sharing.mayChange(field.binding())).toList();
-    shufflable = fields.stream().filter(field -> ChanceOrder.mayBeIn(field.binding())).toList();
+    shufflable = fields.stream().filter(RecordField::isShufflable).toList();
   }
 
   Class<?> type() {
@@ -227,8 +228,9 @@ final class RecordBinding implements Binding {
       in.entriesLeft--;
     }
     Object record = construct(in);
-    for (int i = 0; i < shufflable.size(); i++) {
-      in.unknowns += ChanceOrder.isIn(shufflable.get(i).heldBy(record)) ? 1 : 0;
+    for (int i = shufflable.size() - 1; i >= 0; i--) {
+      RecordField field = shufflable.get(i);
+      ChanceOrder.note(field.binding(), in.arguments.removeLast(), field.heldBy(record), in);
     }
     if (in.entriesLeft > 0 || in.places != null || outerPlaces != null) {
       stored.finish(in);

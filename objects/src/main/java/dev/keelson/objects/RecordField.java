@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A field of a record. {@link RecordAccess} calls the methods that read and write it by their
  * names. Bound into a method handle, all that a Java record holds is a constant to the compiler.
  *
+ * @param isShufflable whether it can hold a set or map of {@link ChanceOrder}
  * @param lookalike the kind of stored value that, under an unknown name, may be this field's own
  */
 record RecordField(
@@ -22,6 +23,7 @@ record RecordField(
     Binding binding,
     boolean isKey,
     boolean hasPrimitiveForm,
+    boolean isShufflable,
     @Nullable JsonNodeType lookalike) {
   /** What a record holds here, which its accessor may hide. */
   @Nullable Object heldBy(Object record) {
@@ -54,6 +56,14 @@ record RecordField(
   }
 
   @Nullable Object readObject(Decoding in) {
+    Object value = readValue(in);
+    if (isShufflable) {
+      in.arguments.add(value);
+    }
+    return value;
+  }
+
+  private @Nullable Object readValue(Decoding in) {
     if (!seek(in)) {
       return binding.whenMissing();
     }

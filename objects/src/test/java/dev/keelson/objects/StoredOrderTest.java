@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -256,6 +257,146 @@ class StoredOrderTest {
     assertThat(Nest.BUILT.get()).isLessThan(30 * 180);
     Nest read = db.read(view -> view.get(copy));
     assertThat(read).isEqualTo(new Nest(100, whole.parts));
+  }
+
+  @Test
+  void rebuiltElementsKeepTheOrdersOfTheCopiesThatTheyCarryOver() {
+    Listing.Leg out = listed(1);
+    var back = new Listing.Leg(2, out.trays().reversed(), reversed(out.cores()));
+    Ref<Listing.Route> ref = db.update(tx -> tx.create(new Listing.Route(List.of(out, back))));
+    db.write(
+        tx ->
+            tx.modify(
+                ref.as(Copying.Route.class),
+                old ->
+                    new Copying.Route(
+                        old.legs.reversed().stream().map(Copying.Leg::renumbered).toList())));
+
+    assertThat(db.read(view -> view.get(ref)).toString())
+        .isEqualTo(new Listing.Route(List.of(numbered(12, back), numbered(11, out))).toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void rebuiltElementsKeepTheirOrdersThoughEachConstructorCopiesAnew(int dropped) {
+    @StoredAs("Leg")
+    record Leg(int n, Set<String> trays, Map<String, Integer> cores) {
+      Leg {
+        trays = new HashSet<>(trays);
+        cores = new HashMap<>(cores);
+      }
+    }
+    record Route(List<Leg> legs) {}
+    Listing.Leg out = listed(1);
+    var back = new Listing.Leg(2, out.trays().reversed(), reversed(out.cores()));
+    var legs = dropped == 0 ? List.of(out, back) : List.of(out, listed(2), listed(3));
+    Ref<Listing.Route> ref = db.update(tx -> tx.create(new Listing.Route(legs)));
+    UnaryOperator<Leg> edit = leg -> new Leg(leg.n + 10, leg.trays, leg.cores);
+    db.write(
+        tx ->
+            tx.modify(
+                ref.as(Route.class),
+                old -> new Route(old.legs.stream().skip(dropped).map(edit).toList())));
+
+    var edited = legs.stream().skip(dropped).map(leg -> numbered(leg.n() + 10, leg)).toList();
+    assertThat(db.read(view -> view.get(ref).legs()).toString()).isEqualTo(edited.toString());
+  }
+
+  @Test
+  void aCopyThatIsChangedKeepsTheOrderOfWhatStays() {
+    Listing.Leg leg = listed(1);
+    Ref<Listing.Leg> ref = db.update(tx -> tx.create(leg));
+    List<String> trays = new ArrayList<>(leg.trays());
+    Map<String, Integer> cores = new LinkedHashMap<>(leg.cores());
+    cores.remove(trays.remove(3));
+    trays.add("new");
+    cores.put("new", 7);
+    db.write(
+        tx -> tx.put(ref.as(Copying.Leg.class), new Copying.Leg(1, Set.copyOf(trays), cores)));
+
+    assertThat(db.read(view -> view.get(ref)).toString())
+        .isEqualTo(new Listing.Leg(1, trays, cores).toString());
+  }
+
+  @Test
+  void copiesInsideACollectionThatChangesKeepTheirOrders() {
+    record Week(Map<String, List<String>> byDay, List<List<String>> runs) {}
+    @StoredAs("Week")
+    record Copies(Map<String, Set<String>> byDay, List<Set<String>> runs) {
+      Copies {
+        var days = new HashMap<>(byDay);
+        days.replaceAll((day, stops) -> Set.copyOf(stops));
+        byDay = Map.copyOf(days);
+        runs = runs.stream().map(Set::copyOf).toList();
+      }
+    }
+    List<String> out = listed(1).trays();
+    List<String> back = out.reversed();
+    var week = new Week(Map.of("mon", out, "tue", back), List.of(out, back, listed(2).trays()));
+    Ref<Week> ref = db.update(tx -> tx.create(week));
+    db.write(
+        tx ->
+            tx.modify(
+                ref.as(Copies.class),
+                old ->
+                    new Copies(
+                        Map.of("mon", old.byDay.get("mon"), "wed", old.byDay.get("tue")),
+                        old.runs.reversed())));
+
+    Week now = db.read(view -> view.get(ref));
+    assertThat(now).isEqualTo(new Week(Map.of("mon", out, "wed", back), week.runs.reversed()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyOfItemsThatHoldArraysKeepsTheirOrder(boolean copiesAnew) {
+    record Point(double[] at) {}
+    record Path(String name, List<Point> points) {}
+    @StoredAs("Path")
+    record Copied(String name, Set<Point> points) {
+      Copied {
+        points = Set.copyOf(points);
+      }
+    }
+    List<Double> places = IntStream.range(0, 30).mapToObj(i -> (double) i).toList();
+    List<Point> points = places.stream().map(x -> new Point(new double[] {x})).toList();
+    Ref<Path> ref = db.update(tx -> tx.create(new Path("a", points)));
+    db.write(
+        tx ->
+            tx.modify(
+                ref.as(Copied.class),
+                old -> new Copied("b", copiesAnew ? new HashSet<>(old.points) : old.points)));
+
+    assertThat(db.read(view -> view.get(ref)).points())
+        .extracting(point -> point.at[0])
+        .isEqualTo(places);
+  }
+
+  @Test
+  void aReversedViewOfASetIsAnOrder() {
+    record Tags(Set<String> tags) {}
+    var tags = new LinkedHashSet<>(listed(1).trays());
+    Ref<Tags> ref = db.update(tx -> tx.create(new Tags(tags)));
+    db.write(tx -> tx.put(ref, new Tags(tags.reversed())));
+
+    assertThat(db.read(view -> view.get(ref)).tags()).containsExactlyElementsOf(tags.reversed());
+  }
+
+  @Test
+  void anEnumSetThatGrowsKeepsItsNaturalOrder() {
+    record Sides(Set<Side> sides) {}
+    Ref<Sides> ref = db.update(tx -> tx.create(new Sides(EnumSet.of(Side.STARBOARD))));
+    db.write(tx -> tx.put(ref, new Sides(EnumSet.allOf(Side.class))));
+
+    assertThat(db.read(view -> view.get(ref)).sides()).containsExactly(Side.values());
+  }
+
+  private static Listing.Leg numbered(int n, Listing.Leg leg) {
+    return new Listing.Leg(n, leg.trays(), leg.cores());
+  }
+
+  private static Map<String, Integer> reversed(Map<String, Integer> cores) {
+    return new LinkedHashMap<>(new LinkedHashMap<>(cores).reversed());
   }
 
   private static Listing.Leg listed(int n) {
