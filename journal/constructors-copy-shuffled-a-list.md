@@ -26,8 +26,19 @@ Copied sets inside one another were also merged again at each level, and 200 lev
 2 to 9 times for 20,000 to 100,000 nested records, in single runs on a busy machine.
 A record whose constructor makes such a copy keeps its stored bytes and 128 more in the cache.
 
-**Still open** (`CopiedSetsLoseTheirOrders`). Two elements without a key that are both rebuilt may hold the same set in different orders.
-Sorted sets refuse that. Here a refusal would also hit a single tool, whose own runs store equal sets in several orders.
-Nor is the order kept of the sets in a list or map that changes, if a constructor copies each: the merge would have to be told which nodes have no order.
-A fourth tester found that items which hold arrays have other hashes at each decoding, so their set never looks unchanged (`CopiedSetOfArraysIsShuffled`).
-Marking the nodes that have no order, and writing their stored items in the stored order, should close these last two. That has not been tried.
+**What that left.** Two rebuilt elements without a key that held one set in different orders got a random one. So did the sets in a list or map that changed, a set that
+itself changed, and a set whose items hold arrays, which have other hashes at each decoding. Independent model testers found these.
+
+**The second fix** has two parts. A read remembers the stored order for the very set or map that the constructor made (`ChanceOrder`). `Set.copyOf` of such a set is that set, so
+the order follows it into any record, and is in the bytes before any merge. Any other set without an order is marked in the written tree (`Unordered`), and gets the order of the
+stored one that it is paired with, or else equals, or else stands in the place of. New items go last. The merge then sees what it would of a `LinkedHashSet`, and `Inventory` lost its shuffles.
+
+Ordering by position alone, at each level again, undid what an equal set had settled. A fuzzer of orders showed it. The reversed view of a `LinkedHashSet` reports no order, and was
+taken for chance. An `EnumSet` reports none either, so a set whose old items are in order is left as it is.
+
+**Its tests** are the seven from `StoredOrderTest.rebuiltElementsKeepTheOrdersOfTheCopies...` on. **It costs** 128 bytes for each copied set or map in the cache, and 8 for each item.
+A write with a `HashSet` or `HashMap` that the program built is now merged on trees even if the types hold the object exactly.
+
+**Still open** (`CopiedSetsLoseTheirOrders`). `new HashSet<>(set)` makes an instance that nothing links to the old one. If records without a key are rebuilt with it and also change places, and
+their sets have items in common, a set can get the other's order. The write is call for call that of records which stayed in place and were edited otherwise.
+A refusal would also hit a single tool, whose own runs store equal sets in several orders.

@@ -10,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,13 +32,7 @@ final class Digits {
   /** By path, whether absence is the only source of what a missing field reads as. */
   private final Map<String, Boolean> unset = new HashMap<>();
 
-  private final Inventory gone;
-
-  /** By path and content, the views of the sets and maps that left. Few writes need them. */
-  private @Nullable Map<Object, Map<Object, JsonNode>> orders;
-
   Digits(Inventory gone) {
-    this.gone = gone;
     gone.records().forEach(this::noteUnset);
     List<Inventory.Reading> readings = gone.readings();
     for (Inventory.Reading reading : readings) {
@@ -77,13 +70,10 @@ final class Digits {
 
   /** A written node with those digits. The records that it passes on have their own. */
   JsonNode restore(Binding binding, JsonNode written, String path) {
-    if ((inexact.isEmpty() && !unset.containsValue(true) && !Unordered.isIn(written))
+    if ((inexact.isEmpty() && !unset.containsValue(true))
         || written.isNull()
         || written instanceof PassedOn) {
       return written;
-    }
-    if (written instanceof Unordered && !(binding instanceof OptionalBinding)) {
-      arrange(binding, written, path);
     }
     return switch (binding) {
       case EnumBinding constant -> written; // What a fallback stands for is an unknown field.
@@ -122,25 +112,6 @@ final class Digits {
         yield fields;
       }
     };
-  }
-
-  /** Gives a set or map that has no order that of an equal one that left. */
-  private void arrange(Binding binding, JsonNode written, String path) {
-    if (orders == null) {
-      orders = new HashMap<>();
-      for (Inventory.Ordered stored : gone.ordered()) {
-        JsonNode view = stored.binding().view(stored.node());
-        Object key = List.of(stored.path(), Views.content(stored.binding(), view));
-        orders.computeIfAbsent(key, k -> new LinkedHashMap<>()).put(Views.exactly(view), view);
-      }
-    }
-    Map<Object, JsonNode> equal =
-        orders.getOrDefault(List.of(path, Views.content(binding, written)), Map.of());
-    // Of several, it keeps the one that it has from its place. A refusal would stop a program that
-    // is the only tool, since its runs store equal sets in several orders.
-    if (!equal.isEmpty() && !equal.containsKey(Views.exactly(written))) {
-      Unordered.arrange(binding, equal.values().iterator().next(), written);
-    }
   }
 
   /** The written elements of a set, which may hold records that are passed on. */

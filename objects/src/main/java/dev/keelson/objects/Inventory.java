@@ -46,8 +46,8 @@ final class Inventory {
     }
   }
 
-  /** A stored set, or a map that is not sorted. */
-  record Ordered(Binding binding, JsonNode node, String path) {}
+  /** A set, or a map that is not sorted. */
+  record Ordered(Binding binding, JsonNode node) {}
 
   /** A record that is passed on, and where to. */
   record Arrival(PassedOn instance, String path) {}
@@ -148,7 +148,7 @@ final class Inventory {
         }
         if (collection.isSet()) {
           addOrder(collection, collection.asList(), node, path);
-          ordered.add(new Ordered(collection, node, path));
+          ordered.add(new Ordered(collection, node));
         }
       }
       case MapBinding map -> {
@@ -159,7 +159,7 @@ final class Inventory {
         if (map.isSorted()) {
           addOrder(map, map.unsorted(), node, path);
         } else {
-          ordered.add(new Ordered(map, node, path));
+          ordered.add(new Ordered(map, node));
         }
       }
       case RecordBinding record when node instanceof PassedOn instance ->

@@ -88,7 +88,7 @@ final class Merge {
           : (ObjectNode) PassedOn.restoreParts(written);
     }
     record.checkIsVersion(stored);
-    Unordered.arrange(record, view, written);
+    Unordered.arrangeAll(record, stored, view, written);
     Merge merge = new Merge();
     ObjectNode merged = merge.fields(record, stored, view, written, "");
     List<PartlyKnown> removed = merge.certainRemovals();

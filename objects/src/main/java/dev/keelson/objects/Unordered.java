@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -49,21 +50,26 @@ sealed interface Unordered {
 
   /** Gives each one in a written node the order of what is in its place in a view. */
   static void arrange(Binding binding, JsonNode view, JsonNode written) {
+    arrange(binding, view, written, false);
+  }
+
+  /** Unless it goes by position, it leaves alone the elements that have changed or moved. */
+  private static void arrange(Binding binding, JsonNode view, JsonNode written, boolean byPosition) {
     if (!view.isContainerNode() || !isIn(written)) {
       return;
     }
     switch (binding) {
       case Scalar scalar -> {}
-      case OptionalBinding optional -> arrange(optional.content(), view, written);
+      case OptionalBinding optional -> arrange(optional.content(), view, written, byPosition);
       case SealedBinding family -> {
         if (family.namedIn(view).equals(family.namedIn(written))) {
-          arrange(family.namedIn(written), view, written);
+          arrange(family.namedIn(written), view, written, byPosition);
         }
       }
       case RecordBinding record ->
           record
               .fields()
-              .forEach(f -> arrange(f.binding(), view.path(f.name()), written.path(f.name())));
+              .forEach(f -> arrange(f.binding(), view.path(f.name()), written.path(f.name()), byPosition));
       case MapBinding map -> {
         arrangeKeys(map, view, written);
         Map<Object, MapBinding.Entry> before = map.entries(view);
@@ -71,22 +77,57 @@ sealed interface Unordered {
             .forEach(
                 (key, entry) -> {
                   if (before.get(key) instanceof MapBinding.Entry old) {
-                    arrange(map.value(), old.value(), entry.value());
+                    arrange(map.value(), old.value(), entry.value(), byPosition);
                   }
                 });
       }
       case CollectionBinding collection -> {
+        Binding element = collection.element();
         if (written instanceof Array set) {
-          arrangeItems(collection.element(), view, set);
+          arrangeItems(element, view, set);
         }
-        for (int i = 0; i < written.size(); i++) {
-          arrange(collection.element(), view.path(i), written.get(i));
+        for (int i = 0; i < Math.min(view.size(), written.size()); i++) {
+          JsonNode item = written.get(i);
+          if (byPosition
+              || (isIn(item)
+                  && Views.content(element, view.path(i)).equals(Views.content(element, item)))) {
+            arrange(element, view.path(i), item, byPosition);
+          }
         }
       }
     }
   }
 
-  /** The same for a map's own entries. A stored node will do as well as a view. */
+  /**
+   * Gives each one its first order, which a merge replaces wherever it pairs it with a stored one.
+   *
+   * <p>That is the order of an equal one anywhere in the record, since it may have been moved. If
+   * there are none or several, its position decides. A refusal would stop a program that is the
+   * only tool, whose runs store equal sets in several orders.
+   */
+  static void arrangeAll(RecordBinding record, JsonNode stored, JsonNode view, JsonNode written) {
+    if (!isIn(written)) {
+      return;
+    }
+    arrange(record, view, written, true);
+    Map<Object, Map<Object, JsonNode>> orders = new HashMap<>();
+    for (Inventory.Ordered old : Inventory.of(record, stored, "").ordered()) {
+      JsonNode order = old.binding().view(old.node());
+      orders
+          .computeIfAbsent(Views.content(old.binding(), order), key -> new LinkedHashMap<>())
+          .put(Views.exactly(order), order);
+    }
+    for (Inventory.Ordered each : Inventory.of(record, written, "").ordered()) {
+      if (each.node() instanceof Unordered
+          && orders.get(Views.content(each.binding(), each.node()))
+              instanceof Map<Object, JsonNode> equal
+          && !equal.containsKey(Views.exactly(each.node()))) {
+        arrange(each.binding(), equal.values().iterator().next(), each.node());
+      }
+    }
+  }
+
+  /** Does {@link #arrange} for a map's own entries. A stored node will do as well as a view. */
   static void arrangeKeys(MapBinding map, JsonNode view, JsonNode written) {
     if (!(written instanceof Unordered)) {
       return;

@@ -4,10 +4,11 @@ import dev.keelson.bugs.Cluster;
 import dev.keelson.bugs.Rig;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.Ref;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** A trip out and its return keep their orders when a tool that reads sets renames them. */
+/** A trip out and its return keep their orders when a tool that reads sets renames and swaps them. */
 final class CopiedSetsLoseTheirOrders {
   interface Listing {
     record Trip(String name, List<String> stops) {}
@@ -18,7 +19,7 @@ final class CopiedSetsLoseTheirOrders {
   interface Copying {
     record Trip(String name, Set<String> stops) {
       public Trip {
-        stops = Set.copyOf(stops);
+        stops = new HashSet<>(stops);
       }
 
       Trip renamed() {
@@ -28,7 +29,7 @@ final class CopiedSetsLoseTheirOrders {
 
     record Plan(List<Trip> trips) {
       Plan renamed() {
-        return new Plan(trips.stream().map(Trip::renamed).toList());
+        return new Plan(trips.reversed().stream().map(Trip::renamed).toList());
       }
     }
   }
@@ -47,7 +48,7 @@ final class CopiedSetsLoseTheirOrders {
 
           var now =
               db.read(view -> view.get(plan)).trips().stream().map(Listing.Trip::stops).toList();
-          Rig.expect(now.equals(List.of(stops, stops.reversed())), "both keep their orders", now);
+          Rig.expect(now.equals(List.of(stops.reversed(), stops)), "both keep their orders", now);
         });
   }
 }
