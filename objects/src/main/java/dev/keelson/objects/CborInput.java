@@ -191,13 +191,15 @@ class CborInput {
     } else if (depth >= Document.MAX_DEPTH) {
       throw new Irregular();
     } else if (is(Cbor.ARRAY)) {
-      ArrayNode array = special.apply(at) instanceof ArrayNode own ? own : JsonNodeFactory.instance.arrayNode();
+      ArrayNode array =
+          special.apply(at) instanceof ArrayNode own ? own : JsonNodeFactory.instance.arrayNode();
       for (int left = length(); left > 0; left--) {
         array.add(node(special, depth + 1));
       }
       return array;
     }
-    ObjectNode object = special.apply(at) instanceof ObjectNode own ? own : JsonNodeFactory.instance.objectNode();
+    ObjectNode object =
+        special.apply(at) instanceof ObjectNode own ? own : JsonNodeFactory.instance.objectNode();
     for (int left = length(); left > 0; left--) {
       if (!is(Cbor.TEXT)) {
         throw new Irregular();

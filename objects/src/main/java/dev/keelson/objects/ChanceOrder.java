@@ -86,11 +86,14 @@ final class ChanceOrder {
 
   /** A copy stands for the item that it equals, or else for the one in its place. */
   private static void noteItems(Binding element, List<?> read, List<?> held, Decoding in) {
-    Map<@Nullable Object, Integer> places = placesOf(read);
+    Map<@Nullable Object, Integer> places = null;
     for (int i = 0; i < held.size(); i++) {
       Object copy = held.get(i);
-      boolean isInPlace = i < read.size() && Objects.equals(read.get(i), copy);
-      int place = isInPlace ? i : places.getOrDefault(copy, i);
+      int place = i;
+      if (i >= read.size() || !Objects.equals(read.get(i), copy)) {
+        places = places == null ? placesOf(read) : places;
+        place = places.getOrDefault(copy, i);
+      }
       note(element, place < read.size() ? read.get(place) : null, copy, in);
     }
   }

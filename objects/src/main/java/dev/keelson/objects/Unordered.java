@@ -54,7 +54,8 @@ sealed interface Unordered {
   }
 
   /** Unless it goes by position, it leaves alone the elements that have changed or moved. */
-  private static void arrange(Binding binding, JsonNode view, JsonNode written, boolean byPosition) {
+  private static void arrange(
+      Binding binding, JsonNode view, JsonNode written, boolean byPosition) {
     if (!view.isContainerNode() || !isIn(written)) {
       return;
     }
@@ -69,7 +70,10 @@ sealed interface Unordered {
       case RecordBinding record ->
           record
               .fields()
-              .forEach(f -> arrange(f.binding(), view.path(f.name()), written.path(f.name()), byPosition));
+              .forEach(
+                  f ->
+                      arrange(
+                          f.binding(), view.path(f.name()), written.path(f.name()), byPosition));
       case MapBinding map -> {
         arrangeKeys(map, view, written);
         Map<Object, MapBinding.Entry> before = map.entries(view);

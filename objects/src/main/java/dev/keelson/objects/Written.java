@@ -25,8 +25,7 @@ record Written(RecordBinding record, Object instance, byte[] bytes, Encoding enc
 
   /** The fields as a tree, with a {@link PassedOn} for each instance that was read. */
   ObjectNode fields() {
-    return (ObjectNode)
-        encoding.tree(bytes, record.documentHead().length());
+    return (ObjectNode) encoding.tree(bytes, record.documentHead().length());
   }
 
   /** The same, to replace an object: an instance that was read is passed on, even an exact one. */

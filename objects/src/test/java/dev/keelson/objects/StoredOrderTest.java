@@ -94,6 +94,10 @@ class StoredOrderTest {
     }
   }
 
+  /** No two of its items collide in a hash table, so a copy has no trace of their order. */
+  private static final Listing.Leg LETTERS =
+      new Listing.Leg(1, List.of("d", "a", "f", "c", "e", "b"), cores("c", "a", "d", "b"));
+
   @AutoClose static final TestDatabase DATABASE = TestDatabase.start();
   @AutoClose final Keelson db = Keelson.of(DATABASE.connect());
 
@@ -261,7 +265,7 @@ class StoredOrderTest {
 
   @Test
   void rebuiltElementsKeepTheOrdersOfTheCopiesThatTheyCarryOver() {
-    Listing.Leg out = listed(1);
+    Listing.Leg out = LETTERS;
     var back = new Listing.Leg(2, out.trays().reversed(), reversed(out.cores()));
     Ref<Listing.Route> ref = db.update(tx -> tx.create(new Listing.Route(List.of(out, back))));
     db.write(
@@ -287,7 +291,7 @@ class StoredOrderTest {
       }
     }
     record Route(List<Leg> legs) {}
-    Listing.Leg out = listed(1);
+    Listing.Leg out = LETTERS;
     var back = new Listing.Leg(2, out.trays().reversed(), reversed(out.cores()));
     var legs = dropped == 0 ? List.of(out, back) : List.of(out, listed(2), listed(3));
     Ref<Listing.Route> ref = db.update(tx -> tx.create(new Listing.Route(legs)));
@@ -311,8 +315,7 @@ class StoredOrderTest {
     cores.remove(trays.remove(3));
     trays.add("new");
     cores.put("new", 7);
-    db.write(
-        tx -> tx.put(ref.as(Copying.Leg.class), new Copying.Leg(1, Set.copyOf(trays), cores)));
+    db.write(tx -> tx.put(ref.as(Copying.Leg.class), new Copying.Leg(1, Set.copyOf(trays), cores)));
 
     assertThat(db.read(view -> view.get(ref)).toString())
         .isEqualTo(new Listing.Leg(1, trays, cores).toString());

@@ -8,7 +8,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** A trip out and its return keep their orders when a tool that reads sets renames and swaps them. */
+/**
+ * A trip out and its return keep their orders when a tool that reads sets renames and swaps them.
+ */
 final class CopiedSetsLoseTheirOrders {
   interface Listing {
     record Trip(String name, List<String> stops) {}
