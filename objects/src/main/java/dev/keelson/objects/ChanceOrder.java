@@ -54,6 +54,7 @@ final class ChanceOrder {
   }
 
   /** Notes the orders that a constructor has lost, which was given one value and keeps another. */
+  @SuppressWarnings("ReferenceEquality") // The very instance that was read has its order.
   static void note(Binding binding, @Nullable Object read, @Nullable Object held, Decoding in) {
     if (read == null || held == null || read == held || !mayBeIn(binding)) {
       return;
@@ -135,7 +136,7 @@ final class ChanceOrder {
       out.markUnordered();
       return;
     }
-    Map<@Nullable Object, Integer> places = new IdentityHashMap<>(order.length);
+    var places = new IdentityHashMap<@Nullable Object, Integer>(order.length);
     for (Object item : order) {
       places.put(item, places.size());
     }
