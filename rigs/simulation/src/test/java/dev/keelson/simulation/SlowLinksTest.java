@@ -118,6 +118,20 @@ class SlowLinksTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"3000, 10", "6000, 1000000"})
+  void writesAreStagedAcrossRoundTripsOfSeconds(int millis, int bytes) {
+    long id = user.create(1)[0];
+    setRoundTrips(millis);
+    scene.world.run(20 * World.SECONDS);
+
+    var written = user.start(db -> db.write(tx -> tx.put(id, new byte[bytes])));
+    scene.world.run(90 * World.SECONDS);
+
+    assertThat(written.get()).isPositive();
+    assertThat(replies).noneMatch(reply -> reply.toString().contains("majority"));
+  }
+
+  @ParameterizedTest
   @CsvSource({"0, 700", "600, 1300"})
   void aGatewayThatIsCutOffAfterLongRoundTripsSendsItsClientsAway(int millisNow, int limitMillis) {
     setRoundTrips(600);

@@ -156,7 +156,7 @@ public final class NodeCore implements NodeLogic {
     locate(feed.ledger().topology());
     // An election may need a node that only the log's unapplied end has the address of.
     raft.unapplied().flatMap(Feed::topologiesIn).forEach(this::locate);
-    rollCall = new RollCall(context, feed);
+    rollCall = new RollCall(context, feed, gateways::publish);
     soundings = new Soundings(context, gateways::publish);
     readmission = new Readmission(context, raft, feed, shards::onPresent);
   }

@@ -1,5 +1,6 @@
 package dev.keelson.server.core;
 
+import dev.keelson.server.gateway.ToGateway;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Period;
@@ -7,10 +8,12 @@ import dev.keelson.server.wire.PeerMessage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Finds the nodes that this one does not hear. A link between two followers may carry nothing until
- * a third node fails, and an operator must know beforehand that it is cut.
+ * a third node fails, and an operator must know beforehand that it is cut. Gateways learn
+ * from it which of the nodes that they wait for are only slow.
  */
 final class RollCall {
   private static final long PERIOD_MICROS = 1_000_000;
@@ -18,12 +21,14 @@ final class RollCall {
 
   private final CoreContext context;
   private final LedgerView feed;
+  private final Consumer<ToGateway> gateways;
   private final Period period = new Period(PERIOD_MICROS);
   private final Map<Integer, Long> heardMicros = new HashMap<>();
 
-  RollCall(CoreContext context, LedgerView feed) {
+  RollCall(CoreContext context, LedgerView feed, Consumer<ToGateway> gateways) {
     this.context = context;
     this.feed = feed;
+    this.gateways = gateways;
   }
 
   void tick() {
@@ -36,7 +41,9 @@ final class RollCall {
   void onHere(int from, PeerMessage.Here here) {
     if (here.identity() == feed.identity() && feed.members().contains(from)) {
       heardMicros.put(from, context.now());
-      if (!here.hearsYou()) {
+      if (here.hearsYou()) {
+        gateways.accept(new ToGateway.Heard(from));
+      } else {
         greet(from);
       }
     }

@@ -3,7 +3,6 @@ package dev.keelson.server.gateway;
 import dev.keelson.protocol.TxId;
 import dev.keelson.server.gateway.Stager.Part;
 import dev.keelson.server.ledger.LedgerView;
-import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.PeerMessage;
@@ -63,12 +62,14 @@ final class BulkStager {
 
   private final AgentContext context;
   private final LedgerView feed;
+  private final StagePatience patience;
   private final Set<Upload> uploads = new LinkedHashSet<>();
 
   /** By node, when it will count as silent unless it answers. Later commits need not wait again. */
   private final Map<Integer, Long> silentAfter = new HashMap<>();
 
-  BulkStager(AgentContext context, LedgerView feed) {
+  BulkStager(AgentContext context, LedgerView feed, StagePatience patience) {
+    this.patience = patience;
     this.context = context;
     this.feed = feed;
   }
@@ -142,11 +143,16 @@ final class BulkStager {
     }
 
     /** Whether some replica has lately made a piece durable, or one is on its way there. */
-    boolean isMoving() {
+    boolean hasMovedWithin(long micros) {
       return (expiryMillis == StagePiece.UNSEALED || feed.ledger().timeMillis() < expiryMillis)
           && targets.values().stream()
               .anyMatch(
-                  target -> !target.leftOut && !isIdleFor(target, GatewayLimits.STAGING_MICROS));
+                  target -> !target.leftOut && !isIdleFor(target, micros));
+    }
+
+    /** Whether that node is sent no more, since its link broke. */
+    boolean leavesOut(int node) {
+      return targets.get(node) instanceof Target target && target.leftOut;
     }
 
     /** It may now wait for a reservation whose holder needs the credit. */
@@ -324,7 +330,7 @@ final class BulkStager {
       if (expiryMillis == StagePiece.UNSEALED
           && couldBeDurableOn(
               each -> each.unsent.isEmpty() && each.unansweredBytes < WINDOW_BYTES)) {
-        expiryMillis = feed.ledger().timeMillis() + GatewayLimits.STAGE_LIFE_MILLIS;
+        expiryMillis = feed.ledger().timeMillis() + patience.lifeMillis();
         parts.forEach(part -> part.passOverRestarts(feed.ledger().topology()));
         parts.forEach(part -> queue(part, StagePiece.seal(part.staged(), expiryMillis)));
         sendPieces();

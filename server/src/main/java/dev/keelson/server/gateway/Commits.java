@@ -36,6 +36,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +87,7 @@ final class Commits {
   private final Forwarder forwarder;
   private final ReaderPools readerPools;
   private final Admission admission;
+  private final StagePatience patience;
   private final Stager stager;
   private final BulkStager bulkStager;
   private final Affinity affinity;
@@ -131,8 +133,9 @@ final class Commits {
     this.sessions = sessions;
     this.forwarder = forwarder;
     this.readerPools = readerPools;
+    this.patience = new StagePatience(context);
     this.stager = new Stager(context);
-    this.bulkStager = new BulkStager(context, feed);
+    this.bulkStager = new BulkStager(context, feed, patience);
     this.affinity = affinity;
     this.route = route;
   }
@@ -210,10 +213,15 @@ final class Commits {
     }
   }
 
+  void onHeard(int node) {
+    patience.onHeard(node);
+  }
+
   void onLinkDown(int node) {
     lostLink = true;
     stager.onLinkDown(node);
     bulkStager.onLinkDown(node);
+    patience.onLinkDown(node);
     inFlight.values().forEach(commit -> commit.onLinkDown(node));
   }
 
@@ -299,6 +307,7 @@ final class Commits {
     private BulkStager.@Nullable Upload upload;
     private Phase phase = Phase.QUEUED;
     private Room room;
+    private long stagingMicros;
     private long resendMicros;
     private long deadlineMicros = arrivedMicros + GatewayLimits.COMMIT_QUEUE_MICROS;
     private long askedMicros;
@@ -337,7 +346,7 @@ final class Commits {
         return;
       }
       checkedThrough = feed.ledger().commitNumber();
-      expiryMillis = feed.ledger().timeMillis() + GatewayLimits.STAGE_LIFE_MILLIS;
+      expiryMillis = feed.ledger().timeMillis() + patience.lifeMillis();
       weight = Staged.weightOf(request.writes());
       if (route.goesInLog(request.writes(), weight, queuedAsHot)) {
         route.onSentToLog(key, weight);
@@ -389,6 +398,7 @@ final class Commits {
     private void beginStaging(long firstResendMicros) {
       waiting.remove(request.id(), this);
       phase = Phase.STAGING;
+      stagingMicros = context.now();
       resendMicros = firstResendMicros;
       deadlineMicros = context.now() + GatewayLimits.STAGING_MICROS + Staged.transferMicros(bytes);
     }
@@ -404,10 +414,11 @@ final class Commits {
         if (now >= deadlineMicros
             || session.closed
             || (outage() instanceof Outage outage
-                && now >= outage.sinceMicros() + GatewayLimits.STAGING_MICROS)) {
+                && now >= outage.sinceMicros() + GatewayLimits.STAGING_MICROS
+ && !areMajoritiesThere())) {
           onAbandoned();
         }
-      } else if (now >= deadlineMicros && !isUploading()) {
+      } else if (now >= deadlineMicros && !isOnlySlow(now)) {
         String what =
             parts.stream()
                 .filter(part -> !part.isDurable())
@@ -478,8 +489,20 @@ final class Commits {
     }
 
     /** A slow disk or link is no missing majority, and a refusal would only repeat the writes. */
-    private boolean isUploading() {
-      return upload != null && phase == Phase.STAGING && upload.isMoving();
+    private boolean isOnlySlow(long now) {
+      if (phase != Phase.STAGING) {
+        return false;
+      }
+      long patienceMicros =
+          areMajoritiesThere()
+              ? patience.lifeMillis() * 1000
+              : GatewayLimits.STAGING_MICROS;
+      return upload != null ? upload.hasMovedWithin(patienceMicros) : now < stagingMicros + patienceMicros;
+    }
+
+    private boolean areMajoritiesThere() {
+      IntPredicate mayAnswer = node -> patience.isThere(node) && (upload == null || !upload.leavesOut(node));
+      return parts.stream().allMatch(part -> part.isDurable() || part.couldBeDurableOn(mayAnswer));
     }
 
     void onLinkDown(int node) {
@@ -511,8 +534,8 @@ final class Commits {
         if (upload != null) {
           upload.onStaged();
           expiryMillis = upload.expiryMillis();
-          deadlineMicros = Math.max(deadlineMicros, context.now() + GatewayLimits.STAGING_MICROS);
         }
+        deadlineMicros = Math.max(deadlineMicros, context.now() + GatewayLimits.STAGING_MICROS);
         // The sequencer then has only the last few commits to check, and sees fewer that lose.
         if (checkAgainstFeed(request, blind) instanceof Reply.Conflict conflict) {
           giveUp(conflict);
@@ -658,6 +681,9 @@ final class Commits {
     }
 
     private void conclude(Reply reply) {
+      if (phase == Phase.ASKED) {
+        patience.onDecided(context.now() - askedMicros);
+      }
       if (reply instanceof Reply.Committed(long number)) {
         check(number <= feed.ledger().commitNumber(), "an answer follows its invalidations (I5)");
 

@@ -127,6 +127,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
         evacuation.spreadOver(advice.evacuationMicros());
       }
       case ToGateway.InTransit news -> context.setTransit(news.node(), news.transit());
+      case ToGateway.Heard(int node) -> commits.onHeard(node);
       case ToGateway.LinkDown(int node) -> {
         reader.onLinkDown(node);
         commits.onLinkDown(node);

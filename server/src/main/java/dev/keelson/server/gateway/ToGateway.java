@@ -81,6 +81,9 @@ public sealed interface ToGateway {
   /** News of the bulk lanes to and from that node. */
   record InTransit(int node, Transit transit) implements ToGateway {}
 
+  /** That node has just said that it is there, and hears this one. */
+  record Heard(int node) implements ToGateway {}
+
   /** A link to or from that node broke, so messages may have been lost. */
   record LinkDown(int node) implements ToGateway {}
 }

@@ -20,8 +20,8 @@ public final class GatewayLimits {
   public static final long BULK_COMMIT_QUEUE_MICROS = 30_000_000;
 
   /**
-   * With the time to transfer the writes, how long a shard may take to reach a majority. It
-   * outlasts an election.
+   * With the time to transfer the writes, how long a commit waits for a shard whose majority is not heard from. It
+   * outlasts an election, and the time between two of a node's greetings.
    */
   public static final long STAGING_MICROS = 2_000_000;
 
@@ -32,10 +32,12 @@ public final class GatewayLimits {
   public static final long COMMIT_RESULT_MICROS = 1_500_000;
 
   /**
-   * Staged writes with no decision are dropped after this long on the log's clock (I8). It is far
-   * longer than a live gateway waits.
+   * Staged writes with no decision are dropped after this long on the log's clock (I8), or later where decisions are slow.
    */
   public static final long STAGE_LIFE_MILLIS = 20_000;
+
+  /** Bounds that, since one decision may have waited out an outage. */
+  public static final long LONGEST_STAGE_LIFE_MILLIS = 120_000;
 
   /**
    * Events that wait this long for a thread mean overload. Holding updates back costs each a
