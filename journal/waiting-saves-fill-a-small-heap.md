@@ -22,4 +22,4 @@ The same load now makes 349 commits and none fails. The longest unrelated save t
 `ParkedCommitsTest` expects that answer at the same size at which it expected a refusal.
 
 **Cost.** One more reply in protocol 6. A commit that is sent back is uploaded twice, and holds its objects during the second upload, for 10 s at most. If that runs out, it can cost the next holder an attempt.
-The bound follows the leader's heap, so it does not protect a node whose heap is far smaller.
+At first the bound [followed only the leader's heap](waiting-commits-and-a-smaller-heap.md).

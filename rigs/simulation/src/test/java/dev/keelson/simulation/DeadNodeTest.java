@@ -36,6 +36,19 @@ class DeadNodeTest {
     assertThat(hasReplicas()).isTrue();
   }
 
+  @Test
+  void theWaitStandsStillWhileAllDisksHang() {
+    scene.cluster.machines().forEach(machine -> machine.setDiskStuck(true));
+    scene.world.run(wait + 20 * SECONDS);
+    scene.cluster.machines().forEach(machine -> machine.setDiskStuck(machine.equals(dead)));
+
+    scene.world.run(60 * SECONDS);
+    assertThat(hasReplicas()).isTrue();
+
+    scene.world.run(wait);
+    assertThat(hasReplicas()).isFalse();
+  }
+
   private void restartLeader() {
     Machine leader = scene.leader();
     leader.crash();

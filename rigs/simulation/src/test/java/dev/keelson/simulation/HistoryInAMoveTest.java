@@ -282,6 +282,55 @@ class HistoryInAMoveTest implements Tap {
         .isEqualTo(oldest);
   }
 
+  @Test
+  void theLastHolderIsWaitedForAfterAllDisksHaveHungForLong() {
+    Scene scene = new Scene(cluster -> cluster.found(6, 2, 1), 1000);
+    long counter = scene.connect(scene.leader()).create(1)[0];
+    Machine holder = replicas(scene, counter).getFirst();
+    Machine gateway = stranger(scene, counter);
+    overwrite(scene.connect(gateway), counter, 9);
+    scene.world.run(5 * SECONDS);
+    scene.cluster.addTap(this);
+    fetches = false;
+    scene.order(gateway, new Request.Admin.DrainNode(holder.id()));
+    scene.await("copy", () -> !replicas(scene, counter).contains(holder));
+    scene.world.run(5 * SECONDS);
+
+    scene.cluster.machines().forEach(machine -> machine.setDiskStuck(true));
+    scene.world.run(scene.cluster.tuning().deadNodeMicros() + 20 * SECONDS);
+    scene.cluster.machines().forEach(machine -> machine.setDiskStuck(machine.equals(holder)));
+    scene.world.run(5 * SECONDS);
+    holder.setDiskStuck(false);
+    scene.world.run(5 * SECONDS);
+    fetches = true;
+
+    assertWholeOnceDrained(scene, counter, 10);
+  }
+
+  @Test
+  void aDrainedDeadNodeIsReplacedWhileAMoveWaitsForItsWordOnTheHistory() {
+    Scene scene = new Scene(cluster -> cluster.found(3, 1, 3), 1000);
+    List<Machine> old = scene.cluster.machines();
+    User user = scene.connect(old.getFirst());
+    long counter = user.create(1)[0];
+    scene.cluster.limitHistory(1000, Long.MAX_VALUE);
+    scene.world.run(30 * SECONDS);
+    scene.cluster.limitHistory(Long.MAX_VALUE, Long.MAX_VALUE);
+    overwrite(user, counter, 9);
+    Machine dead = old.getLast();
+    dead.crash();
+    for (int i = 0; i < 3; i++) {
+      Machine added = scene.cluster.addMachine();
+      added.start();
+      scene.order(old.getFirst(), new Request.Admin.AddNode(added.id(), added.address(), ""));
+    }
+    Machine gateway = scene.cluster.machines().getLast();
+
+    old.forEach(each -> scene.order(gateway, new Request.Admin.DrainNode(each.id())));
+
+    scene.await("a third live copy", () -> !replicas(scene, counter).contains(dead));
+  }
+
   private static void assertWholeOnceDrained(Scene scene, long counter, int versions) {
     int nodes = scene.cluster.machines().size();
     scene.world.run(10 * SECONDS);

@@ -227,6 +227,7 @@ class HistoryTest {
     killed.workstation.crash();
     scene.world.run(scene.cluster.tuning().deadNodeMicros());
     work(80);
+    scene.cluster.limitHistory(62_000, 1 << 24); // So nothing goes for its age in the next second.
     long oldest = user.call(db -> db.history().oldest());
 
     // Each disk is short of room until it has dropped anything.

@@ -4,6 +4,7 @@ import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Request;
 import dev.keelson.simulation.Scene.User;
@@ -114,6 +115,32 @@ class ReliefTest {
     scene.await("a third copy", () -> !shard(scene).replicas().contains(3));
 
     assertThat(shard(scene).replicas()).doesNotContain(hung);
+  }
+
+  @Test
+  void replicasDoNotReturnToANodeThatHadNoRoomForACommit() {
+    Scene scene = new Scene(cluster -> cluster.found(4, 8, 3));
+    long id = create(scene);
+    int small = shardOf(scene, id).replicas().getLast();
+    scene.cluster.machine(small).setCapacity(20 * VALUE_BYTES);
+    long before = replicasOn(scene, small);
+    User user = scene.connect(scene.leader());
+    user.call(db -> db.write(tx -> tx.overwrite(id, new byte[15 * VALUE_BYTES])));
+    scene.await("relief", () -> replicasOn(scene, small) < before);
+
+    scene.world.run(60 * SECONDS);
+
+    assertThat(replicasOn(scene, small)).isLessThan(before);
+  }
+
+  private static NodeStatus.Shard shardOf(Scene scene, long id) {
+    return scene.leader().status().shards().get(Ids.shard(id));
+  }
+
+  private static long replicasOn(Scene scene, int node) {
+    return scene.leader().status().shards().stream()
+        .filter(shard -> shard.replicas().contains(node))
+        .count();
   }
 
   /** Nodes 4 and 5 have no room either, so nothing moves yet. */

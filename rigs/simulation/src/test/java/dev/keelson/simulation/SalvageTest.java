@@ -3,7 +3,6 @@ package dev.keelson.simulation;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import dev.keelson.protocol.Ids;
@@ -84,19 +83,11 @@ class SalvageTest {
   @ValueSource(ints = {1, 2, 3})
   void aFullDiskWithoutHistoryGivesEveryObjectThatItHolds(int seed) throws Exception {
     Random random = new Random(seed);
-    Scene scene = new Scene(cluster -> cluster.found(3, 4, 3));
-    Machine small = scene.followers().getFirst();
-    work(scene, scene.leader(), random, 30);
-    small.setSpareForHistory(-1 << 30); // As a real disk has before it is full.
-    scene.world.run(15 * SECONDS);
-    long whole = newest;
-    small.setCapacity(small.disk().liveBytes() + 5L * VALUE_BYTES);
-    work(scene, scene.leader(), random, 150);
-    scene.world.run(30 * SECONDS);
-    assertThat(small.status().waiting()).anyMatch(line -> line.contains("waits for disk space"));
-    small.crash();
+    Filled filled = fillUntilShardsShareNoCommit(random);
+    Scene scene = filled.scene();
+    Machine small = filled.small();
+    long whole = filled.whole();
 
-    assertThatThrownBy(() -> salvage(scene, small)).isInstanceOf(Salvage.NoCommonCommit.class);
     Salvage mixed = new Salvage(List.of(Wreck.of(scene.cluster, small)), true);
     assertThat(mixed.isMixed()).isTrue();
     Map<Long, ByteBuffer> found = contents(mixed);
@@ -182,6 +173,34 @@ class SalvageTest {
   }
 
   /** Commits that create, replace and delete objects on several shards. */
+  private record Filled(Scene scene, Machine small, long whole) {}
+
+  /** By chance all shards may stop at one commit. That is checked, and another cluster tried. */
+  private Filled fillUntilShardsShareNoCommit(Random random) throws Salvage.Impossible {
+    for (int tries = 0; tries < 5; tries++) {
+      users.clear();
+      byCommit.clear();
+      objects = Map.of();
+      Scene scene = new Scene(cluster -> cluster.found(3, 4, 3));
+      Machine small = scene.followers().getFirst();
+      work(scene, scene.leader(), random, 30);
+      small.setSpareForHistory(-1 << 30); // As a real disk has before it is full.
+      scene.world.run(15 * SECONDS);
+      long whole = newest;
+      small.setCapacity(small.disk().liveBytes() + 5L * VALUE_BYTES);
+      work(scene, scene.leader(), random, 150);
+      scene.world.run(30 * SECONDS);
+      assertThat(small.status().waiting()).anyMatch(line -> line.contains("waits for disk space"));
+      small.crash();
+      try {
+        assertThat(salvage(scene, small)).isGreaterThanOrEqualTo(whole);
+      } catch (Salvage.NoCommonCommit expected) {
+        return new Filled(scene, small, whole);
+      }
+    }
+    throw new AssertionError("The shards always shared a commit");
+  }
+
   private void work(Scene scene, Machine gateway, Random random, int commits) {
     while (users.size() < 5) {
       users.add(scene.connect(gateway));

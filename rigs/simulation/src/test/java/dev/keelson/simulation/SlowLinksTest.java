@@ -132,6 +132,20 @@ class SlowLinksTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {4000, 5000})
+  void aLockIsKeptWhileSessionsCannotOpenAcrossLongRoundTrips(int millis) {
+    long id = user.create(1)[0];
+    var lock = user.call(db -> db.lock(id));
+
+    setRoundTrips(millis);
+    scene.world.run(60 * World.SECONDS);
+    setRoundTrips(0);
+    scene.world.run(20 * World.SECONDS);
+
+    assertThat(user.<Boolean>call(_ -> lock.isHeld())).isTrue();
+  }
+
+  @ParameterizedTest
   @CsvSource({"0, 700", "600, 1300"})
   void aGatewayThatIsCutOffAfterLongRoundTripsSendsItsClientsAway(int millisNow, int limitMillis) {
     setRoundTrips(600);

@@ -10,6 +10,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.simulation.world.Conditions;
+import dev.keelson.simulation.world.Machine;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
@@ -69,6 +70,24 @@ class WaitingCommitsTest {
     scene.leader().crash();
 
     assertThat(save.get()).isPositive();
+  }
+
+  @Test
+  void aFollowerWithASmallerHeapBoundsWhatWaits() {
+    Machine small = scene.followers().getFirst();
+    small.crash();
+    small.setTuning(Tuning.forHeap(24 << 20));
+    small.start();
+    scene.await("return", () -> small.status().waiting().isEmpty());
+    scene.world.run(SECONDS);
+    List<Scene.User> users = Stream.generate(() -> scene.connect(small)).limit(10).toList();
+    Probe reader = hold(1);
+    List<Supplier<Long>> waiting = users.stream().map(user -> startSave(user, 120_000)).toList();
+    scene.world.run(500 * MILLIS);
+
+    assertThat(small.measure("commits_in_flight")).isBetween(1L, 3L);
+    reader.send(new Request.Release(1), _ -> {});
+    assertThat(waiting.stream().map(Supplier::get)).doesNotHaveDuplicates();
   }
 
   /** In a transaction that cannot run again. */

@@ -393,6 +393,7 @@ public final class NodeCore implements NodeLogic {
                 context.host().diskIsFull(),
                 context.host().diskSpace().spareBytes(),
                 shards.wantedBytes(),
+                context.tuning().waitingBytes(),
                 shards.isBusy(),
                 shards.reports()));
       }

@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 
 /**
  * Finds the nodes that this one does not hear. A link between two followers may carry nothing until
- * a third node fails, and an operator must know beforehand that it is cut. Gateways learn
- * from it which of the nodes that they wait for are only slow.
+ * a third node fails, and an operator must know beforehand that it is cut. Gateways learn from it
+ * which of the nodes that they wait for are only slow.
  */
 final class RollCall {
   private static final long PERIOD_MICROS = 1_000_000;

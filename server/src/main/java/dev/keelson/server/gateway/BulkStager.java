@@ -146,8 +146,7 @@ final class BulkStager {
     boolean hasMovedWithin(long micros) {
       return (expiryMillis == StagePiece.UNSEALED || feed.ledger().timeMillis() < expiryMillis)
           && targets.values().stream()
-              .anyMatch(
-                  target -> !target.leftOut && !isIdleFor(target, micros));
+              .anyMatch(target -> !target.leftOut && !isIdleFor(target, micros));
     }
 
     /** Whether that node is sent no more, since its link broke. */

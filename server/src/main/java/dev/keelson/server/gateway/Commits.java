@@ -415,7 +415,7 @@ final class Commits {
             || session.closed
             || (outage() instanceof Outage outage
                 && now >= outage.sinceMicros() + GatewayLimits.STAGING_MICROS
- && !areMajoritiesThere())) {
+                && !areMajoritiesThere())) {
           onAbandoned();
         }
       } else if (now >= deadlineMicros && !isOnlySlow(now)) {
@@ -494,14 +494,15 @@ final class Commits {
         return false;
       }
       long patienceMicros =
-          areMajoritiesThere()
-              ? patience.lifeMillis() * 1000
-              : GatewayLimits.STAGING_MICROS;
-      return upload != null ? upload.hasMovedWithin(patienceMicros) : now < stagingMicros + patienceMicros;
+          areMajoritiesThere() ? patience.lifeMillis() * 1000 : GatewayLimits.STAGING_MICROS;
+      return upload != null
+          ? upload.hasMovedWithin(patienceMicros)
+          : now < stagingMicros + patienceMicros;
     }
 
     private boolean areMajoritiesThere() {
-      IntPredicate mayAnswer = node -> patience.isThere(node) && (upload == null || !upload.leavesOut(node));
+      IntPredicate mayAnswer =
+          node -> patience.isThere(node) && (upload == null || !upload.leavesOut(node));
       return parts.stream().allMatch(part -> part.isDurable() || part.couldBeDurableOn(mayAnswer));
     }
 

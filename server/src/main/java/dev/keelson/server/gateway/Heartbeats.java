@@ -50,6 +50,9 @@ final class Heartbeats {
       session.reservations = heartbeat.reservations();
       renewLeases(session);
       notePins(session, heartbeat);
+    } else if (heartbeat.lockingClient() != 0) {
+      // Opening takes a round trip to a majority, which on long links can outlast the lease.
+      forwarder.hint(new PeerMessage.Renew(session.name, heartbeat.lockingClient(), new long[0]));
     }
     session.link.send(new Answer(call, null, Reply.DONE));
   }

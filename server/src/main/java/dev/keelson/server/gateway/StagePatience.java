@@ -35,8 +35,8 @@ final class StagePatience {
   }
 
   /**
-   * Notes how long the sequencer took to answer. A gateway sees the log's clock up to twice
-   * that late, and staging can take as long again, so the writes must live that much longer.
+   * Notes how long the sequencer took to answer. A gateway sees the log's clock up to twice that
+   * late, and staging can take as long again, so the writes must live that much longer.
    */
   void onDecided(long tookMicros) {
     lifeMillis =

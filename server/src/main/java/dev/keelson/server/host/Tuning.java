@@ -20,7 +20,7 @@ import dev.keelson.protocol.Limits;
  * @param loggedWriteBytes the largest commit whose writes may go in the log instead of being staged
  * @param gateways how many gateway agents the node has
  * @param waitingBytes the most that commits hold, in the whole cluster, while they wait for
- *     reservations
+ *     reservations. The least of all nodes' holds.
  */
 public record Tuning(
     long checkpointBytes,

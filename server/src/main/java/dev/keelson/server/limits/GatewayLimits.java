@@ -20,8 +20,8 @@ public final class GatewayLimits {
   public static final long BULK_COMMIT_QUEUE_MICROS = 30_000_000;
 
   /**
-   * With the time to transfer the writes, how long a commit waits for a shard whose majority is not heard from. It
-   * outlasts an election, and the time between two of a node's greetings.
+   * With the time to transfer the writes, how long a commit waits for a shard whose majority is not
+   * heard from. It outlasts an election, and the time between two of a node's greetings.
    */
   public static final long STAGING_MICROS = 2_000_000;
 
@@ -32,7 +32,8 @@ public final class GatewayLimits {
   public static final long COMMIT_RESULT_MICROS = 1_500_000;
 
   /**
-   * Staged writes with no decision are dropped after this long on the log's clock (I8), or later where decisions are slow.
+   * Staged writes with no decision are dropped after this long on the log's clock (I8), or later
+   * where decisions are slow.
    */
   public static final long STAGE_LIFE_MILLIS = 20_000;
 

@@ -69,8 +69,9 @@ public final class Layout {
   }
 
   /**
-   * An odd number where possible, and no fewer than any shard has replicas. Five only if that does
-   * not give one zone a majority which it would not have among three.
+   * An odd number where possible, and no fewer than any shard has replicas. Five only if so many
+   * nodes are sound, and that does not give one zone a majority which it would not have among
+   * three.
    */
   static int votersFor(Topology topology, IntPredicate isLost) {
     Collection<Long> zoneSizes =
@@ -82,10 +83,11 @@ public final class Layout {
             .values();
     int most = RaftLimits.MAX_VOTERS;
     long spread = zoneSizes.stream().mapToLong(size -> Math.min(size, most / 2)).sum();
+    long sound = zoneSizes.stream().mapToLong(size -> size).sum();
     boolean crowdsAZone =
         zoneSizes.size() >= 3 && spread < most && zoneSizes.stream().anyMatch(size -> size > 1);
     int nodes = topology.stayingNodes();
-    return Math.min(nodes, Math.max(topology.copies(), nodes >= most && !crowdsAZone ? most : 3));
+    return Math.min(nodes, Math.max(topology.copies(), sound >= most && !crowdsAZone ? most : 3));
   }
 
   /**

@@ -188,7 +188,7 @@ public final class Sequencer {
    * may need. So they have a bound, which one may pass for a brief wait.
    */
   private boolean lacksRoomToWait(Decide request) {
-    long room = context.tuning().waitingBytes() - waitingBytes;
+    long room = placer.waitingBytes() - waitingBytes;
     return bytesOf(request) > room
         && reservations.mayWaitBeyond(
             room < 0 ? 0 : BRIEF_WAIT_MICROS,

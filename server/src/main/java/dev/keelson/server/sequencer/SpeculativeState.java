@@ -30,6 +30,10 @@ final class SpeculativeState {
 
   private static final long IDLE_ENTRY_MICROS = 500_000;
   private static final long LONGEST_TIME_STEP_MICROS = 1_000_000;
+
+  /** A log that has committed nothing for this long is not slow but stopped, as by hung disks. */
+  private static final long STOPPED_MICROS = 30_000_000;
+
   private static final int BATCH_IDS = 100_000;
   private static final long BATCH_BYTES = 1 << 20;
   private static final int RECENT_CHANGES = 1 << 18;
@@ -50,6 +54,7 @@ final class SpeculativeState {
   private List<LongConsumer> waiters = new ArrayList<>();
   private long committedNumber;
   private long committedBatch;
+  private long committedMicros;
   private long batch = 1;
   private boolean open;
   private int batchIds;
@@ -71,6 +76,7 @@ final class SpeculativeState {
         new ChangeLog(
             Math.min(RECENT_CHANGES, context.tuning().rememberedChanges()), applied.commitNumber());
     this.committedNumber = applied.commitNumber();
+    this.committedMicros = context.now();
     this.clockMicros = context.now();
     log(new Command.Epoch(context.randomId()));
   }
@@ -93,9 +99,9 @@ final class SpeculativeState {
     if (!open) {
       open = true;
       long now = context.now();
-      // Leases must not run while nobody can renew them, as the leader is paused or cut off.
-      clockMicros =
-          raft.hearsMajority() ? Math.max(clockMicros, now - LONGEST_TIME_STEP_MICROS) : now;
+      // Leases and the wait for a silent node must not run while the cluster itself stands still.
+      boolean runs = raft.hearsMajority() && now < committedMicros + STOPPED_MICROS;
+      clockMicros = runs ? Math.max(clockMicros, now - LONGEST_TIME_STEP_MICROS) : now;
       long millis = (now - clockMicros) / 1000;
       clockMicros += millis * 1000;
       ledger.advanceTo(ledger.timeMillis() + millis);
@@ -250,6 +256,7 @@ final class SpeculativeState {
       check(committed.number >= committedNumber, "entries commit in order of number");
       committedNumber = committed.number;
       committedBatch = committed.batch;
+      committedMicros = context.now();
       committed.waiters.forEach(then -> then.accept(committed.index));
     }
   }

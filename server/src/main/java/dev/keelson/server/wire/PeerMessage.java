@@ -296,6 +296,7 @@ public sealed interface PeerMessage {
    *
    * @param spareBytes how much more data its disk would hold
    * @param wantedBytes the room for a commit that it has lately declined and still lacks, or 0
+   * @param waitingBytes how much its heap lets commits hold while they wait for reservations
    */
   @Tag(14)
   record Report(
@@ -303,6 +304,7 @@ public sealed interface PeerMessage {
       boolean diskIsFull,
       long spareBytes,
       long wantedBytes,
+      long waitingBytes,
       boolean busy,
       List<ReplicaReport> replicas)
       implements ToSequencer {}

@@ -43,7 +43,7 @@ class LongStepsTest {
     cluster
         .node(1)
         .logic()
-        .onMessage(2, new Report(Cluster.IDENTITY, false, 0, 0, false, replicas));
+        .onMessage(2, new Report(Cluster.IDENTITY, false, 0, 0, Long.MAX_VALUE, false, replicas));
     cluster.run(600);
 
     assertThat(looks[0]).isBetween(shards, 2 * shards);

@@ -14,7 +14,8 @@ import java.util.Map;
 /**
  * Renews the client's locks while its session cannot. A session tries one gateway at a time, and
  * may wait longer for a few silent or cut-off ones than the lease lasts. This tries them side by
- * side. The first that reaches the sequencer is sent one heartbeat, and all the links are closed.
+ * side. Each is sent a heartbeat at once, which may get through although no session opens in time.
+ * The first that proves to reach the sequencer is sent another, and all the links are closed.
  *
  * <p>The client's lock guards it.
  */
@@ -27,8 +28,9 @@ final class Lifeline {
   /** After this a new connection is quicker than TCP's next try. */
   private static final int PATIENCE_TICKS = 32;
 
-  private static final long OPEN = 1;
-  private static final long RENEW = 2;
+  private static final long EARLY_RENEW = 1;
+  private static final long OPEN = 2;
+  private static final long RENEW = 3;
 
   private final Session session;
   private final Hello.Client hello;
@@ -89,6 +91,7 @@ final class Lifeline {
     Attempt(String address) {
       this.address = address;
       this.link = session.platform.connect(address, hello, this);
+      send(EARLY_RENEW, session.leases.lockRenewal());
       send(OPEN, session.opening());
     }
 
@@ -113,7 +116,6 @@ final class Lifeline {
         rest();
         untried.add(address);
       } else if (answer.reply() instanceof Reply.Welcome welcome && welcome.trusted()) {
-        // In any other history the incarnation's number would be somebody else's.
         send(RENEW, session.leases.lockRenewal());
       } else if (answer.id() == OPEN) {
         close();

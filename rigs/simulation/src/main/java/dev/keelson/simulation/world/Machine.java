@@ -3,6 +3,7 @@ package dev.keelson.simulation.world;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.host.DiskSpace;
+import dev.keelson.server.host.Tuning;
 import dev.keelson.server.wire.PeerMessage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Objects;
@@ -20,6 +21,7 @@ public final class Machine {
   private final Int2ObjectOpenHashMap<Network.Pipe> lanes = new Int2ObjectOpenHashMap<>();
   private Disk disk = new Disk();
   private @Nullable SimulatedHost host;
+  private Tuning tuning;
   private int diskSlowness = 1;
   private long logBytesPerSecond = Long.MAX_VALUE;
   private boolean diskIsStuck;
@@ -32,6 +34,7 @@ public final class Machine {
   private long clockErrorMillis;
 
   Machine(Cluster cluster, int id) {
+    this.tuning = cluster.tuning();
     this.cluster = cluster;
     this.world = cluster.world();
     this.id = id;
@@ -185,6 +188,15 @@ public final class Machine {
   @Override
   public String toString() {
     return "node" + id;
+  }
+
+  /** From its next start it has this tuning, and not the cluster's. */
+  public void setTuning(Tuning tuning) {
+    this.tuning = tuning;
+  }
+
+  Tuning tuning() {
+    return tuning;
   }
 
   int diskSlowness() {

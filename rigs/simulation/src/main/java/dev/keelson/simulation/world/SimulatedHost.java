@@ -58,12 +58,12 @@ final class SimulatedHost implements Host {
     this.mailboxCapacity = random.nextBoolean() ? Mailbox.CAPACITY : random.nextInt(4, 64);
     this.core = new SimulatedAgent(world, program, () -> cluster.network().vary(LOOP_MICROS));
     agents.add(core);
-    for (int i = 0; i < cluster.tuning().gateways(); i++) {
+    for (int i = 0; i < machine.tuning().gateways(); i++) {
       // A gateway shares the core's thread, or has one that may be far slower.
       long micros = random.nextBoolean() ? 1 : LOOP_MICROS << random.nextInt(6);
       agents.add(new SimulatedAgent(world, program, () -> cluster.network().vary(micros)));
     }
-    this.logic = new NodeCore(machine.id(), cluster.tuning(), this, disk.recover());
+    this.logic = new NodeCore(machine.id(), machine.tuning(), this, disk.recover());
     core.start(logic, this::startSync);
     for (int i = 0; i < logic.gateways().size(); i++) {
       agents.get(i + 1).start(logic.gateways().get(i), () -> {});
