@@ -27,7 +27,7 @@ class SlowDisksTest {
   })
   void writesAreStagedOnceHoweverSlowTheDisks(int nodes, int fsyncMillis, int bytes) {
     Scene scene = new Scene(cluster -> cluster.found(nodes, 2, 3));
-    int slowness = (int) (fsyncMillis * 1000 / Conditions.CALM.fsyncMicros());
+    int slowness = (int) (fsyncMillis * 1000L / Conditions.CALM.fsyncMicros());
     Scene.User user = scene.connect(scene.followers().getFirst(), Duration.ofMinutes(2));
     long id = user.create(1)[0];
     scene.cluster.machines().forEach(machine -> machine.setDiskSlowness(slowness));
