@@ -15,6 +15,9 @@ The first fix missed the second half of its own test. Two shortcuts took a store
 **What stays.** A later tester showed that mixed case: the absent numbers become 0. And a point that is added with 0 beside absent ones is stored as absent. The write is call for call the same whether the points
 kept their order or not, so keeping each exactly takes a guess. Refusing it would stop a program that has only ever added an `int` field, which the manual says works. `AbsentBesideZeroIsFilledIn` in `rigs/known-bugs` shows it.
 
+That was checked on 0.3.0 itself. A program that adds `int z`, appends a point with 0 to an older route, and then moves all points, stores `[{x: 1}, {x: 2, z: 0}]` and makes that very write.
+Nothing stored says whether some tool reads `z` as an `Optional`, so no refusal can spare that program. Storing 0 is the choice that never drops a stored value.
+
 **Test.** `FaithfulWritesTest.aFieldThatNobodySetStaysAbsentInElementsThatAreRebuilt`.
 
 **Cost.** A write that rebuilds elements looks once more at each number of those that left. An object that holds such a null is written by the full merge.

@@ -13,6 +13,8 @@ has not got yet, which a write puts beside a new field so that it is not taken f
 **Wrong guess.** Refusing every null in a primitive field would have locked programs out of objects that they had written themselves with 0.3.0.
 
 **What stays.** A plain null in a field still reads as 0. Releases up to 0.3.0 wrote the same byte for both meanings, so no reader can tell them apart.
+On 0.3.0, a tool that adds `int bar` and `int n` and sets only `n` stores the same 23 bytes as one that creates the record with an empty `Optional<Integer> bar`.
+An import does not know which fields are numbers. To store each `null` of a file as an empty number would turn its null texts and references into `{"$empty": true}` in the next export.
 JSON has one null too, so an export writes an empty number as `{"$empty": true}`. At first it did not, and the number read as 0 after an import.
 
 **Tests.** In `FaithfulWritesTest`: `aRenamedFieldOfAnyKindIsAnErrorAndNotEmpty`, `anEmptyValueIsNotReadAsAPrimitivesZero` and
