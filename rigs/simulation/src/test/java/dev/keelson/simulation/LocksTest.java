@@ -39,6 +39,24 @@ class LocksTest {
   private final long y = ids[1];
 
   @Test
+  void aHeartbeatThatWaitedAtAPausedGatewayDoesNotLengthenADeadClientsLock() {
+    Machine gateway = scene.followers().getFirst();
+    User holder = scene.connect(gateway);
+    User colleague = scene.connect(scene.leader());
+    var _ = holder.call(db -> db.lock(x));
+    scene.world.run(2 * SECONDS);
+
+    gateway.program().freeze();
+    scene.world.run(1200 * MILLIS);
+    holder.workstation.crash();
+    scene.world.run(4300 * MILLIS);
+    gateway.program().thaw();
+    scene.world.run(5700 * MILLIS);
+
+    assertThat(colleague.increment(x)).isPositive();
+  }
+
+  @Test
   void aLockOutlastsAPatientLeaderThatHearsNoMajority() {
     User user = scene.connectAnywhere();
     Checkout checkout = user.call(db -> db.lock(x));

@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway;
 
+import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.support.AgentContext;
@@ -103,19 +104,24 @@ final class Forwarder {
     }
 
     void sendIfDue() {
-      long now = message.bulk() ? context.linkNow(core.leader()) : context.now();
+      long now = isBulk() ? context.linkNow(core.leader()) : context.now();
       if (core.leader() != 0
           && (core.term() != sentTerm || now >= resendMicros)
           && !isHeldBack.getAsBoolean()) {
         sentTerm = core.term();
-        resendMicros = context.now() + (message.bulk() ? BULK_RESEND_MICROS : RESEND_MICROS);
+        resendMicros = context.now() + (isBulk() ? BULK_RESEND_MICROS : RESEND_MICROS);
         context.send(core.leader(), message);
       }
     }
 
+    /** Whether it or its answer may be large. */
+    private boolean isBulk() {
+      return message.bulk() || message.request() instanceof Request.Claims(ClaimCall.Show _);
+    }
+
     private void onCommitResult(CommitResult commitResult) {
       if (commitResult.index() == 0) {
-        resendMicros = context.now() + (message.bulk() ? RESEND_MICROS : 0);
+        resendMicros = context.now() + (isBulk() ? RESEND_MICROS : 0);
       } else {
         end();
         core.whenApplied(commitResult.index(), () -> then.accept(commitResult.reply()));

@@ -48,6 +48,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
   private final HotObjects hot;
   private final Sessions sessions;
   private final Forwarder forwarder;
+  private final ClaimListings claimListings;
   private final ReaderPools readerPools;
   private final RemotePages remotePages;
   private final Fetches fetches;
@@ -79,6 +80,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     this.sessions = new Sessions(context, feed, values);
     this.revocations = new Revocations(feed, sessions);
     this.forwarder = new Forwarder(context, core);
+    this.claimListings = new ClaimListings(context, sessions, forwarder);
     this.readerPools = new ReaderPools(context, forwarder);
     this.remotePages = new RemotePages(feed, context.node(), context.tuning().valueCacheBytes());
     this.fetches = new Fetches(context, feed, sessions, values, reader, remotePages);
@@ -100,7 +102,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
             new CommitRoute(context, feed, hot));
     this.deltaWrites = new DeltaWrites(context, feed, values, commits::bytesInFlight);
     this.readIndex = new ReadIndex(context, core, feed, sessions);
-    this.heartbeats = new Heartbeats(context, feed, forwarder);
+    this.heartbeats = new Heartbeats(context, feed, sessions, forwarder);
     this.openings = new Openings(context, feed, sessions, readIndex, revocations);
     feed.subscribe(this);
     feed.subscribe(openings);
@@ -146,6 +148,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     return new ClientLink.Listener() {
       @Override
       public void onCall(Call call) {
+        heartbeats.noticePause();
         session.heardMicros = context.now();
         if (!session.closed) {
           dispatch(session, call.id(), call.request());
@@ -155,6 +158,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
 
       @Override
       public void onProgress() {
+        heartbeats.noticePause();
         session.heardMicros = context.now();
         heartbeats.onProgress(session);
       }
@@ -217,12 +221,14 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
   }
 
   private void tick() {
+    heartbeats.noticePause();
     reader.tick();
     long now = context.now();
     sessions.tick();
     evacuation.tick();
     hot.tick(now);
     forwarder.tick();
+    claimListings.tick();
     commits.tick();
     admission.tick();
     readIndex.tick(now, admission.isBusy());
@@ -309,6 +315,8 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
       case Request.Scan scan when session.open -> fetches.scan(session, call, scan);
       case Request.Commit commit when session.open -> commit(session, call, commit);
       case Request.Watch watch when session.open -> watch(session, call, watch.objects());
+      case Request.Claims claims when session.open && ClaimListings.takes(claims) ->
+          claimListings.add(session, call, claims);
       case Request.Sequenced sequenced when session.open -> forward(session, call, sequenced);
       default ->
           sessions.refuse(

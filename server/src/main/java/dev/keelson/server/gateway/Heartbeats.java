@@ -7,6 +7,7 @@ import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.AgentContext;
+import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PinHold;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -19,20 +20,44 @@ final class Heartbeats {
   private static final long RENEW_MICROS = 250_000;
   private static final int NO_RELAY = -1;
 
+  /** A renewal may be this late, and a dead holder's lock still ends within 10 s. */
+  private static final long PAUSE_MICROS = 2_000_000;
+
   /** Holds are passed on once a second, or once they list this many pins. */
   private static final int MAX_GATHERED_PINS = 1 << 14;
 
   private final AgentContext context;
   private final LedgerView feed;
+  private final Sessions sessions;
   private final Forwarder forwarder;
   private final List<PinHold> gathered = new ArrayList<>();
   private int gatheredPins;
   private int relayTurn;
+  private long awakeMicros;
 
-  Heartbeats(AgentContext context, LedgerView feed, Forwarder forwarder) {
+  /** Until then, a new connection may be one that was made during a pause. */
+  private long doubtfulUntilMicros = Long.MIN_VALUE;
+
+  Heartbeats(AgentContext context, LedgerView feed, Sessions sessions, Forwarder forwarder) {
+    this.sessions = sessions;
+    this.awakeMicros = context.now();
     this.context = context;
     this.feed = feed;
     this.forwarder = forwarder;
+  }
+
+  /**
+   * Must be called before each call is read, and at each tick. What lay in the sockets during a
+   * pause may be from a client that has died since, so lock holders must connect again. A cluster's
+   * only node keeps them, since the log's clock has stood too.
+   */
+  void noticePause() {
+    long now = context.now();
+    if (now - awakeMicros > PAUSE_MICROS && !feed.members().equals(List.of(context.node()))) {
+      sessions.closeAll(session -> session.lockingClient != 0, Counter.SESSIONS_DROPPED);
+      doubtfulUntilMicros = now + PAUSE_MICROS;
+    }
+    awakeMicros = now;
   }
 
   void onHeartbeat(Session session, long call, Request.Heartbeat heartbeat) {
@@ -50,7 +75,7 @@ final class Heartbeats {
       session.reservations = heartbeat.reservations();
       renewLeases(session);
       notePins(session, heartbeat);
-    } else if (heartbeat.lockingClient() != 0) {
+    } else if (heartbeat.lockingClient() != 0 && context.now() > doubtfulUntilMicros) {
       // Opening takes a round trip to a majority, which on long links can outlast the lease.
       forwarder.hint(new PeerMessage.Renew(session.name, heartbeat.lockingClient(), new long[0]));
     }
@@ -69,7 +94,7 @@ final class Heartbeats {
 
   /** Counts part of a large call as a heartbeat, since the real ones are queued behind it. */
   void onProgress(Session session) {
-    if (context.now() - session.renewedMicros >= RENEW_MICROS) {
+    if (!session.closed && context.now() - session.renewedMicros >= RENEW_MICROS) {
       renewLeases(session);
     }
   }

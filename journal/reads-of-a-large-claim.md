@@ -1,0 +1,13 @@
+# Many reads of a large claim filled the nodes' heaps
+
+**Found by** an independent model tester. No data was lost.
+
+**How it showed.** On heaps of 384 MB, 100 clients called `claimedObjects` from 30 threads each, for a claim on 100,000 pages. Nodes died of a full heap.
+
+**Cause.** The question is tiny and its answer takes 1.6 MB. A gateway forwarded up to 32,768 of them, and repeated each every 500 ms. The answers shared a lane with the log's heartbeats. Lists of claims had the same fault, at 1,000 claims an answer.
+
+**Fix.** A gateway has two such questions under way at most. Sessions take turns, and one that has waited 5 s is refused as overloaded. A claim's objects are asked for again only after 5 s.
+
+**Test.** `ClaimListingsTest`.
+
+**Cost.** A gateway answers two such questions in each round of the log.
