@@ -16,9 +16,9 @@ Only more clocks than can be wrong move that time by a step. A node that has see
 ## What cannot be closed
 
 A node restarts and hears two of its four peers. Its clock shows 10:00, theirs 11:00, and the last commit was at 9:00. Either may be right, as in [a tie](a-wrong-clock-won-a-tie.md). It takes 11:00 until it hears more, and keeps that in a tie only if a commit was dated so meanwhile.
-If the last commit was at 10:00 it takes its own time, which is wrong if its clock stood still for the whole outage.
+If the last commit was at 10:00 it takes its own time, which is wrong if its clock stood still for the whole outage. Both now take [an outage in which every machine rebooted](an-outage-forgot-the-time.md).
 
-A clock that is set back during a pause looks like a leap of the monotonic clock. The node is behind by up to the pause until it hears its peers again.
+A clock that is set back during a pause looks like a leap of the monotonic clock. The node now [waits for its peers](a-clock-set-in-a-pause-dated-commits.md).
 Believing the monotonic clock there was tried, and the simulation's seed 3400, in which it does leap, dated a commit 210 s ahead.
 
 **Tests.** `ClusterClockModelTest` runs three to seven nodes against the true time. `aRestartedNodeThatHearsTwoWrongClocksOfFiveFirstDoesNotKeepTheirTime` in `ClusterClockTest` is the case itself. Both fail without the fix.

@@ -17,7 +17,7 @@ Votes carry the time of day, so a leader has heard those who elected it.
 
 Two nodes come back after an outage, and show 10:00 and 10:05. The last commit was at 9:00. Either the outage took 60 minutes and the second clock is ahead, or it took 65 and the first is behind.
 The nodes see the same in both runs, and must commit in both. They take the earlier time, so the error is less than the gap since the last commit, and no commit is dated out of order or in the future.
-`SlowClockAfterAnOutage` shows it.
+`SlowClockAfterAnOutage` shows it. That proved true [only if every machine rebooted](an-outage-forgot-the-time.md).
 
 **Tests.** In `ClocksTest`: `ofTwoClocksTheOneThatIsSetLosesWhoeverLeads`, `ofTwoClocksOneThatCameBackAheadOrBehindTheLogLoses` and `oneWrongClockDoesNotMisdateANewDatabasesFirstCommit`.
 

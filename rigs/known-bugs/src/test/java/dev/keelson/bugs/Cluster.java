@@ -8,7 +8,6 @@ import dev.keelson.server.node.WallClock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,10 +119,11 @@ public final class Cluster {
                 ahead.toMillis()));
   }
 
-  /** Sets the clock of a node that {@link #launch} started. */
-  public void setClock(int node, Duration ahead) throws IOException {
-    Path draft = Files.writeString(CLOCKS.resolve("draft"), Long.toString(ahead.toMillis()));
-    Files.move(draft, CLOCKS.resolve(Long.toString(pid(node))), StandardCopyOption.ATOMIC_MOVE);
+  /** Makes the stopped nodes' notes of the time those of an earlier run of the machine. */
+  public void feignReboot() throws IOException {
+    for (Path note : find(folder, "time")) {
+      Files.writeString(note, Files.readString(note).replaceFirst("boot \\S*", "boot earlier"));
+    }
   }
 
   /** Runs a command of {@code keelson}, and returns its output. Only {@code status} may fail. */

@@ -101,6 +101,111 @@ class ClocksTest {
         .isBetween(Instant.ofEpochMilli(Cluster.START_MILLIS - 1000), now(young).plusSeconds(1));
   }
 
+  @ParameterizedTest
+  @CsvSource({"280, 3600000", "280, -3600000", "700, 3600000", "700, 1500"})
+  void oneClockThatCameBackWrongLosesOnSlowLinks(long delayMillis, long error) {
+    delayLinks(delayMillis);
+    List<Machine> all = scene.cluster.machines();
+    all.forEach(Machine::crash);
+    scene.world.run(10 * SECONDS);
+    Machine wrong = all.getFirst();
+    wrong.setClockError(error);
+    letLead(wrong);
+    for (Machine machine : all) {
+      machine.start();
+      scene.world.run(12 * SECONDS);
+    }
+    assertThat(scene.leader()).isEqualTo(wrong);
+    assertDatesRightly(scene, user, 1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {280, 700})
+  void clocksThatAreMendedCountOnSlowLinks(long delayMillis) {
+    setAllClocks(-10 * MINUTE);
+    delayLinks(delayMillis);
+    scene.world.run(20 * SECONDS);
+    setAllClocks(0);
+    scene.world.run(3 * SECONDS);
+    assertDatesRightly();
+  }
+
+  /** No other node's campaign is heard. */
+  private void letLead(Machine machine) {
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            return from == machine.id() || !(message instanceof PeerMessage.AskVote);
+          }
+        });
+  }
+
+  private void delayLinks(long millis) {
+    List<Machine> all = scene.cluster.machines();
+    Network network = scene.cluster.network();
+    all.forEach(from -> all.forEach(to -> network.delay(from.id(), to.id(), millis * 1000)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 9})
+  void noMinorityOfNeighboursOutvotesTheOtherClocks(int nodes) {
+    Scene large = new Scene(nodes, 1 << 12);
+    User writer = large.connectAnywhere();
+    List<Machine> ring = large.cluster.machines();
+    int leader = ring.indexOf(large.leader());
+    for (int stride : new int[] {-1, 1, nodes / 3}) {
+      ring.get(Math.floorMod(leader + stride, nodes)).setClockError(60 * MINUTE);
+    }
+    large.world.run(3 * SECONDS);
+    assertDatesRightly(large, writer, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, -3600000", "3, -5000", "3, 1200", "2, -3600000", "2, -5000"})
+  void aClockThatIsSetWhileItsNodeIsPausedMisdatesNothing(int running, long error) {
+    Machine leader = scene.leader();
+    if (running == 2) {
+      scene.followers().getFirst().crash();
+    }
+    User writer = scene.connect(leader, Duration.ofMinutes(1));
+    writer.increment(counter);
+    scene.world.run(3 * SECONDS);
+    List<Machine> paused = scene.cluster.running();
+    paused.forEach(machine -> machine.program().freeze());
+    scene.world.run(10 * SECONDS);
+    leader.setClockError(error);
+    Instant began = now();
+    Supplier<Long> commit = writer.start(db -> db.write(tx -> tx.overwrite(counter, new byte[1])));
+    scene.world.run(10_000);
+    leader.program().thaw();
+    scene.world.run(10_000);
+    paused.forEach(machine -> machine.program().thaw());
+    long number = commit.get();
+    assertThat(writer.<Instant>call(db -> db.history().commit(number).time()))
+        .isBetween(began.minusMillis(500), now().plusMillis(500));
+    assertDatesRightly();
+    scene.world.run(SECONDS);
+    assertGives(now(), user.call(db -> db.history().newest()));
+  }
+
+  @Test
+  void aNodeThatComesBackWithASlowClockLearnsTheTimeFromOneThatStayedUp() {
+    work();
+    Machine stayed = scene.followers().getFirst();
+    Machine slow = scene.followers().getLast();
+    scene.leader().crash();
+    slow.crash();
+    scene.world.run(20 * SECONDS);
+    slow.setClockError(-10_000);
+    letLead(slow);
+    slow.start();
+    scene.world.run(SECONDS / 2);
+    slow.vouch();
+    assertDatesRightly();
+    assertThat(scene.leader()).isEqualTo(slow);
+  }
+
   private void restartTwoAfter(long outageMicros) {
     scene.cluster.running().forEach(Machine::crash);
     scene.world.run(outageMicros);
@@ -108,6 +213,14 @@ class ClocksTest {
     two.forEach(Machine::start);
     scene.world.run(SECONDS / 2);
     two.forEach(Machine::vouch);
+  }
+
+  private static void assertDatesRightly(Scene scene, User writer, long slackMillis) {
+    Instant began = now(scene);
+    long number = writer.call(db -> db.write(tx -> tx.create(new byte[1])));
+    Instant ended = now(scene);
+    assertThat(writer.<Instant>call(db -> db.history().commit(number).time()))
+        .isBetween(began.minusMillis(slackMillis), ended.plusMillis(slackMillis));
   }
 
   private void assertDatesRightly() {
@@ -332,7 +445,7 @@ class ClocksTest {
         new Tap() {
           @Override
           public boolean passes(int from, int to, PeerMessage message) {
-            return !(message instanceof PeerMessage.Pulse);
+            return !(message instanceof PeerMessage.Pulse || message instanceof PeerMessage.Here);
           }
         });
   }

@@ -9,8 +9,10 @@ import dev.keelson.server.wire.PeerMessage.Pulse;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.Vitals;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,7 @@ final class Prober {
   private final Raft raft;
   private final LedgerView feed;
   private final Map<Integer, Peer> peers = new TreeMap<>();
+  private final Set<Integer> others = new HashSet<>();
   private final Period pulsing = new Period(PULSE_MICROS);
   private final Period timingLog = new Period(PULSE_MICROS);
   private final Samples stalls = new Samples(STALL_SAMPLES);
@@ -96,9 +99,10 @@ final class Prober {
     // A node that is no member yet has no peers, and nobody to bear its clock out.
     if (feed.members().contains(context.node())) {
       context.clock.onLogged(feed.ledger().times().lastMillis());
-      context.clock.tick(peers.keySet());
+      context.clock.tick(others);
     }
     long wallMillis = context.host().wallMillis();
+    long carriedOnMillis = context.clock.carriedOnMillis();
     Vitals vitals =
         new Vitals(
             roundTrips.ranked(0),
@@ -119,6 +123,7 @@ final class Prober {
                   now,
                   echo,
                   wallMillis,
+                  carriedOnMillis,
                   raft.appliedIndex(),
                   vitals,
                   context.holdsWritesBack()));
@@ -159,6 +164,7 @@ final class Prober {
         from,
         pulse.wallMillis(),
         pulse.echoMicros() == NO_ECHO ? Long.MAX_VALUE : Math.abs(roundTrip));
+    context.clock.onCarried(pulse.carriedOnMillis());
     if (isTimed) {
       context.time(Latency.PEER_ROUND_TRIP, roundTrip);
       peer.quickestMicros = Math.min(peer.quickestMicros, roundTrip);
@@ -216,6 +222,9 @@ final class Prober {
     }
     topology = latest;
     List<Topology.Node> ring = latest.nodes();
+    others.clear();
+    others.addAll(feed.members());
+    others.remove(context.node());
     Map<Integer, Peer> chosen = new TreeMap<>();
     if (latest.node(context.node()).orElse(null) instanceof Topology.Node self) {
       int far = Math.max(2, ring.size() / 3);

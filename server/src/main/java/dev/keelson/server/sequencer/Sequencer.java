@@ -28,7 +28,9 @@ import dev.keelson.server.wire.PeerMessage.Forward;
 import dev.keelson.server.wire.PeerMessage.ToSequencer;
 import dev.keelson.server.wire.Principal;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,9 @@ public final class Sequencer {
   private final LongOpenHashSet heardLockHolders = new LongOpenHashSet();
   private final Period expiring = new Period(50_000);
   private final Period renewing = new Period(250_000);
+
+  /** What has come in while the clock was unsure, in order. Any of it may date a commit. */
+  private final Queue<Runnable> held = new ArrayDeque<>();
 
   /** The memory of the commits that wait for reservations. */
   private long waitingBytes;
@@ -90,6 +95,18 @@ public final class Sequencer {
   }
 
   public void onMessage(int from, ToSequencer message) {
+    if (isHolding()) {
+      held.add(() -> handle(from, message));
+    } else {
+      handle(from, message);
+    }
+  }
+
+  private boolean isHolding() {
+    return !held.isEmpty() || context.clock.isUnsure();
+  }
+
+  private void handle(int from, ToSequencer message) {
     switch (message) {
       case Decide decide when !decide.unstaged().isEmpty() && !loggedWrites.haveRoomFor(decide) ->
           context.send(from, new PeerMessage.StageFirst(decide.call()));
@@ -113,10 +130,23 @@ public final class Sequencer {
   }
 
   public void onLinkDown(int node) {
-    reservations.onGatewayLost(node);
+    if (isHolding()) {
+      held.add(() -> reservations.onGatewayLost(node));
+    } else {
+      reservations.onGatewayLost(node);
+    }
   }
 
   public void step() {
+    if (context.clock.isUnsure()) {
+      return;
+    }
+    if (!held.isEmpty()) {
+      speculative.step(); // A batch that is still open has a time from before.
+      while (held.poll() instanceof Runnable next) {
+        next.run();
+      }
+    }
     check(
         speculative.ledger().commitNumber() >= feed.ledger().commitNumber(),
         "the speculative state has every applied commit (I2)");
@@ -127,6 +157,9 @@ public final class Sequencer {
   }
 
   public void tick() {
+    if (isHolding()) {
+      return;
+    }
     long now = context.now();
     if (expiring.isDue(now)) {
       reservations.sweep();

@@ -3,20 +3,26 @@ package dev.keelson.server.support;
 import dev.keelson.server.host.Host;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The time of day as most of this node's peers have it, so that a leader with a wrong clock still
+ * The time of day as most nodes have it, so that a leader with a wrong clock still
  * dates commits rightly. Every node hears their times with their pulses and votes, and so knows it
  * as soon as it leads.
  *
  * <p>Only clocks that were heard lately vote. The silent ones might show anything, so several that
  * were heard may be the median. Of those, the one counts that goes on from the time reached. Only
  * more clocks than can be wrong move that time by a step.
+ *
+ * <p>Between readings a node has only its time of day and its monotonic clock. If those differ on
+ * how much time has passed, it cannot tell which is right, and is {@link #isUnsure unsure}.
  */
 public final class ClusterClock {
-  /** Clocks that are this close agree. A reading that took longer to arrive says too little. */
+  /** Clocks that are this close agree. */
   private static final long TOLERANCE_MILLIS = 500;
 
   /**
@@ -37,12 +43,21 @@ public final class ClusterClock {
   /** No message is taken to have been on its way for longer. */
   private static final long LATEST_MILLIS = 30_000;
 
-  /** A peer's time of day, the carried time at which it arrived, and how late it may have been. */
-  private record Reading(long millis, long atMillis, long lateMillis) {
-    /** What the peer's clock may show now that is nearest to this node's own. */
-    long nearestTo(long ownMillis, long carriedMillis) {
+  /**
+   * A peer's time of day, how late it may have been, and when it arrived in carried and in
+   * monotonic time.
+   */
+  private record Reading(long millis, long lateMillis, long atMillis, long monotonicMillis) {
+    /** The same, with the age that the monotonic clock gives it. */
+    Reading byMonotonic(long nowMillis, long carriedMillis) {
+      long ageMillis = nowMillis - monotonicMillis;
+      return new Reading(millis, lateMillis, carriedMillis - ageMillis, monotonicMillis);
+    }
+
+    /** What the peer's clock may show now that is nearest to this time. */
+    long nearestTo(long timeMillis, long carriedMillis) {
       long least = millis + carriedMillis - atMillis;
-      return Math.clamp(ownMillis, least, least + lateMillis);
+      return Math.clamp(timeMillis, least, least + lateMillis);
     }
   }
 
@@ -50,13 +65,25 @@ public final class ClusterClock {
 
   private final Map<Integer, Reading> readings = new HashMap<>();
 
+  /** For each peer whose readings are slow, the carried time at which the first of them came. */
+  private final Map<Integer, Long> slowSinceMillis = new HashMap<>();
+
   private Set<Integer> peers = Set.of();
+
+  // When this node's two clocks last differed: the carried time, what that left out of the
+  // monotonic clock's, and the peers whose word on it is still awaited.
+  private long differedAtMillis;
+  private long leftOutMillis;
+  private final Set<Integer> awaited = new HashSet<>();
 
   /** A time of day that is known to have come, less the carried time at which it had. */
   private long reachedOffsetMillis;
 
   /** Whether enough clocks agreed on that time. If not, the present may be any amount later. */
   private boolean isConfirmed;
+
+  /** The time by what the last run noted, less the carried time. Null once a time is confirmed. */
+  private @Nullable Long recalledOffsetMillis;
 
   /** Whether more clocks were heard at the last tick than can be wrong. */
   private boolean wasInTouch;
@@ -79,6 +106,8 @@ public final class ClusterClock {
     this.host = host;
     lastMonotonicMillis = host.nowMicros() / 1000;
     lastWallMillis = host.wallMillis();
+    long recalled = host.recallTime();
+    recalledOffsetMillis = recalled == 0 ? null : recalled;
     believe();
   }
 
@@ -91,18 +120,83 @@ public final class ClusterClock {
     if (!peers.contains(peer)) {
       return;
     }
-    boolean isQuick = transitMicros <= TOLERANCE_MILLIS * 1000;
-    Reading reading = new Reading(millis, carriedMillis(), isQuick ? transitMicros / 1000 : 0);
+    long transitMillis = transitMicros / 1000;
+    if (isUnsure() && transitMillis <= carriedMillis - differedAtMillis) {
+      awaited.remove(peer);
+      settleBy(millis, transitMillis);
+    }
+    boolean isUsual = isUsual(peer, transitMillis);
+    Reading reading = new Reading(millis, isUsual ? transitMillis : 0, carriedMillis, lastMonotonicMillis);
     // A first reading counts however long it took, unless that alone could put it so far behind.
     long behindMillis = host.wallMillis() - millis;
     boolean mayOnlyBeLate = behindMillis > TOLERANCE_MILLIS && behindMillis <= LATEST_MILLIS;
-    boolean counts = isQuick || !(readings.containsKey(peer) || mayOnlyBeLate);
+    boolean counts = isUsual || !(readings.containsKey(peer) || mayOnlyBeLate);
     if (counts && readings.put(peer, reading) == null) {
       believe(); // A new vote may move the time, though no clock has been set.
     }
+    onCarried(carriedOnMillis());
   }
 
-  /** Notes the last time in the log, which is all that a restarted node knows to have come. */
+  /**
+   * The time that enough clocks last agreed on, in this run or the one before, carried on to now.
+   * Or 0, if there is none.
+   */
+  public long carriedOnMillis() {
+    if (isConfirmed) {
+      return reachedOffsetMillis + carriedMillis();
+    }
+    return recalledOffsetMillis == null ? 0 : recalledOffsetMillis + carriedMillis();
+  }
+
+  /** Notes a node's {@link #carriedOnMillis}. It counts as reached if some clock bears it out. */
+  public void onCarried(long millis) {
+    if (!isConfirmed
+        && millis != 0
+        && Arrays.stream(heardClocks()).anyMatch(clock -> Math.abs(clock - millis) <= STEP_MILLIS)) {
+      onLogged(millis);
+    }
+  }
+
+  /**
+   * Whether a reading took no longer than the link explains. One that waited out a pause says too
+   * little, and a better one follows. On a link that stays slow none will.
+   */
+  private boolean isUsual(int peer, long transitMillis) {
+    if (transitMillis <= TOLERANCE_MILLIS) {
+      slowSinceMillis.remove(peer);
+      return true;
+    } else if (transitMillis > LATEST_MILLIS) {
+      return false;
+    }
+    long slowForMillis = carriedMillis - slowSinceMillis.computeIfAbsent(peer, _ -> carriedMillis);
+    return transitMillis <= TOLERANCE_MILLIS + slowForMillis;
+  }
+
+  /**
+   * Whether nothing may be dated now, since this node's two clocks have just differed. That lasts
+   * until a peer bears the monotonic clock out, all have been heard anew, or the rest are silent.
+   */
+  public boolean isUnsure() {
+    readHost();
+    return !awaited.isEmpty() && carriedMillis - differedAtMillis <= STEP_MILLIS;
+  }
+
+  /** Ends the doubt if a peer's new time agrees with the monotonic clock. */
+  private void settleBy(long millis, long lateMillis) {
+    LongPredicate bearsOut = time -> agree(Math.clamp(time, millis, millis + lateMillis), time);
+    long reached = reachedOffsetMillis + carriedMillis;
+    if (!bearsOut.test(reached + leftOutMillis)) {
+      return;
+    }
+    awaited.clear();
+    if (!bearsOut.test(reached)) {
+      carriedMillis += leftOutMillis;
+      steadyMillis += Math.max(0, leftOutMillis);
+      readings.replaceAll((_, reading) -> reading.byMonotonic(lastMonotonicMillis, carriedMillis));
+    }
+  }
+
+  /** Notes the last time in the log, which a restarted node knows to have come. */
   public void onLogged(long millis) {
     if (isConfirmed) {
       return;
@@ -137,6 +231,7 @@ public final class ClusterClock {
     long wall = host.wallMillis();
     long passed = monotonic - lastMonotonicMillis;
     long wallPassed = wall - lastWallMillis;
+    long carriedBefore = carriedMillis;
     if (passed <= LEAP_MILLIS) {
       steadyMillis += passed;
       carriedMillis += passed;
@@ -148,12 +243,19 @@ public final class ClusterClock {
     }
     lastMonotonicMillis = monotonic;
     lastWallMillis = wall;
+    if (!agree(passed, wallPassed)) {
+      differedAtMillis = carriedMillis;
+      leftOutMillis = passed - (carriedMillis - carriedBefore);
+      awaited.addAll(peers);
+    }
   }
 
-  /** Called several times a second, with the nodes that are its peers now. */
+  /** Called several times a second, with all the other nodes. */
   public void tick(Set<Integer> peers) {
     this.peers = Set.copyOf(peers);
     readings.keySet().retainAll(peers);
+    slowSinceMillis.keySet().retainAll(peers);
+    awaited.retainAll(peers);
     long carried = carriedMillis();
     long[] clocks = heardClocks();
     long time = choose(clocks);
@@ -164,6 +266,10 @@ public final class ClusterClock {
       reachedOffsetMillis = time - carried;
     }
     isConfirmed = isAgreed || (isConfirmed && goesOn);
+    if (isAgreed) {
+      recalledOffsetMillis = null;
+      host.noteTime(time);
+    }
 
     boolean isInTouch = clocks.length > mostWrong();
     boolean regainsTouch = isInTouch && !wasInTouch;
@@ -188,11 +294,20 @@ public final class ClusterClock {
     clocks[count++] = lastWallMillis;
     for (Reading reading : readings.values()) {
       if (carriedMillis - reading.atMillis <= STEP_MILLIS) {
-        clocks[count++] = reading.nearestTo(lastWallMillis, carriedMillis);
+        clocks[count++] = voteOf(reading);
       }
     }
     Arrays.sort(clocks, 0, count);
     return Arrays.copyOf(clocks, count);
+  }
+
+  /** A reading's range bears out this node's own clock as far as it can, unless that is outvoted. */
+  private long voteOf(Reading reading) {
+    long reached = reachedOffsetMillis + carriedMillis;
+    long nearest = reading.nearestTo(reached, carriedMillis);
+    return isConfirmed && !agree(lastWallMillis, reached) && agree(nearest, reached)
+        ? nearest
+        : reading.nearestTo(lastWallMillis, carriedMillis);
   }
 
   private long choose(long[] clocks) {
@@ -225,7 +340,8 @@ public final class ClusterClock {
     return peers.size() == 1 ? 1 : peers.size() / 2;
   }
 
-  private static boolean agree(long millis, long otherMillis) {
+  /** Whether two times are close enough to count as the same. */
+  public static boolean agree(long millis, long otherMillis) {
     return Math.abs(millis - otherMillis) <= TOLERANCE_MILLIS;
   }
 

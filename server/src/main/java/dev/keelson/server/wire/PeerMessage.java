@@ -147,6 +147,7 @@ public sealed interface PeerMessage {
    * @param sentMicros on the sender's clock
    * @param echoMicros that of the receiver's last pulse, plus the time since it arrived; or -1
    * @param wallMillis the sender's time of day
+   * @param carriedOnMillis the time that it last knew most clocks to agree on, carried on; or 0
    */
   @Tag(61)
   record Pulse(
@@ -154,6 +155,7 @@ public sealed interface PeerMessage {
       long sentMicros,
       long echoMicros,
       long wallMillis,
+      long carriedOnMillis,
       long appliedIndex,
       Vitals vitals,
       boolean holdsWritesBack)
@@ -167,9 +169,19 @@ public sealed interface PeerMessage {
   @Tag(63)
   record Avoid(long identity, List<Outlier> outliers) implements ToOutliers {}
 
-  /** Shows that the link works. It is answered at once if the sender does not hear the receiver. */
+  /**
+   * Shows that the link works. It is answered at once if the sender does not hear the receiver. Its
+   * times are as in a {@link Pulse}, which only a few nodes get.
+   */
   @Tag(66)
-  record Here(long identity, boolean hearsYou) implements PeerMessage {}
+  record Here(
+      long identity,
+      boolean hearsYou,
+      long sentMicros,
+      long echoMicros,
+      long wallMillis,
+      long carriedOnMillis)
+      implements PeerMessage {}
 
   /** For telling a transfer that is slow from one that is lost. */
   sealed interface ToSoundings extends PeerMessage {}

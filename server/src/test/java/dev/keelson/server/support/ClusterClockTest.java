@@ -15,7 +15,7 @@ class ClusterClockTest {
   private static final long TICK_MILLIS = 100;
 
   private final ManualHost host = new ManualHost();
-  private final ClusterClock clock = new ClusterClock(host);
+  private ClusterClock clock = new ClusterClock(host);
 
   @ParameterizedTest
   @ValueSource(longs = {-10, 0, 10})
@@ -74,6 +74,40 @@ class ClusterClockTest {
     clock.onLogged(trueMillis() - HOUR);
     hear(4, -HOUR / 2, 0);
     assertThat(clock.millis()).isEqualTo(trueMillis());
+  }
+
+  @Test
+  void afterAnOutageTheNotedTimeDecidesBetweenTwoClocks() {
+    hear(2, 0, 0);
+    restartAfter(HOUR, 0);
+    host.wallAheadMillis = -HOUR / 2;
+    hear(2, 0);
+    assertThat(clock.millis()).isEqualTo(trueMillis());
+  }
+
+  @Test
+  void afterAnOutageTheNotedTimeOutvotesTwoFastClocksOfFive() {
+    hear(4, 0, 0, 0, 0);
+    restartAfter(HOUR, 0);
+    hear(4, HOUR, HOUR);
+    assertThat(clock.millis()).isEqualTo(trueMillis());
+  }
+
+  @Test
+  void aNotedTimeThatNoClockBearsOutDecidesNothing() {
+    hear(2, 0, 0);
+    restartAfter(HOUR, 10_000);
+    hear(2, HOUR);
+    assertThat(clock.millis()).isEqualTo(trueMillis());
+  }
+
+  /** The host carries the noted time through the outage, with this error. */
+  private void restartAfter(long outageMillis, long error) {
+    long logged = trueMillis();
+    host.now += outageMillis * 1000;
+    host.notedMillis += outageMillis + error;
+    clock = new ClusterClock(host);
+    clock.onLogged(logged);
   }
 
   @Test

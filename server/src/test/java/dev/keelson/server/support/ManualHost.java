@@ -18,6 +18,7 @@ import java.util.random.RandomGenerator;
 public final class ManualHost implements Host {
   public long now;
   public long wallAheadMillis;
+  public long notedMillis;
   public DiskSpace space = DiskSpace.ENOUGH;
   public HistoryStore history = HistoryStore.NONE;
   private final SplittableRandom random = new SplittableRandom(1);
@@ -34,6 +35,16 @@ public final class ManualHost implements Host {
   @Override
   public long wallMillis() {
     return Host.super.wallMillis() + wallAheadMillis;
+  }
+
+  @Override
+  public long recallTime() {
+    return notedMillis;
+  }
+
+  @Override
+  public void noteTime(long millis) {
+    notedMillis = millis;
   }
 
   @Override

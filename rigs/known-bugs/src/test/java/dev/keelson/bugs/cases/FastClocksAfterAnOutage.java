@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 
 /**
- * Three nodes of five are back after an outage. Two of them have the only clocks that are wrong.
+ * Three nodes of five are back after a power cut. Two of their clocks have gone wrong in it.
  */
 final class FastClocksAfterAnOutage {
   private static final Duration OUTAGE = Duration.ofSeconds(3);
@@ -21,6 +21,7 @@ final class FastClocksAfterAnOutage {
             db.write(tx -> tx.create(new byte[1]));
           }
           cluster.cli("local", "stop");
+          cluster.feignReboot();
           Thread.sleep(OUTAGE);
           cluster.launch(1, Duration.ZERO);
           cluster.launch(2, AHEAD);

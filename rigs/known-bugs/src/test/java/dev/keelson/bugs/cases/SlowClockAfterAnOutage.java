@@ -6,7 +6,7 @@ import dev.keelson.client.Database;
 import java.time.Duration;
 import java.time.Instant;
 
-/** Two nodes of three are back after an outage, in which one's clock has lost part of that time. */
+/** Two nodes of three are back after a power cut, in which one's clock has lost part of that time. */
 final class SlowClockAfterAnOutage {
   private static final Duration LOST = Duration.ofSeconds(4);
 
@@ -18,6 +18,7 @@ final class SlowClockAfterAnOutage {
             db.write(tx -> tx.create(new byte[1]));
           }
           cluster.cli("local", "stop");
+          cluster.feignReboot();
           Thread.sleep(LOST);
           cluster.launch(1, LOST.negated());
           cluster.launch(2, Duration.ZERO);
