@@ -192,8 +192,7 @@ class ClocksTest {
   @Test
   void aNodeThatComesBackWithASlowClockLearnsTheTimeFromOneThatStayedUp() {
     work();
-    Machine stayed = scene.followers().getFirst();
-    Machine slow = scene.followers().getLast();
+    Machine slow = scene.followers().getFirst();
     scene.leader().crash();
     slow.crash();
     scene.world.run(20 * SECONDS);
@@ -201,7 +200,7 @@ class ClocksTest {
     letLead(slow);
     slow.start();
     scene.world.run(SECONDS / 2);
-    slow.vouch();
+    scene.cluster.running().forEach(Machine::vouch);
     assertDatesRightly();
     assertThat(scene.leader()).isEqualTo(slow);
   }

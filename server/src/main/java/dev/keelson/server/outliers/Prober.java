@@ -1,10 +1,13 @@
 package dev.keelson.server.outliers;
 
+import static dev.keelson.server.wire.PeerMessage.NO_ECHO;
+
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Latency;
 import dev.keelson.server.support.Period;
+import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Pulse;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.Vitals;
@@ -35,8 +38,6 @@ final class Prober {
 
   /** A new process loads classes as it meets them, which makes any of its figures jump. */
   private static final long STARTING_MICROS = 5_000_000;
-
-  private static final long NO_ECHO = -1;
 
   private static final class Peer {
     /** Whether it is in another named zone, which may be far away. */
@@ -159,11 +160,8 @@ final class Prober {
     peer.heardMicros = now;
     long roundTrip = now - pulse.echoMicros();
     boolean isTimed = pulse.echoMicros() != NO_ECHO && roundTrip >= 0;
-    // A peer whose clock runs fast can make a quick round trip come out below zero.
     context.clock.onReading(
-        from,
-        pulse.wallMillis(),
-        pulse.echoMicros() == NO_ECHO ? Long.MAX_VALUE : Math.abs(roundTrip));
+        from, pulse.wallMillis(), PeerMessage.transitMicros(pulse.echoMicros(), now));
     context.clock.onCarried(pulse.carriedOnMillis());
     if (isTimed) {
       context.time(Latency.PEER_ROUND_TRIP, roundTrip);

@@ -10,9 +10,9 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The time of day as most nodes have it, so that a leader with a wrong clock still
- * dates commits rightly. Every node hears their times with their pulses and votes, and so knows it
- * as soon as it leads.
+ * The time of day as most nodes have it, so that a leader with a wrong clock still dates commits
+ * rightly. Every node hears their times with their pulses and votes, and so knows it as soon as it
+ * leads.
  *
  * <p>Only clocks that were heard lately vote. The silent ones might show anything, so several that
  * were heard may be the median. Of those, the one counts that goes on from the time reached. Only
@@ -126,7 +126,8 @@ public final class ClusterClock {
       settleBy(millis, transitMillis);
     }
     boolean isUsual = isUsual(peer, transitMillis);
-    Reading reading = new Reading(millis, isUsual ? transitMillis : 0, carriedMillis, lastMonotonicMillis);
+    Reading reading =
+        new Reading(millis, isUsual ? transitMillis : 0, carriedMillis, lastMonotonicMillis);
     // A first reading counts however long it took, unless that alone could put it so far behind.
     long behindMillis = host.wallMillis() - millis;
     boolean mayOnlyBeLate = behindMillis > TOLERANCE_MILLIS && behindMillis <= LATEST_MILLIS;
@@ -152,7 +153,8 @@ public final class ClusterClock {
   public void onCarried(long millis) {
     if (!isConfirmed
         && millis != 0
-        && Arrays.stream(heardClocks()).anyMatch(clock -> Math.abs(clock - millis) <= STEP_MILLIS)) {
+        && Arrays.stream(heardClocks())
+            .anyMatch(clock -> Math.abs(clock - millis) <= STEP_MILLIS)) {
       onLogged(millis);
     }
   }
@@ -301,7 +303,9 @@ public final class ClusterClock {
     return Arrays.copyOf(clocks, count);
   }
 
-  /** A reading's range bears out this node's own clock as far as it can, unless that is outvoted. */
+  /**
+   * A reading's range bears out this node's own clock as far as it can, unless that is outvoted.
+   */
   private long voteOf(Reading reading) {
     long reached = reachedOffsetMillis + carriedMillis;
     long nearest = reading.nearestTo(reached, carriedMillis);

@@ -136,6 +136,15 @@ public sealed interface PeerMessage {
   @Tag(60)
   record TakeOver(long identity, long term) implements ToLog {}
 
+  /** In place of an echo, from a node that has heard nothing to echo. */
+  long NO_ECHO = -1;
+
+  /** The longest that a message with this echo was on its way, or MAX_VALUE if unknown. */
+  static long transitMicros(long echoMicros, long nowMicros) {
+    // A sender whose clock runs fast can make a quick round trip come out below zero.
+    return echoMicros == NO_ECHO ? Long.MAX_VALUE : Math.abs(nowMicros - echoMicros);
+  }
+
   /** For finding the nodes that are slower than their peers. */
   sealed interface ToOutliers extends PeerMessage {
     long identity();
@@ -145,7 +154,7 @@ public sealed interface PeerMessage {
    * A node's vitals, for one of the few that it compares itself with.
    *
    * @param sentMicros on the sender's clock
-   * @param echoMicros that of the receiver's last pulse, plus the time since it arrived; or -1
+   * @param echoMicros that of the receiver's last pulse, plus the time since it arrived; or NO_ECHO
    * @param wallMillis the sender's time of day
    * @param carriedOnMillis the time that it last knew most clocks to agree on, carried on; or 0
    */

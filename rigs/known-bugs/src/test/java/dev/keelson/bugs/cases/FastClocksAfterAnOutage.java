@@ -6,9 +6,7 @@ import dev.keelson.client.Database;
 import java.time.Duration;
 import java.time.Instant;
 
-/**
- * Three nodes of five are back after a power cut. Two of their clocks have gone wrong in it.
- */
+/** Three nodes of five are back after a power cut. Two of their clocks have gone wrong in it. */
 final class FastClocksAfterAnOutage {
   private static final Duration OUTAGE = Duration.ofSeconds(3);
   private static final Duration AHEAD = Duration.ofHours(1);

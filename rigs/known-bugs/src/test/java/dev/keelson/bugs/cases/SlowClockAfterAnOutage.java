@@ -6,7 +6,9 @@ import dev.keelson.client.Database;
 import java.time.Duration;
 import java.time.Instant;
 
-/** Two nodes of three are back after a power cut, in which one's clock has lost part of that time. */
+/**
+ * Two nodes of three are back after a power cut, in which one's clock has lost part of that time.
+ */
 final class SlowClockAfterAnOutage {
   private static final Duration LOST = Duration.ofSeconds(4);
 
