@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import dev.keelson.cli.deploy.PrivateFiles;
@@ -62,7 +63,7 @@ final class ExportCommand extends Subcommand {
       throw new CommandException(
           file + " is not a file. Leave it out to write to standard output.");
     }
-    if (Files.exists(file) && !force) {
+    if (Files.exists(file, NOFOLLOW_LINKS) && !force) {
       throw new CommandException(file + " already exists. Give --force to replace it.");
     }
     Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
@@ -78,7 +79,11 @@ final class ExportCommand extends Subcommand {
         }
         output.getFD().sync();
       }
-      Files.move(partial, file, ATOMIC_MOVE);
+      if (force) {
+        Files.move(partial, file, ATOMIC_MOVE);
+      } else {
+        Files.move(partial, file);
+      }
       PrivateFiles.syncFolderOf(file);
       return result;
     } finally {

@@ -30,6 +30,7 @@ final class RestoredNames {
     try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind().inOneDatabase()) {
       if (given.hasIssued(own)) {
         revokeAsIn(given, admin, own);
+        highestNode = Math.max(highestNode, given.highestNode());
       }
       Reply.Described database = admin.describe();
       for (ClusterFolder one : List.of(given, new ClusterFolder(own.resolve("..")))) {

@@ -12,9 +12,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Import, export, get and roots as a person uses them, on the file that the guide shows. */
@@ -58,6 +60,22 @@ class DataCommandsTest {
     run(0, "import", "--replace-roots", export.toString());
     assertThat(run(0, "export", "--force", export.toString())).contains("Exported 6 objects");
     assertThat(folder.toFile().list()).containsExactlyInAnyOrder("deck.jsonl", "export.jsonl");
+  }
+
+  @Test
+  @Timeout(120)
+  void aFileThatAppearsDuringAnExportStays() throws Exception {
+    Path file = folder.resolve("export.jsonl");
+    database.stopNode(1);
+    var export = CompletableFuture.supplyAsync(() -> run(1, "export", file.toString()));
+    while (folder.toFile().list().length == 0) {
+      Thread.sleep(10);
+    }
+    Files.writeString(file, "a colleague's");
+    database.startNode(1);
+    assertThat(export.get()).contains("already exists");
+    assertThat(file).hasContent("a colleague's");
+    assertThat(folder.toFile().list()).hasSize(1);
   }
 
   @Test

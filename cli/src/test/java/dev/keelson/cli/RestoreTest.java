@@ -572,6 +572,22 @@ class RestoreTest {
   }
 
   @Test
+  void aRestoredClusterGrowsPastANumberThatTheOriginalGaveOutAfterItsBackup() throws IOException {
+    Cluster old = cluster(1);
+    Path file = backup(old);
+    Cluster target = successor(old, addresses(1));
+    String original = "--folder=" + old.folder.path();
+    keelson("add-node", addresses(1), "--no-wait", original, old.at()).succeeds();
+    old.stop();
+    keelson("restore", "--promote", file, original, target.at()).succeeds();
+
+    keelson("add-node", addresses(1), "--no-wait", "--folder", target.folder.path(), target.at())
+        .succeeds();
+    assertThat(old.folder.nodes()).containsExactly(1, 3);
+    assertThat(target.folder.nodes()).containsExactly(2, 4);
+  }
+
+  @Test
   void aBackupThatNamesNoNodesRulesOutEveryNumberUpToARevokedOne() throws IOException {
     Cluster old = cluster(1);
     Path file = scratch.resolve("backup");

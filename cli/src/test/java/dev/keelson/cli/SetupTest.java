@@ -58,6 +58,17 @@ class SetupTest {
   }
 
   @Test
+  void aNodesFolderThatWasLeftHalfMadeCanBeMadeAgain() throws IOException {
+    NodeConfig config = NodeConfig.of(4, "127.0.0.1:7404", ClusterFolder.DEFAULT_DATA);
+    Path key = cluster.path().resolve("authority/ca-key.pem");
+    Path away = Files.move(key, scratch.resolve("away"));
+    assertThatThrownBy(() -> cluster.addNode(config)).isInstanceOf(IOException.class);
+    Files.move(away, key);
+    cluster.addNode(config);
+    assertThat(subject(cluster.config(4).credentials()).name()).isEqualTo("node-4");
+  }
+
+  @Test
   void everyFileIsPrivate() throws IOException {
     issue("ann", "reader").succeeds();
     try (Stream<Path> files = Files.walk(scratch)) {
@@ -181,7 +192,8 @@ class SetupTest {
       recording.dump(events);
     }
     assertThat(RecordingFile.readAllEvents(events))
-        .map(event -> Path.of(event.getString("path")))
+        // A node's folder is filled under another name.
+        .map(event -> Path.of(event.getString("path").replaceFirst("partial-node[^/]*", "node-1")))
         .contains(
             scratch,
             other.getParent(),

@@ -6,6 +6,7 @@ import dev.keelson.client.Database;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
@@ -31,8 +32,7 @@ import org.jspecify.annotations.Nullable;
  * until it is promoted.
  */
 public final class Restore {
-  /** A root while a restore is under way, or after it was interrupted. */
-  public static final String UNFINISHED = "keelson.unfinished-restore";
+  public static final String UNFINISHED = Roots.UNFINISHED_RESTORE;
 
   /** Enough to spread the load evenly over the nodes. More would make their stores merge. */
   private static final int SHARDS_PER_NODE = 2;
@@ -217,7 +217,7 @@ public final class Restore {
               RestoreMark mark = markIn(transaction, start);
               transaction.root(UNFINISHED).ifPresent(transaction::delete);
               long id = transaction.create(mark.encode());
-              transaction.setRoot(UNFINISHED, id);
+              ((Tx) transaction).markUnfinishedRestore(id);
               return new Taken(id, mark);
             });
     return new Loading(indexes, taken.id, taken.mark, meter);

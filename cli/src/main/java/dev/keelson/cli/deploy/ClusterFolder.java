@@ -5,6 +5,7 @@ import dev.keelson.server.node.NodeConfig;
 import dev.keelson.server.node.net.Addresses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -31,6 +33,8 @@ public record ClusterFolder(Path path) {
 
   /** Beside the settings. */
   public static final Path DEFAULT_DATA = Path.of("data");
+
+  private static final String PARTIAL = "partial-node.";
 
   /** A random identity for a new database. */
   public static long newIdentity() {
@@ -184,16 +188,20 @@ public record ClusterFolder(Path path) {
         .map(name -> Integer.valueOf(name.substring("node-".length())));
   }
 
-  /** Writes a new node's folder, with a certificate if the cluster is secured. */
+  /**
+   * Writes a new node's folder, with a certificate if the cluster is secured. It gets its name only
+   * once it is whole, so that an interrupted command can be run again.
+   */
   public void addNode(NodeConfig config) throws IOException {
-    Path folder = PrivateFiles.newFolder(nodeFolder(config.node()));
+    Path folder = PrivateFiles.newFolder(path.resolve(PARTIAL + UUID.randomUUID()));
     if (isSecured()) {
       Path credentials = Path.of("credentials");
       String host = Addresses.parse(config.advertise()).getHostString();
       authority().issueNode(config.node(), host).writeTo(folder.resolve(credentials));
       config = config.withCredentials(credentials);
     }
-    PrivateFiles.write(configFile(config.node()), config.toToml());
+    PrivateFiles.write(folder.resolve(CONFIG), config.toToml());
+    PrivateFiles.syncFolderOf(Files.move(folder, nodeFolder(config.node())));
   }
 
   /** Gives the ticket to its first node. */
@@ -247,6 +255,11 @@ public record ClusterFolder(Path path) {
     if (isSecured()) {
       FileTrees.delete(admin());
       FileTrees.delete(authorityFolder());
+    }
+    try (DirectoryStream<Path> partial = Files.newDirectoryStream(path, PARTIAL + "*")) {
+      for (Path folder : partial) {
+        FileTrees.delete(folder);
+      }
     }
     try (Stream<Path> rest = Files.list(path)) {
       if (rest.findAny().isEmpty()) {

@@ -2,6 +2,7 @@ package dev.keelson.cli.transfer;
 
 import dev.keelson.cli.CommandException;
 import dev.keelson.client.LimitExceededException;
+import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import java.io.BufferedOutputStream;
@@ -152,8 +153,10 @@ final class Graph {
   }
 
   private void addRoot(Line.Root root) {
-    if (root.name().isEmpty() || root.name().length() > Limits.NAME_CHARS) {
-      throw reader.error("a root's name must have 1 to " + Limits.NAME_CHARS + " characters");
+    try {
+      Roots.checkName(root.name());
+    } catch (IllegalArgumentException | LimitExceededException e) {
+      throw reader.error(String.valueOf(e.getMessage()));
     }
     if (roots.put(root.name(), refer(root.id())) != null) {
       throw reader.error("the root \"" + root.name() + "\" is set twice");

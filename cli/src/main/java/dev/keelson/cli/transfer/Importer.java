@@ -4,6 +4,7 @@ import dev.keelson.cli.CommandException;
 import dev.keelson.client.Database;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
+import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.View;
 import java.io.IOException;
@@ -37,6 +38,7 @@ public final class Importer {
     try (Scratch scratch = new Scratch(scratchFolder)) {
       Graph graph = Graph.read(input, scratch, reporter);
       database.write(tx -> checkRootsAreFree(tx, graph));
+      checkRootsFit(graph);
       ImportJournal journal = ImportJournal.fresh(database);
       store(graph, new Loader(graph, journal, scratch, reporter), journal);
       removeAfterSuccess(journal);
@@ -108,6 +110,18 @@ public final class Importer {
     var error = new CommandException(cause + (cause.endsWith(".") ? " " : ". ") + state);
     error.initCause(failure);
     return error;
+  }
+
+  /** Tries the last step in a transaction that is never committed. */
+  private void checkRootsFit(Graph graph) {
+    try (var trial = database.begin()) {
+      long id = trial.create(new byte[0]);
+      graph.roots().keySet().forEach(name -> trial.setRoot(name, id));
+    } catch (LimitExceededException e) {
+      throw new CommandException(
+          "The file's roots do not fit the one transaction that must set them. Nothing was imported."
+              + " Keep most of the names in an index, or use a backup.");
+    }
   }
 
   private void checkRootsAreFree(View view, Graph graph) {

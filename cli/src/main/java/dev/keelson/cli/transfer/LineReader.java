@@ -268,6 +268,7 @@ final class LineReader implements Closeable {
   private JsonNode readObject() throws IOException {
     ObjectNode object = JsonNodeFactory.instance.objectNode();
     String marker = null;
+    long weightBefore = weight;
     while (in.nextToken() == JsonToken.FIELD_NAME) {
       String key = in.currentName();
       weigh(key.length() / 2, CONTAINER_HEAP_BYTES + 2L * key.length());
@@ -278,7 +279,13 @@ final class LineReader implements Closeable {
       }
       object.set(key, read(in.nextToken()));
     }
-    return marker == null ? object : special(marker, object);
+    if (marker == null) {
+      return object;
+    }
+    // Its spelling says nothing of its stored size.
+    JsonNode value = special(marker, object);
+    weight = weightBefore + (value instanceof BinaryNode bytes ? bytes.binaryValue().length : 0);
+    return value;
   }
 
   private JsonNode special(String marker, ObjectNode object) {

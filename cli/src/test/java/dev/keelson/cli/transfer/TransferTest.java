@@ -273,6 +273,35 @@ class TransferTest {
   }
 
   @Test
+  void anObjectIsWeighedByWhatItStoresAndNotByHowTheFileSpellsIt() throws IOException {
+    String id = "p".repeat(2_000);
+    String members = Collections.nCopies(20_000, "{\"$ref\":\"" + id + "\"}").toString();
+    String group = "{\"id\":1,\"type\":\"Group\",\"value\":{\"members\":" + members + "}}\n";
+    assertThat(load(link(id, id) + group).objects()).isEqualTo(2);
+  }
+
+  @Test
+  void moreRootsThanOneTransactionCanSetAreRefusedBeforeAnythingIsStored() {
+    String file =
+        IntStream.range(0, 96_000)
+            .mapToObj(i -> "{\"root\":\"" + i + "船".repeat(250) + "\",\"id\":\"a\"}\n")
+            .collect(Collectors.joining("", link("a", "a"), ""));
+    assertThatThrownBy(() -> load(file)).hasMessageContaining("roots do not fit");
+    assertThat(db.raw().history().newest()).isZero();
+  }
+
+  @Test
+  void theRootOfAnUnfinishedRestoreCanBeNeitherImportedNorSet() {
+    String name = "keelson.unfinished-restore";
+    assertThatThrownBy(() -> load(link("a", "a") + "{\"root\":\"" + name + "\",\"id\":\"a\"}"))
+        .hasMessageStartingWith("line 2: ")
+        .hasMessageContaining("reserved");
+    assertThatThrownBy(() -> db.raw().write(tx -> tx.setRoot(name, tx.create(new byte[1]))))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("reserved");
+  }
+
+  @Test
   void anExportThatWasCutShortIsRefused() throws IOException {
     load(ring(3));
     String cut = export(db, SILENT).lines().limit(4).collect(Collectors.joining("\n"));

@@ -261,6 +261,11 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     changeRoot(name, id);
   }
 
+  /** Sets the root that {@link #setRoot} refuses. */
+  public void markUnfinishedRestore(long id) {
+    changeRoot(Roots.UNFINISHED_RESTORE, id);
+  }
+
   @Override
   public void removeRoot(String name) {
     changeRoot(name, null);

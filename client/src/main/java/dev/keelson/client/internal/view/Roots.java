@@ -19,6 +19,9 @@ import java.util.TreeMap;
 public final class Roots {
   private static final int FORMAT = 1;
 
+  /** A root while a restore is under way, or after it was interrupted. */
+  public static final String UNFINISHED_RESTORE = "keelson.unfinished-restore";
+
   public static final Decoder<Map<String, Long>> DECODER = Roots::decode;
 
   private Roots() {}
@@ -29,6 +32,10 @@ public final class Roots {
 
   public static void checkName(String name) {
     checkName("A root's", name);
+    if (name.equals(UNFINISHED_RESTORE)) {
+      throw new IllegalArgumentException(
+          "The root " + name + " is reserved: it marks a database that is only partly restored");
+    }
   }
 
   /** Checks a name that a user has chosen. The message begins with whose it is. */
