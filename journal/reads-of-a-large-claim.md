@@ -6,7 +6,7 @@
 
 **Cause.** The question is tiny and its answer takes 1.6 MB. A gateway forwarded up to 32,768 of them, and repeated each every 500 ms. The answers shared a lane with the log's heartbeats. Lists of claims had the same fault, at 1,000 claims an answer.
 
-**Fix.** A gateway has two such questions under way at most. Sessions take turns, and one that has waited 5 s is refused as overloaded. A claim's objects are asked for again only after 5 s.
+**Fix.** A gateway has two such questions under way at most. Sessions take turns, and one that has waited 5 s is refused as overloaded. A large claim's objects take the bulk lane, and are asked for again only once that lane has had time.
 
 **Test.** `ClaimListingsTest`.
 

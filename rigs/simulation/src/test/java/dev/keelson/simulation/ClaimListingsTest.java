@@ -24,6 +24,7 @@ class ClaimListingsTest implements Tap {
   private final long claim = owner.call(db -> db.claim("hull", ids).number());
   private final List<Reply> replies = new ArrayList<>();
   private int asked;
+  private int bulkAnswers;
 
   @Test
   void fewAreUnderWayAtOnceAndNoneIsRepeatedWhileItsAnswerIsLate() {
@@ -45,6 +46,16 @@ class ClaimListingsTest implements Tap {
     assertThat(replies).hasSizeLessThan(CALLS / 2);
   }
 
+  @Test
+  void aLargeClaimsObjectsDoNotShareALaneWithTheLog() {
+    long[] many = owner.create(PeerMessage.BULK_PAGES + 1);
+    long large = owner.call(db -> db.claim("deck", many).number());
+    scene.cluster.addTap(this);
+
+    assertThat(owner.<long[]>call(db -> db.claimedObjects(large))).hasSameSizeAs(many);
+    assertThat(bulkAnswers).isOne();
+  }
+
   private void flood() {
     Probe probe = scene.open(gateway);
     scene.cluster.addTap(this);
@@ -58,6 +69,8 @@ class ClaimListingsTest implements Tap {
     if (message instanceof PeerMessage.Forward forward
         && forward.request() instanceof Request.Claims) {
       asked++;
+    } else if (message instanceof PeerMessage.CommitResult && message.bulk()) {
+      bulkAnswers++;
     }
     return true;
   }

@@ -568,5 +568,10 @@ public sealed interface PeerMessage {
 
   /** The sequencer's reply, to be passed on once the log is applied up to the index. */
   @Tag(32)
-  record CommitResult(long call, long index, Reply reply) implements Result {}
+  record CommitResult(long call, long index, Reply reply) implements Result {
+    @Override
+    public boolean bulk() {
+      return reply instanceof Reply.Claims claims && claims.objects().pageCount() > BULK_PAGES;
+    }
+  }
 }
