@@ -11,3 +11,6 @@
 **Test.** `ClaimListingsTest`.
 
 **Cost.** A gateway answers two such questions in each round of the log.
+
+**Its program.** The nodes now live in every run. It passes with 40 clients, and with all 100 if their one JVM has 3 GB. With the 768 MB that it was written for, that JVM ran out of heap in both runs on a busy machine.
+A histogram of the run with 3 GB showed no answer kept. The likely cause is the 3,000 answers of 1.6 MB that its threads ask for at once.
