@@ -315,7 +315,7 @@ final class BulkStager {
     private void queue(Part part, StagePiece piece) {
       Unsent unsent =
           new Unsent(
-              new PeerMessage.Piece(feed.identity(), call, piece, part.makesRoom()),
+              new PeerMessage.Piece(feed.identity(), call, piece, part.saving()),
               piece.staged().weight());
       part.nodes().forEach(node -> Objects.requireNonNull(targets.get(node)).unsent.add(unsent));
     }

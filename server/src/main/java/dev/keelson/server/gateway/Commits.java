@@ -24,6 +24,7 @@ import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.CommitResult;
 import dev.keelson.server.wire.PeerMessage.StageResult;
+import dev.keelson.server.wire.Saving;
 import dev.keelson.server.wire.StagePiece;
 import dev.keelson.server.wire.Staged;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -178,7 +179,7 @@ final class Commits {
     Reply objection = CommitChecks.check(request, feed.ledger());
     if (objection == null) {
       admission.onCommit(session);
-      new Commit(session, call, request, bytes, null).begin();
+      new Commit(session, call, request, bytes, null, ObjectSet.EMPTY).begin();
     } else {
       readerPools.release(session, request.reservation());
       answer(session, call, objection);
@@ -293,6 +294,10 @@ final class Commits {
     // Unread objects whose bytes make its room. They are validated as if read when it was weighed.
     private final ObjectSet counted;
     private final long weighedAt;
+    private final @Nullable Saving saving;
+
+    /** Counted objects on which earlier tries have lost. It does without their bytes if it can. */
+    private final ObjectSet busy;
 
     /** Whether it reserved a hot object to change it. */
     private final boolean queuedAsHot;
@@ -319,11 +324,14 @@ final class Commits {
         long call,
         Request.Commit request,
         long bytes,
-        Savings.@Nullable Proof saving) {
-      this.room = saving == null ? Room.UNKNOWN : Room.MAKES;
-      this.counted = saving == null ? ObjectSet.EMPTY : saving.counted().without(request.reads());
+        Savings.@Nullable Proof proof,
+        ObjectSet busy) {
+      this.room = proof == null ? Room.UNKNOWN : Room.MAKES;
+      this.saving = proof == null ? null : proof.saving();
+      this.busy = busy;
+      this.counted = proof == null ? ObjectSet.EMPTY : proof.counted().without(request.reads());
       this.weighedAt =
-          saving == null || counted.pageCount() == 0 ? Long.MAX_VALUE : saving.number();
+          proof == null || counted.pageCount() == 0 ? Long.MAX_VALUE : proof.number();
       this.session = session;
       this.call = call;
       this.request = request;
@@ -373,7 +381,7 @@ final class Commits {
     }
 
     private void split(long untilMillis) {
-      parts = stager.split(key, untilMillis, request.writes(), room == Room.MAKES, feed.ledger());
+      parts = stager.split(key, untilMillis, request.writes(), saving, feed.ledger());
     }
 
     private void stage() {
@@ -442,18 +450,22 @@ final class Commits {
 
     private void weigh() {
       room = Room.WEIGHING;
-      Savings.find(reader, feed.ledger().commitNumber(), request.writes(), this::onWeighed);
+      Savings.find(reader, feed.ledger(), request.writes(), busy, this::onWeighed);
     }
 
     /** A new key keeps the refusals that are still on their way from counting. */
-    private void onWeighed(Savings.@Nullable Proof saving) {
+    private void beginAgain(Savings.@Nullable Proof proof, ObjectSet nowBusy) {
+      parts.forEach(part -> part.unstage(upload != null));
+      new Commit(session, call, request, bytes, proof, nowBusy).begin();
+    }
+
+    private void onWeighed(Savings.@Nullable Proof proof) {
       room = Room.TAKES;
       if (phase != Phase.STAGING || !inFlight.containsKey(key)) {
         return;
-      } else if (saving != null) {
+      } else if (proof != null) {
         end();
-        parts.forEach(part -> part.unstage(upload != null));
-        new Commit(session, call, request, bytes, saving).begin();
+        beginAgain(proof, busy);
       } else {
         parts.stream().filter(Part::isRefused).findFirst().ifPresent(this::onRefused);
       }
@@ -462,6 +474,9 @@ final class Commits {
     private void onRefused(Part part) {
       if (room == Room.UNKNOWN && part.metFullDisk()) {
         weigh();
+      } else if (room == Room.MAKES && part.metFullDisk() && busy.pageCount() > 0) {
+        end();
+        beginAgain(null, ObjectSet.EMPTY); // It needs their bytes after all.
       } else if (room != Room.WEIGHING) {
         String why = part.metFullDisk() ? "is out of disk space" : "has too many writes waiting";
         giveUp(Reason.OVERLOADED, "Shard " + part.shard() + " " + why);
@@ -595,8 +610,8 @@ final class Commits {
                   newer -> newer.kind() == Version.Kind.DELETED || !counted.contains(newer.id()))
               .toList();
       if (lostOn.isEmpty() && !conflict.newer().isEmpty()) {
-        parts.forEach(part -> part.unstage(upload != null));
-        new Commit(session, call, request, bytes, null).begin();
+        long[] changed = conflict.newer().stream().mapToLong(Version::id).toArray();
+        beginAgain(null, busy.with(ObjectSet.of(changed)));
       } else {
         conclude(new Reply.Conflict(lostOn));
       }

@@ -9,6 +9,7 @@ import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.StageResult;
 import dev.keelson.server.wire.PeerMessage.Status;
+import dev.keelson.server.wire.Saving;
 import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -51,8 +52,8 @@ final class Stager {
       return message.staged().shard();
     }
 
-    boolean makesRoom() {
-      return message.makesRoom();
+    @Nullable Saving saving() {
+      return message.saving();
     }
 
     long weight() {
@@ -217,12 +218,12 @@ final class Stager {
 
   /** Cuts writes, which ascend by id, into one part for each shard. */
   List<Part> split(
-      long key, long expiryMillis, List<Write> writes, boolean makesRoom, Ledger ledger) {
+      long key, long expiryMillis, List<Write> writes, @Nullable Saving saving, Ledger ledger) {
     List<Part> parts = new ArrayList<>(2);
     for (Staged staged : Staged.split(key, expiryMillis, writes)) {
       parts.add(
           new Part(
-              new PeerMessage.Stage(ledger.identity(), staged, makesRoom),
+              new PeerMessage.Stage(ledger.identity(), staged, saving),
               ledger.topology().shards().get(staged.shard())));
     }
     return parts;
@@ -233,7 +234,7 @@ final class Stager {
     if (ledger.topology().nodes().size() <= ledger.topology().copies()) {
       return List.of();
     }
-    return split(0, 0, writes, false, ledger);
+    return split(0, 0, writes, null, ledger);
   }
 
   void onResult(int from, StageResult result) {

@@ -8,8 +8,9 @@ package dev.keelson.server.host;
  *     if they have outrun it, and at most 0 on a full disk
  * @param spareBytes how much more data would fit once all is cleared
  * @param workingBytes what the disk itself has left, the reserve included
+ * @param marginBytes how far writes may take it into its reserve, or past its limit
  */
-public record DiskSpace(State state, long headroomBytes, long spareBytes, long workingBytes) {
+public record DiskSpace(State state, long headroomBytes, long spareBytes, long workingBytes, long marginBytes) {
   public static final DiskSpace ENOUGH = new DiskSpace(State.ENOUGH, false);
   public static final DiskSpace FULL = new DiskSpace(State.FULL, 0, 0);
 
@@ -33,7 +34,7 @@ public record DiskSpace(State state, long headroomBytes, long spareBytes, long w
   }
 
   public DiskSpace(State state, long headroomBytes, long spareBytes) {
-    this(state, headroomBytes, spareBytes, Long.MAX_VALUE);
+    this(state, headroomBytes, spareBytes, Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
   /** For a disk that has no size, as a simulated one. */
@@ -41,8 +42,13 @@ public record DiskSpace(State state, long headroomBytes, long spareBytes, long w
     this(state, overdrawn ? -1 : Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
-  public DiskSpace withWorkingBytes(long bytes) {
-    return new DiskSpace(state, headroomBytes, spareBytes, bytes);
+  public DiskSpace withReserve(long workingBytes, long marginBytes) {
+    return new DiskSpace(state, headroomBytes, spareBytes, workingBytes, marginBytes);
+  }
+
+  /** How much data a full disk takes in all from commits that delete more on other nodes. */
+  public long lendableBytes() {
+    return Math.min(marginBytes, workingBytes / COPIES_ON_THE_WAY);
   }
 
   /** Whether writes have outrun the clearing, and must wait for it. */

@@ -9,6 +9,7 @@ import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.StageResult;
 import dev.keelson.server.wire.PeerMessage.Status;
+import dev.keelson.server.wire.Saving;
 import dev.keelson.server.wire.StagePiece;
 import dev.keelson.server.wire.Staged;
 import java.util.Objects;
@@ -24,6 +25,7 @@ final class StageRequests {
   private final Staging staging;
   private final StageCredits credits;
   private final IntFunction<@Nullable Replica> replicas;
+  private final Loans loans = new Loans();
 
   /** Whether too much already waits for a decision or for the disk. */
   private final BooleanSupplier isBehind;
@@ -49,8 +51,8 @@ final class StageRequests {
   }
 
   void onStage(int from, PeerMessage.Stage stage) {
-    boolean makesRoom = stage.makesRoom() || addsOnlyRoots(stage.staged());
-    Status status = admit(stage.identity(), stage.staged(), makesRoom);
+    boolean makesRoom = stage.saving() != null || addsOnlyRoots(stage.staged());
+    Status status = admit(stage.identity(), stage.staged(), stage.saving());
     if (status == Status.OK
         && !onlyDeletes(stage.staged())
         && !context.host().diskSpace().hasRoomBeside(unstoredBytes.getAsLong(), makesRoom)) {
@@ -65,8 +67,8 @@ final class StageRequests {
   void onPiece(int from, PeerMessage.Piece message) {
     StagePiece piece = message.piece();
     Staged staged = piece.staged();
-    boolean makesRoom = message.makesRoom() || addsOnlyRoots(staged);
-    Status status = admit(message.identity(), staged, makesRoom);
+    boolean makesRoom = message.saving() != null || addsOnlyRoots(staged);
+    Status status = admit(message.identity(), staged, message.saving());
     if (status == Status.BUSY && staged.writes().isEmpty()) {
       status = Status.OK; // A seal takes no room, and all that does is here.
     }
@@ -78,7 +80,7 @@ final class StageRequests {
     }
     if (status != Status.OK || piece.isLast()) {
       Staged whole = Objects.requireNonNullElse(staging.get(staged.shard(), staged.key()), staged);
-      answer(from, staged, message.makesRoom() || addsOnlyRoots(whole), status);
+      answer(from, staged, message.saving() != null || addsOnlyRoots(whole), status);
     }
     credits.onPiece(staged.key(), staged.weight());
     PeerMessage result = new PeerMessage.PieceResult(message.call(), staged.weight());
@@ -88,16 +90,23 @@ final class StageRequests {
   void onUnstage(PeerMessage.Unstage unstage) {
     if (unstage.identity() == feed.identity()) {
       staging.take(unstage.shard(), unstage.key());
+      loans.cancel(unstage.key());
     }
   }
 
-  private Status admit(long identity, Staged staged, boolean makesRoom) {
+  private Status admit(long identity, Staged staged, @Nullable Saving saving) {
     if (replicas.apply(staged.shard()) == null || identity != feed.identity()) {
       return Status.NOT_READY;
     }
     DiskSpace space = context.host().diskSpace();
-    if ((space.isFull() || space.overdrawn()) && !makesRoom) {
-      return space.isFull() ? Status.DISK_FULL : Status.BUSY;
+    loans.review(space);
+    if (saving == null) {
+      if ((space.isFull() || space.overdrawn()) && !addsOnlyRoots(staged)) {
+        return space.isFull() ? Status.DISK_FULL : Status.BUSY;
+      }
+    } else if (!addsOnlyRoots(staged)
+        && !loans.admit(staged.key(), saving.growthOn(context.node()), space)) {
+      return Status.DISK_FULL;
     }
     return isBehind.getAsBoolean() ? Status.BUSY : Status.OK;
   }

@@ -373,7 +373,7 @@ public sealed interface PeerMessage {
    * sent again.
    */
   @Tag(20)
-  record Stage(long identity, Staged staged, boolean makesRoom) implements ToShards {}
+  record Stage(long identity, Staged staged, @Nullable Saving saving) implements ToShards {}
 
   /**
    * Asks for the credit to stage a bulk commit, or keeps it. Answered {@link CreditResult} at once,
@@ -393,7 +393,7 @@ public sealed interface PeerMessage {
 
   /** Answered {@link PieceResult}. If it is the last or is declined, also like a {@link Stage}. */
   @Tag(41)
-  record Piece(long identity, long call, StagePiece piece, boolean makesRoom) implements ToShards {
+  record Piece(long identity, long call, StagePiece piece, @Nullable Saving saving) implements ToShards {
     @Override
     public boolean bulk() {
       return true;

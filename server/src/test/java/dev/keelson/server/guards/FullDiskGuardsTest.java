@@ -113,6 +113,71 @@ class FullDiskGuardsTest {
   }
 
   @Test
+  void aSmallOverwriteIsNotCountedBesideLargeOnesThatKeepTheirSize() {
+    ann.commit(put(a, text(8)), put(b, text(1000)), put(z, text(1000)), put(z + 1, text(1000)));
+    List<Write> writes =
+        List.of(blind(a, text(8)), delete(b), blind(z, text(1000)), blind(z + 1, text(1000)));
+    assertThat(decisionsBesideBusyObject(writes, 8)).isEqualTo(1);
+  }
+
+  @Test
+  void anOverwriteThatNeedsABusyObjectsBytesLosesTheRaceOnlyOnce() {
+    ann.commit(put(a, text(1000)), put(z, text(1000)));
+    assertThat(decisionsBesideBusyObject(List.of(blind(a, ""), blind(z, text(1000))), 999))
+        .isEqualTo(2);
+  }
+
+  @Test
+  void anOverwriteThatLostARaceCommitsThoughTheDisksLendNothing() {
+    cluster.nodes().forEach(node -> node.marginBytes = 0);
+    twoOverwritesThatBothShrinkAnObjectBothCommit();
+  }
+
+  /** Commits on full disks, while {@link #a} is made a byte smaller before each decision. */
+  private int decisionsBesideBusyObject(List<Write> writes, int busyBytes) {
+    fillDisks();
+    Client bob = cluster.connect(3);
+    var requests = cluster.hold(Decide.class, 3, 1);
+    var reply = bob.send(bob.transaction(writes.toArray(Write[]::new)));
+    int decisions = 0;
+    while (!reply.isDone() && decisions < 5) {
+      var waiting = requests;
+      cluster.runUntil(() -> reply.isDone() || !waiting.held().isEmpty());
+      if (!reply.isDone()) {
+        ann.commit(blind(a, text(busyBytes - ++decisions)));
+        requests =
+            cluster.hold(each -> each.matches(Decide.class, 3, 1) && !waiting.held().contains(each));
+        waiting.release();
+      }
+    }
+    assertThat(reply.getNow(null)).isInstanceOf(Reply.Committed.class);
+    return decisions;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 2 * Limits.BULK_BYTES})
+  void fullNodesTakeOnlyTheirMarginFromCommitsThatDeleteElsewhere(int bytes) {
+    Cluster five = new Cluster(5);
+    Client bob = five.connect(2);
+    for (int i = 0; i < 4; i++) {
+      bob.commit(put(five.z + i, text(2 * bytes)));
+    }
+    five.nodes().forEach(node -> node.diskFull = true);
+    five.nodes().forEach(node -> node.marginBytes = 5L * bytes / 2);
+
+    bob.commit(put(five.a + 2, text(bytes)), delete(five.z));
+    bob.commit(put(five.a + 3, text(bytes)), delete(five.z + 1));
+    Write[] move = {put(five.a + 4, text(bytes)), delete(five.z + 2)};
+    assertIsFull(bob.ask(bob.transaction(move)));
+    bob.commit(put(five.a + 2, text(bytes)), delete(five.z + 3));
+
+    five.nodes().forEach(node -> node.diskFull = false);
+    bob.commit(put(five.a, "room"));
+    five.nodes().forEach(node -> node.diskFull = true);
+    bob.commit(move);
+  }
+
+  @Test
   void anOverwriteThatGrowsItsObjectIsCountedIfItsBytesAreNeeded() {
     ann.commit(put(a, text(1000)), put(z, text(100)));
     fillDisks();

@@ -54,6 +54,7 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
   public int overdrawnLooks;
 
   public long workingBytes = Long.MAX_VALUE;
+  public long marginBytes = Long.MAX_VALUE;
 
   /** Outlives the disk, unless the script loses it too. */
   public VoterNote voterNote = VoterNote.NONE;
@@ -248,7 +249,7 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
     boolean overdrawn = diskOverdrawn || overdrawnLooks > 0;
     overdrawnLooks = Math.max(0, overdrawnLooks - 1);
     return (overdrawn ? new DiskSpace(DiskSpace.State.CLEARING, true) : Host.super.diskSpace())
-        .withWorkingBytes(workingBytes);
+        .withReserve(workingBytes, marginBytes);
   }
 
   @Override

@@ -191,7 +191,7 @@ public final class Disk implements Closeable {
 
   public DiskSpace space() {
     DiskSpace now = verdict;
-    return store.isCrowded() ? DiskSpace.CRAMMED.withWorkingBytes(now.workingBytes()) : now;
+    return store.isCrowded() ? DiskSpace.CRAMMED.withReserve(now.workingBytes(), now.marginBytes()) : now;
   }
 
   public long storedBytes(int shard) {
@@ -309,7 +309,7 @@ public final class Disk implements Closeable {
     long totalBytes = totalBytes();
     verdict =
         now.judge(verdict, clearable, totalBytes)
-            .withWorkingBytes(now.freeBytes() + ballast.bytes());
+            .withReserve(now.freeBytes() + ballast.bytes(), Space.marginBytes(totalBytes));
     history.adjust(now, totalBytes);
     if (now.isShort() && !clearable.onlyHistory()) {
       store.wakeMerging();

@@ -130,7 +130,7 @@ record Space(long usedBytes, long freeBytes, long roomBytes) {
    * @param totalBytes what the folder may take in all
    */
   DiskSpace judge(DiskSpace last, Clearable clearable, long totalBytes) {
-    long headroomBytes = roomBytes + leastReserve(totalBytes) / 2;
+    long headroomBytes = roomBytes + marginBytes(totalBytes);
     long spareBytes = roomBytes + clearable.bytes;
     if (!isShort()) {
       return new DiskSpace(DiskSpace.State.ENOUGH, headroomBytes, spareBytes);
@@ -141,6 +141,11 @@ record Space(long usedBytes, long freeBytes, long roomBytes) {
         clearable.onlyHistory ? DiskSpace.State.HELD_BY_HISTORY : DiskSpace.State.CLEARING,
         headroomBytes,
         spareBytes);
+  }
+
+  /** How far writes may take a folder into its reserve, or past its limit. */
+  static long marginBytes(long totalBytes) {
+    return leastReserve(totalBytes) / 2;
   }
 
   private static long workingBytes(long totalBytes) {
