@@ -146,7 +146,7 @@ class FullDiskGuardsTest {
       if (!reply.isDone()) {
         ann.commit(blind(a, text(busyBytes - ++decisions)));
         requests =
-            cluster.hold(each -> each.matches(Decide.class, 3, 1) && !waiting.held().contains(each));
+            cluster.hold(each -> each.message() instanceof Decide && each.from() == 3 && !waiting.held().contains(each));
         waiting.release();
       }
     }
