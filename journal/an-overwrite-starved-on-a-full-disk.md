@@ -10,11 +10,17 @@ It was staged again and again, and timed out.
 **Fix.** `Savings` reads until the blind writes that shrink their objects suffice, and then counts those that save the most, as few as make the room.
 If an answer is too large, it halves the read until it knows which objects hold the bytes.
 
-**Not closed.** A commit that needs a busy object's bytes to make its room is still weighed again each time that it loses the race for that object.
+**Left open then.** A commit that needed a busy object's bytes to make its room was weighed again each time that it lost the race for that object.
 
 **Test.** `FullDiskGuardsTest.overwritesThatMakeRoomAreDecidedOnceThoughASmallOneBesideThemIsOvertaken`. Its first form passed without the fix, since it began to watch for a second decision too late.
 
 **Cost.** On a full disk, weighing blind writes may fetch up to twice the commit's bytes, and takes a few more reads.
 
-**The fix is incomplete,** as another tester showed. A transaction that deletes 4 MB, and overwrites two large objects at their old size and a busy one of 8 bytes, still times out.
-`Savings` takes overwrites in order of what they save, though each pays off its whole old size, so the small one is counted first. Dropping those that the rest make needless has not been tried.
+**That fix was incomplete,** as another tester showed. A transaction that deletes 4 MB, and overwrites two large objects at their old size and a busy one of 8 bytes, still timed out.
+`Savings` took overwrites in order of what they save, though each pays off its whole old size, so the small one was counted first.
+
+**Second fix.** `Savings` leaves out the overwrites that the rest make needless, smallest first. And a commit that has lost the race for an object does not validate it again:
+what that object would have paid for is charged to [what a full node lends](data-moves-onto-a-full-disk.md). So each object costs it one more try at most.
+Only if the node has nothing left to lend does it race again. The other writers then have to shrink that node's data too.
+
+**Tests.** `FullDiskGuardsTest.aSmallOverwriteIsNotCountedBesideLargeOnesThatKeepTheirSize` and `anOverwriteThatNeedsABusyObjectsBytesLosesTheRaceOnlyOnce`.

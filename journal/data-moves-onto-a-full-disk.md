@@ -1,14 +1,21 @@
 # Commits that delete elsewhere take a full node past its limit
 
-**Found by** an independent model tester, as a lead from reading the code. It is still open.
+**Found by** an independent model tester, as a lead from reading the code.
 
-**How it shows.** `DataMovesOntoAFullDisk`: each commit deletes an object on one node and enlarges one on another, which is full. That node's folder reached 111 MB with a limit of 64 MiB.
+**How it showed.** Each commit deleted an object on one node and enlarged one on another, which was full. That node's folder reached 111 MB with a limit of 64 MiB.
 
-**Cause.** `Savings` weighs a commit over all its shards, and a full replica takes any commit that shrinks the whole.
+**Cause.** `Savings` weighed a commit over all its shards, and a full replica took any commit that shrank the whole.
 
 | option | why not |
 |---|---|
 | Weigh for each full node, over its shards alone | The nodes of a balanced cluster fill up together. A deletion that also adds a few bytes on another node, such as an audit entry, would be refused, and such a program could never free room |
 | Take only plain deletions once a part of the reserve is gone | A typed deletion also rewrites a parent or an index, so it would be refused just when it is needed, as on a disk that another program has filled |
+| Measure how far the disk is past full | A node whose limit was lowered is far past it from the start, and would refuse the first audit entry |
 
-**What would fix it.** Both together: a replica that has used part of its reserve takes only commits that shrink its own node. That needs a second mark in `Stage` and `Piece`, a second weighing, and a measure of how far a disk is past full. It was not built.
+**Fix.** `Savings` also works out what the commit adds to each node, and its staged writes carry that (`Saving`). A full node counts those bytes (`Loans`), and takes them up to the margin by which
+other writes may overshoot: 1 GiB, or a twentieth of a small disk or limit. Past that it takes only commits that add nothing to it, until it has room again.
+
+**Test.** `FullDiskGuardsTest.fullNodesTakeOnlyTheirMarginFromCommitsThatDeleteElsewhere`.
+
+**Cost.** A transaction that leaves less data can now be refused, if it would take a full node past that margin. No rule can take all of those and keep the limit too.
+The count is in memory, so a restart lends the margin again, though never over a quarter of what is free. Weighing may read more, and `Stage` and `Piece` have changed within protocol 6.

@@ -13,3 +13,6 @@
 **Test.** `StarvedReplicasTest.aFullReplicaReachesTheDeletionsThoughAPeerDiesBeforeItHasSavedWhatThatLacks`.
 
 **Cost.** Such a node can pass `disk_limit_bytes` by what the dead one had not checkpointed. If the disk itself cannot hold that, the shard waits for the dead node or its replacement, as before.
+
+**Still open.** That breaks the promise of the limit, as `StarvedNodePassesItsLimit` shows. Capping the fetch would bring back the database that stays full.
+The replica could skip what it lacks and keep what it has staged, but it would then be no source for a peer that returns below the floor, and one more lost disk would stop the shard. Neither was built.
