@@ -21,6 +21,7 @@ If an answer is too large, it halves the read until it knows which objects hold 
 
 **Second fix.** `Savings` leaves out the overwrites that the rest make needless, smallest first. And a commit that has lost the race for an object does not validate it again:
 what that object would have paid for is charged to [what a full node lends](data-moves-onto-a-full-disk.md). So each object costs it one more try at most.
+The gateway remembers such objects for 30 s (`BusyObjects`). Without that the testers' programs still timed out: the lost try had filled the disk's log, so the next was refused, and the client began afresh.
 Only if the node has nothing left to lend does it race again. The other writers then have to shrink that node's data too.
 
 **Tests.** `FullDiskGuardsTest.aSmallOverwriteIsNotCountedBesideLargeOnesThatKeepTheirSize` and `anOverwriteThatNeedsABusyObjectsBytesLosesTheRaceOnlyOnce`.

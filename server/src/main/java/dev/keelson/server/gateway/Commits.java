@@ -98,6 +98,7 @@ final class Commits {
   private final SequencedSet<Commit> queued = new LinkedHashSet<>();
 
   private final QueueOrder order = new QueueOrder();
+  private final BusyObjects busyObjects = new BusyObjects();
 
   /** Those and the bulk commits that wait for credit, oldest first. */
   private final SequencedMap<TxId, Commit> waiting = new LinkedHashMap<>();
@@ -179,7 +180,7 @@ final class Commits {
     Reply objection = CommitChecks.check(request, feed.ledger());
     if (objection == null) {
       admission.onCommit(session);
-      new Commit(session, call, request, bytes, null, ObjectSet.EMPTY).begin();
+      new Commit(session, call, request, bytes, null, busyObjects.at(context.now())).begin();
     } else {
       readerPools.release(session, request.reservation());
       answer(session, call, objection);
@@ -296,7 +297,7 @@ final class Commits {
     private final long weighedAt;
     private final @Nullable Saving saving;
 
-    /** Counted objects on which earlier tries have lost. It does without their bytes if it can. */
+    /** Those of {@link BusyObjects} whose bytes it tries to do without. */
     private final ObjectSet busy;
 
     /** Whether it reserved a hot object to change it. */
@@ -611,7 +612,8 @@ final class Commits {
               .toList();
       if (lostOn.isEmpty() && !conflict.newer().isEmpty()) {
         long[] changed = conflict.newer().stream().mapToLong(Version::id).toArray();
-        beginAgain(null, busy.with(ObjectSet.of(changed)));
+        busyObjects.add(ObjectSet.of(changed), context.now());
+        beginAgain(null, busyObjects.at(context.now()));
       } else {
         conclude(new Reply.Conflict(lostOn));
       }

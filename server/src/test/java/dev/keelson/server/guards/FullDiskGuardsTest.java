@@ -125,6 +125,10 @@ class FullDiskGuardsTest {
     ann.commit(put(a, text(1000)), put(z, text(1000)));
     assertThat(decisionsBesideBusyObject(List.of(blind(a, ""), blind(z, text(1000))), 999))
         .isEqualTo(2);
+    ann.commit(put(a, text(500)), blind(z, text(400)));
+    assertThat(decisionsBesideBusyObject(List.of(blind(a, ""), blind(z, text(400))), 499))
+        .as("nor does a client's next try")
+        .isEqualTo(1);
   }
 
   @Test
@@ -150,6 +154,7 @@ class FullDiskGuardsTest {
         waiting.release();
       }
     }
+    requests.release();
     assertThat(reply.getNow(null)).isInstanceOf(Reply.Committed.class);
     return decisions;
   }
