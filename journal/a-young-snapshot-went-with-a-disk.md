@@ -13,6 +13,11 @@ Waiting saves nothing. The copy ends no sooner, so a disk that is lost before th
 Offering only commits that two nodes have would give up history that is there.
 A snapshot of the present is on every replica from the start.
 
+**That argument, checked again.** It shows that no data can be saved, but not that the promise cannot be kept: an `asOf` that throws has promised nothing.
+With a pause of one second after `asOf`, `SnapshotOnOneDisk` passes, so waiting for the copies would close it. It was not built, for what it would cost.
+Nodes drop their history apart, so old commits are often on one node only. Each `asOf` of such a commit, even to read one object, would wait for a copy of every shard, and on a large database would always time out.
+A wait with a limit protects only small databases, and delays the large ones for nothing. A caller would have to choose, which needs a new call.
+
 **Test.** `HistoryTest.aSnapshotThatOneNodeHasIsCopiedWithinASecond` in the simulation.
 
 **Cost.** Reads of commits that only some nodes still have may start copies that are thrown away.

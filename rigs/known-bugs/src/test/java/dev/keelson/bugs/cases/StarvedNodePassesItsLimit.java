@@ -16,11 +16,11 @@ final class StarvedNodePassesItsLimit {
     Rig.race(
         () -> {
           Cluster cluster = Cluster.ofThree("a");
-          cluster.must(
-              "echo 'disk_limit_bytes = %d' >> a/node-2/keelson.toml && $K local start"
-                  .formatted(LIMIT_BYTES));
+          cluster.must("echo 'disk_limit_bytes = " + LIMIT_BYTES + "' >> a/node-2/keelson.toml");
+          // With this heap, the others need no checkpoint for what follows.
+          cluster.must("KEELSON_JAVA_OPTS+=' -Xmx2g' $K local start");
           Database db = Database.connect(cluster.via(1));
-          for (long bytes = 0; bytes < 3 * LIMIT_BYTES; bytes += VALUE_BYTES) {
+          for (long bytes = 0; bytes < 2 * LIMIT_BYTES; bytes += VALUE_BYTES) {
             db.write(tx -> tx.createApart(new byte[VALUE_BYTES]));
           }
           ProcessHandle.of(cluster.pid(3)).orElseThrow().destroyForcibly();
