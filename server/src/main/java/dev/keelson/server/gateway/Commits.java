@@ -331,8 +331,7 @@ final class Commits {
       this.saving = proof == null ? null : proof.saving();
       this.busy = busy;
       this.counted = proof == null ? ObjectSet.EMPTY : proof.counted().without(request.reads());
-      this.weighedAt =
-          proof == null || counted.pageCount() == 0 ? Long.MAX_VALUE : proof.number();
+      this.weighedAt = proof == null || counted.pageCount() == 0 ? Long.MAX_VALUE : proof.number();
       this.session = session;
       this.call = call;
       this.request = request;

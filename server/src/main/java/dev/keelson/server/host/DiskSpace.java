@@ -10,7 +10,8 @@ package dev.keelson.server.host;
  * @param workingBytes what the disk itself has left, the reserve included
  * @param marginBytes how far writes may take it into its reserve, or past its limit
  */
-public record DiskSpace(State state, long headroomBytes, long spareBytes, long workingBytes, long marginBytes) {
+public record DiskSpace(
+    State state, long headroomBytes, long spareBytes, long workingBytes, long marginBytes) {
   public static final DiskSpace ENOUGH = new DiskSpace(State.ENOUGH, false);
   public static final DiskSpace FULL = new DiskSpace(State.FULL, 0, 0);
 

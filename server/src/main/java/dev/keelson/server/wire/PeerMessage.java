@@ -393,7 +393,8 @@ public sealed interface PeerMessage {
 
   /** Answered {@link PieceResult}. If it is the last or is declined, also like a {@link Stage}. */
   @Tag(41)
-  record Piece(long identity, long call, StagePiece piece, @Nullable Saving saving) implements ToShards {
+  record Piece(long identity, long call, StagePiece piece, @Nullable Saving saving)
+      implements ToShards {
     @Override
     public boolean bulk() {
       return true;

@@ -125,7 +125,7 @@ class FullDiskGuardsTest {
     ann.commit(put(a, text(1000)), put(z, text(1000)));
     assertThat(decisionsBesideBusyObject(List.of(blind(a, ""), blind(z, text(1000))), 999))
         .isEqualTo(2);
-    ann.commit(put(a, text(500)), blind(z, text(400)));
+    ann.commit(blind(a, text(500)), blind(z, text(400)));
     assertThat(decisionsBesideBusyObject(List.of(blind(a, ""), blind(z, text(400))), 499))
         .as("nor does a client's next try")
         .isEqualTo(1);
@@ -150,7 +150,11 @@ class FullDiskGuardsTest {
       if (!reply.isDone()) {
         ann.commit(blind(a, text(busyBytes - ++decisions)));
         requests =
-            cluster.hold(each -> each.message() instanceof Decide && each.from() == 3 && !waiting.held().contains(each));
+            cluster.hold(
+                each ->
+                    each.message() instanceof Decide
+                        && each.from() == 3
+                        && !waiting.held().contains(each));
         waiting.release();
       }
     }

@@ -191,7 +191,9 @@ public final class Disk implements Closeable {
 
   public DiskSpace space() {
     DiskSpace now = verdict;
-    return store.isCrowded() ? DiskSpace.CRAMMED.withReserve(now.workingBytes(), now.marginBytes()) : now;
+    return store.isCrowded()
+        ? DiskSpace.CRAMMED.withReserve(now.workingBytes(), now.marginBytes())
+        : now;
   }
 
   public long storedBytes(int shard) {
