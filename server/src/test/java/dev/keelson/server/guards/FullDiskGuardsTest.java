@@ -134,7 +134,9 @@ class FullDiskGuardsTest {
   @Test
   void anOverwriteThatLostARaceCommitsThoughTheDisksLendNothing() {
     cluster.nodes().forEach(node -> node.marginBytes = 0);
-    twoOverwritesThatBothShrinkAnObjectBothCommit();
+    ann.commit(put(z, text(1000)));
+    assertThat(decideTogether(List.of(blind(z, text(500))), List.of(blind(z, text(400)))))
+        .hasOnlyElementsOfType(Reply.Committed.class);
   }
 
   /** Commits on full disks, while {@link #a} is made a byte smaller before each decision. */
