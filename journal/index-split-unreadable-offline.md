@@ -14,9 +14,10 @@ The picture moves on only after that. It is in the byte layer, since a returning
 The bound was at first for one refill. An independent model tester let an index grow at the end that a laptop had looked at, and its new leaves pushed out all that the laptop had read.
 The bound is now for the connection, and the nodes take only free room.
 
-**What stays.** The same tester found two gaps, since a change is looked at once and remembered only in memory. A leaf that is first read later, through an older snapshot, is kept without its heirs: `IndexReadInOldSnapshot` in `rigs/known-bugs`.
-And a program that commits, and ends before the new nodes have come, saves the new branch with nothing to compare it with: `SplitForgottenAtRestart`. Closing them takes the range of keys of each wanted leaf, in the cache file too.
-The rule that needs no memory, to want all children of each cached branch, brings a whole index for one look-up.
+The same tester found two gaps, since a change was looked at once and remembered only in memory: [an older snapshot](index-read-in-an-old-snapshot.md) and [a restart](split-forgotten-at-restart.md).
+
+**What stays.** Nodes beyond the bound are not fetched: `IndexOutgrowsItsShare` in `rigs/known-bugs`. Without the bound a growing index pushes out what was read.
+Fetching only the nodes with keys that were read takes comparing keys, which the byte layer cannot do. The rule that needs no memory, to want all children of each cached branch, brings a whole index for one look-up.
 
 **Not taken.** Fetching all children of each changed branch needs no comparison, but would in time bring all of a growing index to every laptop.
 

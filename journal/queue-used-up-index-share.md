@@ -7,12 +7,12 @@ The entry that had been read there could not be looked up offline, although the 
 
 **Cause.** `ChangedIndexes.findsRoom` charged each node as if full, and gave nothing back when the node was deleted or evicted. It also asked for free room for its whole total, so cached nodes counted twice.
 
-**Fix.** Each search first recounts the added nodes. One that is not cached costs nothing, and a deleted one costs a page's overhead. Free room is asked only for what the cache does not hold yet.
+**Fix.** Each search first recounts the added nodes. One that is deleted or not cached costs nothing. Free room is asked only for what the cache does not hold yet.
 
-**Not taken.** Charging nothing for a deleted node. Its page stays cached, so a queue would in time fill the cache with such pages and push out what was read.
+A page that holds only such deleted nodes leaves the cache and its file, once no picture is older than their deletion.
 
-**What stays.** Those pages still add up, at 360 bytes a node. An eighth of a 16 MiB cache holds about 5,800 of them. After that, splits are not followed until some are evicted or the program connects anew.
+**Wrong guess.** Those pages at first stayed, and were charged 360 bytes a node. An eighth of a 16 MiB cache was used up after about 5,800 nodes, and splits were then no longer followed.
 
-**Tests.** `IndexOfflineTest.aQueueThatStaysShortIsFollowedLongAfterItsNodesHaveAddedUpToTheShare` and `ChangedIndexesTest`.
+**Tests.** `IndexOfflineTest.aQueueThatStaysShortIsFollowedLongAfterItsNodesHaveAddedUpToTheShare`, `ChangedIndexesTest` and `FollowedNodesTest.deletedNodesLeaveTheCacheAndItsFile`.
 
 **Cost.** Only with a cache file: a map entry for each added node, and one pass over them, under the client's lock, for each level that a refill follows.

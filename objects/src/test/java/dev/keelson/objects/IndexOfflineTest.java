@@ -71,6 +71,25 @@ class IndexOfflineTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"64, 0, false", "2000, 150, true", "2000, 150, false", "6000, 600, true"})
+  void whatAnOlderSnapshotReadsOutlastsEarlierSplits(int size, int keyPadding, boolean knowsRoot) {
+    padding = " ".repeat(keyPadding);
+    add(IntStream.range(0, size).map(i -> i * SPACING));
+    int from = (size - 64) / 2 * SPACING;
+    int to = from + 64 * SPACING;
+    try (Keelson laptop = connectLaptop()) {
+      laptop.read(view -> view.get(stamp).number() + (knowsRoot ? list(view, 0, 1).size() : 0));
+      try (ObjectSnapshot report = laptop.snapshot()) {
+        add(new Random(size).ints(4000, from, to));
+        viewWith(nextStamp(), laptop);
+        assertThat(list(report, from, to)).hasSize(64);
+      }
+      assertThat(list(viewWith(nextStamp(), laptop), from, to))
+          .containsExactlyElementsOf(keys.subSet(from, to));
+    }
+  }
+
   @Test
   void aSplitFarFromWhatWasReadIsNotFetched() {
     padding = " ".repeat(600);

@@ -253,6 +253,17 @@ public final class Cache {
     return !readers.isEmpty();
   }
 
+  /** Whether an open view's snapshot is in this range, both ends included. */
+  boolean hasReaderIn(long from, long to) {
+    for (Reader reader : readers.keySet()) {
+      long snapshot = reader.snapshot();
+      if (from <= snapshot && snapshot <= to) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** An empty read set, which allocates nothing as it fills if one was given back. No lock. */
   public PageMasks takeReadSet() {
     return spareReadSet.getAndSet(null) instanceof PageMasks spare ? spare : new PageMasks();
@@ -559,6 +570,10 @@ public final class Cache {
       oldCopies.offer(id, copy, currentAt);
       picture.onChanged(Ids.page(id));
     }
+    if (page != null && !isHead && picture.isKept()) {
+      Copy head = (page.known() & Ids.bit(id)) == 0 ? null : page.head(slot);
+      picture.indexes.onOutdated(id, copy, currentAt, head);
+    }
   }
 
   /**
@@ -626,6 +641,11 @@ public final class Cache {
     page.lastUsed = -pages.size();
     page.saved = true;
     toVerify.add(id);
+  }
+
+  /** Evicts a page that is of no more use. */
+  void drop(Page page) {
+    remove(eviction.take(page));
   }
 
   /** Gets back within the budget. */
@@ -814,13 +834,7 @@ public final class Cache {
     } else if (picture.anyIn(from, to)) {
       return OldCopies.Need.PICTURE;
     }
-    for (Reader reader : readers.keySet()) {
-      long snapshot = reader.snapshot();
-      if (from <= snapshot && snapshot <= to) {
-        return OldCopies.Need.OPEN_VIEW;
-      }
-    }
-    return OldCopies.Need.NOBODY;
+    return hasReaderIn(from, to) ? OldCopies.Need.OPEN_VIEW : OldCopies.Need.NOBODY;
   }
 
   private boolean isLongUnread(Page page) {

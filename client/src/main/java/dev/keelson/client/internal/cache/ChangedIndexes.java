@@ -2,12 +2,16 @@ package dev.keelson.client.internal.cache;
 
 import dev.keelson.protocol.Ids;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the nodes to which colleagues' splits and joins have moved the keys of cached index nodes.
@@ -27,11 +31,25 @@ public final class ChangedIndexes {
   /** Begins the run of the children before any that both versions have. */
   private static final long FIRST_RUN = 0;
 
+  /** A branch that keeps changing while nothing can be fetched keeps only its earliest versions. */
+  private static final int MOST_VERSIONS = 16;
+
   /** A node's children up to a commit. A leaf has none, and may be a root that has grown since. */
-  private record Before(List<Long> children, long until) {}
+  public record Before(long id, List<Long> children, long until) {}
+
+  /** A replaced branch that an open view can still descend from, and its version's number. */
+  private record InView(Before before, long from) {}
 
   private final Cache cache;
-  private final Map<Long, Before> changed = new LinkedHashMap<>();
+
+  /** The versions that are still to be compared with a later one, by node and last commit. */
+  private final Map<Long, TreeMap<Long, Before>> changed = new LinkedHashMap<>();
+
+  /** By each of their children. One that the view reads later has them compared again. */
+  private final Map<Long, List<InView>> inViews = new HashMap<>();
+
+  /** Pages that were dropped since the last save, which the cache file need not keep. */
+  private final Set<Long> dropped = new HashSet<>();
 
   /** The nodes that were needed and not wanted, and the most that they are likely to take. */
   private final Map<Long, Long> added = new HashMap<>();
@@ -48,16 +66,57 @@ public final class ChangedIndexes {
 
   /** An object's value, which was current up to a commit, is about to be replaced. */
   void onReplaced(long id, Copy old, long until, Copy next) {
-    if (IndexNodes.isNode(old.value())
-        && (next.isWithheld() || IndexNodes.isBranch(next.value()))
-        && isWanted(id)) {
-      changed.computeIfAbsent(id, unused -> new Before(IndexNodes.children(old.value()), until));
+    if (isWanted(id)) {
+      onOutdated(id, old, until, next);
     }
+  }
+
+  /**
+   * The cache has been given a value that was current at a commit, and may not be so now.
+   *
+   * @param head the object's latest version, if that is known
+   */
+  void onOutdated(long id, Copy old, long until, @Nullable Copy head) {
+    if (!IndexNodes.isNode(old.value())) {
+      return;
+    }
+    for (InView parent : inViews.getOrDefault(id, List.of())) {
+      if (old.number() <= parent.before.until && parent.from <= until) {
+        compareLater(parent.before);
+      }
+    }
+    if (head == null || head.isWithheld() || IndexNodes.isBranch(head.value())) {
+      Before before = new Before(id, IndexNodes.children(old.value()), until);
+      compareLater(before);
+      if (cache.hasReaderIn(old.number(), until)) {
+        InView inView = new InView(before, old.number());
+        before.children.forEach(
+            child -> inViews.computeIfAbsent(child, unused -> new ArrayList<>(1)).add(inView));
+      }
+    }
+  }
+
+  /** Has a version compared with the one in the next picture. It may come from the cache file. */
+  public void compareLater(Before before) {
+    TreeMap<Long, Before> versions = changed.computeIfAbsent(before.id, unused -> new TreeMap<>());
+    versions.put(before.until, before);
+    if (versions.size() > MOST_VERSIONS) {
+      versions.pollLastEntry();
+    }
+  }
+
+  /** The versions that a picture of this commit is still to be compared with, the oldest first. */
+  public List<Before> toCompareWith(long number) {
+    return changed.values().stream()
+        .flatMap(versions -> versions.headMap(number).values().stream())
+        .sorted(Comparator.comparingLong(Before::until))
+        .toList();
   }
 
   /** Whether no change up to this commit is still to be looked at. */
   boolean areFollowedTo(long number) {
-    return changed.values().stream().allMatch(before -> before.until >= number);
+    return changed.isEmpty()
+        || changed.values().stream().allMatch(versions -> versions.firstKey() >= number);
   }
 
   /** The nodes that are needed at a commit, as far as the cached values tell. */
@@ -66,34 +125,72 @@ public final class ChangedIndexes {
     if (!changed.isEmpty()) {
       recount();
     }
-    changed.forEach(
-        (id, before) -> {
-          if (before.until < number && cache.find(id, number) instanceof Copy now) {
-            List<Long> nodes = inChangedRuns(before.children, IndexNodes.children(now.value()));
-            nodes.forEach(child -> add(child, now, before.until, number, needed));
-          }
-        });
+    for (Before before : toCompareWith(number)) {
+      if (cache.find(before.id, number) instanceof Copy now) {
+        List<Long> nodes = inChangedRuns(before.children, IndexNodes.children(now.value()));
+        nodes.forEach(child -> add(child, now, before.until, number, needed));
+      }
+    }
     return needed;
   }
 
   /** Ends the search up to a commit. A node that has changed again since is looked at again. */
   public void onFollowedTo(long number) {
     Set<Long> nodes = needed(number);
-    nodes.addAll(changed.keySet());
+    toCompareWith(number).forEach(before -> nodes.add(before.id));
     for (long id : nodes) {
-      if (changed.get(id) instanceof Before before && before.until >= number) {
-        continue;
-      }
       Copy copy = cache.find(id, number);
       if (!isWanted(id)) {
         changed.remove(id);
       } else if (copy != null && !copy.isWithheld()) {
-        changed.remove(id);
+        if (changed.get(id) instanceof TreeMap<Long, Before> versions) {
+          versions.headMap(number).clear();
+          changed.remove(id, Map.of());
+        }
         if (cache.page(Ids.page(id)) instanceof Page page && page.number(Ids.slot(id)) > number) {
-          changed.put(id, new Before(IndexNodes.children(copy.value()), number));
+          compareLater(new Before(id, IndexNodes.children(copy.value()), number));
         }
       }
     }
+  }
+
+  /** Lets go of the branches of views that have ended, and of added nodes that are deleted. */
+  void tidy() {
+    inViews
+        .values()
+        .forEach(all -> all.removeIf(one -> !cache.hasReaderIn(one.from, one.before.until)));
+    inViews.values().removeIf(List::isEmpty);
+    PageMasks nodes = new PageMasks();
+    added.keySet().forEach(nodes::add);
+    for (int i = 0; i < nodes.pageCount(); i++) {
+      if (cache.page(nodes.page(i)) instanceof Page page && holdsOnlyDeleted(page, nodes.mask(i))) {
+        cache.drop(page);
+        dropped.add(page.id);
+      }
+    }
+  }
+
+  /** Takes the pages that {@link #tidy} has dropped. */
+  public Set<Long> takeDropped() {
+    Set<Long> taken = Set.copyOf(dropped);
+    dropped.clear();
+    return taken;
+  }
+
+  /** Whether the page has nothing but these slots, and no picture still has a use for them. */
+  private boolean holdsOnlyDeleted(Page page, long slots) {
+    for (long rest = page.known(); rest != 0; rest &= rest - 1) {
+      int slot = Long.numberOfTrailingZeros(rest);
+      if (page.length(slot) != Cursor.ABSENT
+          || (page.number(slot) != 0 && (slots & 1L << slot) == 0)) {
+        return false;
+      }
+    }
+    return page.newest() > 0
+        && (page.wantedSlots() & ~slots) == 0
+        && cache.watchedSlots(page.id) == 0
+        && !cache.picture.anyIn(0, page.newest() - 1)
+        && areFollowedTo(page.newest());
   }
 
   private List<Long> inChangedRuns(List<Long> before, List<Long> now) {
@@ -147,7 +244,7 @@ public final class ChangedIndexes {
 
   /**
    * Charges the added nodes as they are now. One that is not cached must find room again. One that
-   * exists keeps room to fill up, and a deleted one still keeps its page in the cache.
+   * exists keeps room to fill up, and a deleted one is free, since its page goes with the last.
    */
   private void recount() {
     addedBytes = 0;
@@ -158,9 +255,7 @@ public final class ChangedIndexes {
       Page page = cache.page(Ids.page(id));
       if (page == null || (page.known() & Ids.bit(id)) == 0) {
         nodes.remove();
-      } else if (page.length(Ids.slot(id)) == Cursor.ABSENT && page.number(Ids.slot(id)) != 0) {
-        addedBytes += Page.OVERHEAD_BYTES;
-      } else {
+      } else if (page.length(Ids.slot(id)) != Cursor.ABSENT || page.number(Ids.slot(id)) == 0) {
         addedBytes += node.getValue();
         awaitedBytes += Math.max(0, node.getValue() - Math.max(0, page.length(Ids.slot(id))));
       }

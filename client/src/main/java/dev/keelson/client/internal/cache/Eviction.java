@@ -122,6 +122,13 @@ final class Eviction {
     return null;
   }
 
+  /** Takes this page off the books. It is most likely among the newest. */
+  Victim take(Page page) {
+    (page.place == Place.PROBATION ? probation : main).removeLastOccurrence(page);
+    probationBytes -= page.place == Place.PROBATION ? page.chargedBytes : 0;
+    return discharge(page);
+  }
+
   /** Accounts for a page that is new or whose weight has changed, and makes it a candidate. */
   void charge(Page page) {
     long growth = page.weight() - page.chargedBytes;

@@ -76,6 +76,11 @@ public final class OfflinePicture {
     return whole >= number;
   }
 
+  /** The same, and it lacks no index node to which keys have moved that were read since. */
+  public boolean isCompleteAt(long number) {
+    return reaches(number) && indexes.areFollowedTo(whole);
+  }
+
   /** The picture's commit, or the present if there is no picture. */
   public long number() {
     return reaches(0) ? whole : cache.through();
@@ -131,6 +136,7 @@ public final class OfflinePicture {
     moveIfWhole(building);
     building = NONE;
     toReview.addAll(unfinished);
+    indexes.tidy();
   }
 
   /** Keeps the versions at this number while the file is written. */

@@ -2,6 +2,7 @@ package dev.keelson.client.internal.cachefile;
 
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.ChangedIndexes;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.session.ClientLock;
 import dev.keelson.client.internal.session.Session;
@@ -11,6 +12,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -170,6 +173,11 @@ public final class CacheFile {
   private void load() {
     saving.picture.keepFrom(log.picture());
     saving.picture.onOwnCommit(log.floor());
+    for (SavedPages.Branch branch : log.branches()) {
+      List<Long> children = Arrays.stream(branch.children()).boxed().toList();
+      saving.picture.indexes.compareLater(
+          new ChangedIndexes.Before(branch.id(), children, branch.until()));
+    }
     PageLog.Stamp stamp = log.stamp();
     saving.moveTo(stamp.identity(), stamp.epoch(), stamp.through());
     long[] ids = log.pageIds();
@@ -282,11 +290,12 @@ public final class CacheFile {
 
   private void write(Save save) throws IOException {
     holdsWholePicture = false;
+    save.dropped.forEach(log::forget);
     for (Page page : save.changed) {
       append(save, page);
     }
     SavedPages.Index index = save.index();
-    log.appendCheckpoint(index, save.picture, save.floor);
+    log.appendCheckpoint(index, save.picture, save.floor, save.branches);
     holdsWholePicture = save.isWhole;
     roundsSinceSave = 0;
     periodNanos =

@@ -62,6 +62,7 @@ final class PageLog implements AutoCloseable {
   private long picture;
 
   private long floor;
+  private List<SavedPages.Branch> branches = List.of();
 
   /** Values that could not be read, and must be written again when they have been fetched. */
   private final Set<SavedPages.Place> damaged = new HashSet<>();
@@ -107,6 +108,10 @@ final class PageLog implements AutoCloseable {
     return floor;
   }
 
+  List<SavedPages.Branch> branches() {
+    return branches;
+  }
+
   /** The pages' ids, the most recently used first. */
   long[] pageIds() {
     return pages.keySet().stream().mapToLong(id -> id).toArray();
@@ -139,7 +144,7 @@ final class PageLog implements AutoCloseable {
   void append(SavedPages.Heads heads) throws IOException {
     stamp = stampOf(heads);
     PageRecords page = new PageRecords(stamp, heads);
-    boolean merges = capacityBytes > cacheBytes;
+    boolean merges = outgrowsCache();
     if ((merges || page.hasLargeValues()) && find(heads.page()) instanceof PageRecords earlier) {
       page.shareValuesOf(earlier, damaged);
       page = merges ? page.mergedWith(earlier) : page;
@@ -147,8 +152,16 @@ final class PageLog implements AutoCloseable {
     add(heads.page(), write(page, file));
   }
 
+  /** Leaves a page out of the next checkpoint, unless it may have more than the cache had. */
+  void forget(long id) {
+    if (!outgrowsCache()) {
+      pages.remove(id);
+    }
+  }
+
   /** Ends a save. The file keeps the pages in memory, and as many others as its capacity allows. */
-  void appendCheckpoint(SavedPages.Index inMemory, long picture, long floor) throws IOException {
+  void appendCheckpoint(SavedPages.Index inMemory, long picture, long floor, List<SavedPages.Branch> branches) throws IOException {
+    this.branches = branches;
     this.floor = floor;
     this.picture = picture;
     stamp = stampOf(inMemory);
@@ -201,6 +214,10 @@ final class PageLog implements AutoCloseable {
     file.close();
   }
 
+  private boolean outgrowsCache() {
+    return capacityBytes > cacheBytes;
+  }
+
   private SequencedMap<Long, Located> copyTo(Path draft) throws IOException {
     SequencedMap<Long, Located> copied = new LinkedHashMap<>();
     try (RecordFile to = new RecordFile(draft)) {
@@ -242,6 +259,7 @@ final class PageLog implements AutoCloseable {
     if (record instanceof SavedPages.Checkpoint checkpoint) {
       adopt(checkpoint.directory(), checkpoint.picture());
       floor = checkpoint.floor();
+      branches = checkpoint.branches();
       return true;
     } else if (record instanceof SavedPages.Directory directory) {
       adopt(directory, directory.through());
@@ -360,7 +378,7 @@ final class PageLog implements AutoCloseable {
   }
 
   private byte[] checkpoint(SequencedMap<Long, Located> of) {
-    return CODEC.encode(new SavedPages.Checkpoint(picture, floor, directory(of)));
+    return CODEC.encode(new SavedPages.Checkpoint(picture, floor, branches, directory(of)));
   }
 
   private SavedPages.Directory directory(SequencedMap<Long, Located> of) {

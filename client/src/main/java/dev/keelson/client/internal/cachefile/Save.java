@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.cachefile;
 
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.ChangedIndexes;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.protocol.Ids;
@@ -21,6 +22,10 @@ final class Save {
   final long floor;
   final boolean isWhole;
   final List<Page> changed;
+  final List<SavedPages.Branch> branches = new ArrayList<>();
+
+  /** The pages that the cache has no more use for. */
+  final List<Long> dropped = new ArrayList<>();
 
   private final Cache cache;
   private final PageLog.Stamp stamp;
@@ -42,6 +47,11 @@ final class Save {
   /** Must follow the constructor with no break in the lock. */
   void begin() {
     cache.picture.beginSaving(picture);
+    dropped.addAll(cache.picture.indexes.takeDropped());
+    for (ChangedIndexes.Before before : cache.picture.indexes.toCompareWith(picture)) {
+      long[] children = before.children().stream().mapToLong(id -> id).toArray();
+      branches.add(new SavedPages.Branch(before.id(), children, before.until()));
+    }
     for (Page page : cache.pages()) {
       long verified = Math.min(page.verified(), stamp.through());
       entries.add(new Entry(page.id, page.lastUsed, fingerprint(page), verified));

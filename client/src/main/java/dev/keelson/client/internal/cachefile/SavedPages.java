@@ -85,6 +85,9 @@ public sealed interface SavedPages {
   /** Where the record with an object's value lies. */
   record Place(long id, long position, int bytes) {}
 
+  /** The children that a node of an index had up to a commit. */
+  record Branch(long id, long[] children, long until) {}
+
   /** A whole page. Format 1 had no other kind. */
   @Tag(1)
   record One(
@@ -167,9 +170,10 @@ public sealed interface SavedPages {
    *
    * @param picture the commit as of which the pages were saved
    * @param floor no offline view may show an earlier commit, which would hide the client's own
+   * @param branches those whose keys have moved to nodes that may not have come yet
    */
   @Tag(CHECKPOINT_TAG)
-  record Checkpoint(long picture, long floor, Directory directory) implements SavedPages {
+  record Checkpoint(long picture, long floor, List<Branch> branches, Directory directory) implements SavedPages {
     @Override
     public long identity() {
       return directory.identity();

@@ -146,7 +146,7 @@ final class Refill {
     boolean lacks = (cache.picture.lacking(page, number) & ask.query().mask()) != 0;
     return ask.query().track()
         ? lacks || !page.isTracked()
-        : lacks && !cache.picture.reaches(number);
+        : lacks && !cache.picture.isCompleteAt(number);
   }
 
   private int likelyKib(Ask ask) {

@@ -97,7 +97,7 @@ public final class Refiller implements Session.Tenant {
 
   @Override
   public void onAnswer() {
-    release(waiter -> session.cache().picture.reaches(waiter.number));
+    release(waiter -> session.cache().picture.isCompleteAt(waiter.number));
   }
 
   @Override
@@ -154,7 +154,7 @@ public final class Refiller implements Session.Tenant {
     if (!session.isOpen() || revalidator.isBusy() || cache.unloaded.isLoading()) {
       return false;
     }
-    boolean waits = cache.picture.isKept() && !cache.picture.reaches(waiter.number);
+    boolean waits = cache.picture.isKept() && !cache.picture.isCompleteAt(waiter.number);
     if (waits) {
       waiters.add(waiter);
     }
@@ -197,7 +197,7 @@ public final class Refiller implements Session.Tenant {
     long now = session.platform.nanoTime();
     isBehind = ended.wasRefused() || now - beganNanos >= PATIENCE_NANOS;
     nextDueNanos = now + Math.max(LEAST_REST_NANOS, now - beganNanos);
-    release(waiter -> waiter.since <= ended.number || ended.cache.picture.reaches(waiter.number));
+    release(waiter -> waiter.since <= ended.number || ended.cache.picture.isCompleteAt(waiter.number));
     if (!waiters.isEmpty()) {
       begin();
     }

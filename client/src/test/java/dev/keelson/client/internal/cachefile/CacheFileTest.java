@@ -37,7 +37,7 @@ class CacheFileTest extends ScriptedTest {
                 + " 5=(long long long long long long long (long long [VALUE, DELETED, WITHHELD,"
                 + " DELTA] bytes)*), 6=(long long long long long long long (long long [VALUE,"
                 + " DELETED, WITHHELD, DELTA] bytes)* (long long int)*),"
-                + " 7=(long long (long long long longs longs longs longs longs bytes))}");
+                + " 7=(long long (long longs long)* (long long long longs longs longs longs longs bytes))}");
   }
 
   @Test
@@ -80,10 +80,10 @@ class CacheFileTest extends ScriptedTest {
       long[] page = {Ids.page(X)};
       long[] verified = {9};
       long[] fewer = {SavedPages.fingerprint(0b01, 3)};
-      log.appendCheckpoint(new SavedPages.Index(7, 1, 9, page, fewer, verified), 9, 0);
+      log.appendCheckpoint(new SavedPages.Index(7, 1, 9, page, fewer, verified), 9, 0, List.of());
       assertThat(log.read(page[0]).verified()).isEqualTo(5);
       long[] same = {SavedPages.fingerprint(0b11, 3)};
-      log.appendCheckpoint(new SavedPages.Index(7, 1, 9, page, same, verified), 9, 0);
+      log.appendCheckpoint(new SavedPages.Index(7, 1, 9, page, same, verified), 9, 0, List.of());
       assertThat(log.read(page[0]).verified()).isEqualTo(9);
     }
   }

@@ -26,14 +26,14 @@ class PageLogTest {
     Budget budget = new Budget(64 << 20);
     var none = new SavedPages.Index(7, 1, 5, new long[0], new long[0], new long[0]);
     try (PageLog log = new PageLog(folder.resolve("log"), budget)) {
-      log.appendCheckpoint(none, 5, 0);
+      log.appendCheckpoint(none, 5, 0, List.of());
       for (int i = 0; i < PAGES; i++) {
         long page = Ids.pageOf(1, Ids.FIRST_FREE_PAGE + i * 100_003L);
         log.append(SavedPages.of(new PageLog.Stamp(7, 1, 5), page, 5, 1, 0, List.of()));
       }
 
       long before = threads.getCurrentThreadAllocatedBytes();
-      log.appendCheckpoint(none, 5, 0);
+      log.appendCheckpoint(none, 5, 0, List.of());
       long encodingBytes = threads.getCurrentThreadAllocatedBytes() - before;
 
       assertThat(budget.fileIndex.used())

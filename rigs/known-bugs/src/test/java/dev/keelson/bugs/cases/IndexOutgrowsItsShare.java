@@ -1,46 +1,37 @@
 package dev.keelson.bugs.cases;
 
-import dev.keelson.bugs.Cable;
 import dev.keelson.bugs.Cluster;
 import dev.keelson.bugs.Rig;
 import dev.keelson.objects.Index;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.Ref;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/**
- * A laptop that was closed while an index's new leaves were on their way fetches them next time.
- */
-final class SplitForgottenAtRestart {
+/** What was read of an index is there offline, though colleagues have put much in between. */
+final class IndexOutgrowsItsShare {
   record Pipe(String name) {}
 
   public static void main(String[] args) {
     Rig.race(
         () -> {
-          Cable cable = new Cable();
-          Cluster cluster = Cluster.behind("a", List.of(cable));
+          Cluster cluster = Cluster.local("a", "--nodes", "1");
           Keelson colleague = cluster.connect();
           Ref<Pipe> pipe = colleague.update(tx -> tx.create(new Pipe("p")));
           Index<String, Pipe> index =
               colleague.update(tx -> tx.createIndex(String.class, Pipe.class));
           var first = entries(IntStream.range(0, 200).map(i -> 100 * i), pipe);
           colleague.write(tx -> index.putAll(tx, first));
-          var options = cluster.via(1).withCacheFile(Rig.FOLDER.resolve("cache"));
-          try (Keelson laptop = Keelson.connect(options)) {
-            laptop.read(view -> index.entries(view).count());
-            laptop.write(tx -> tx.put(pipe, new Pipe("q")));
-            cable.down.bytesASecond = 100_000;
-            colleague.write(
-                tx ->
-                    index.putAll(tx, entries(IntStream.range(0, 5000).map(i -> 4 * i + 1), pipe)));
-            laptop.write(tx -> tx.put(pipe, new Pipe("r")));
-          }
-          cable.down.bytesASecond = Long.MAX_VALUE;
+          Keelson laptop =
+              Keelson.connect(
+                  cluster.via(1).withCacheBytes(4 << 20).withCacheFile(Rig.FOLDER.resolve("cache")));
+          laptop.read(view -> index.entries(view).count());
 
-          Keelson laptop = Keelson.connect(options);
+          var more = entries(IntStream.range(0, 10_000).map(i -> 2 * i + 1), pipe);
+          colleague.write(tx -> index.putAll(tx, more));
+          laptop.write(tx -> tx.put(pipe, new Pipe("q")));
+
           Thread.sleep(4000);
           Throwable thrown =
               Rig.thrownBy(() -> first.keySet().forEach(key -> index.get(laptop.offline(), key)));
