@@ -138,7 +138,7 @@ public interface EditingSession {
    * repeat.
    *
    * @throws KeelsonException once, if that next save has another body, or if the repeat comes after
-   *     another save on the first one's thread. The body is not run.
+   *     another save on the first one's thread or an edit on another thread. The body is not run.
    */
   long save(Consumer<Transaction> last);
 }

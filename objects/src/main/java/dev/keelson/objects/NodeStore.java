@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * again for every key.
  */
 final class NodeStore {
+  private static final byte[] NO_BYTES = {};
+
   /** A node, and the half-open range of keys that belong under it. A null end is open. */
   record Part(long id, Node node, @Nullable Object from, @Nullable Object to) {}
 
@@ -77,6 +79,9 @@ final class NodeStore {
 
   Node load(long id) {
     Node node = written.isEmpty() ? null : written.get(id);
+    if (node != null) {
+      checkOpen(id);
+    }
     try {
       node = node == null ? view.get(id, codec) : node;
     } catch (WrongTypeException e) {
@@ -86,6 +91,11 @@ final class NodeStore {
       throw new NoSuchObjectException("Index#" + id + " was deleted or never existed");
     }
     return node;
+  }
+
+  /** Has the view throw if it has ended. The node is one that it has read or written already. */
+  void checkOpen(long id) {
+    view.read(id, NO_BYTES);
   }
 
   void prefetch(long[] ids) {

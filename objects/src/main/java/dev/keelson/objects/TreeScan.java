@@ -72,6 +72,9 @@ final class TreeScan<E> implements Spliterator<E> {
       }
     }
     changesSeen = changes;
+    if (changes > 0 && low < high) {
+      nodes.checkOpen(root); // The leaf at hand may have entries that were never committed.
+    }
     while (low == high) {
       if (exhausted || (from != null && to != null && Node.compare(from, to) >= 0)) {
         return false;

@@ -40,6 +40,18 @@ class IndexTest {
     return Ref.of(Part.class, 1_000_000 + number);
   }
 
+  @Test
+  void aTransactionThatHasEndedShowsNoneOfItsEntries() {
+    var tx = alice.begin();
+    index.putAll(tx, Map.of(1L, ref(1), 2L, ref(2)));
+    var entries = index.entries(tx).iterator();
+    entries.next();
+    tx.close();
+    assertThatThrownBy(() -> index.get(tx, 1L)).isInstanceOf(IllegalStateException.class);
+    assertThatThrownBy(() -> index.entries(tx).toList()).isInstanceOf(IllegalStateException.class);
+    assertThatThrownBy(entries::next).isInstanceOf(IllegalStateException.class);
+  }
+
   /** Grows to three levels and shrinks to nothing, checking answers and structure throughout. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})

@@ -261,6 +261,13 @@ class Attempt extends OnlineView {
     if (cache.isVoid()) {
       throw new DatabaseReplacedException();
     }
+    if (isBroken()) {
+      // Its read set cannot be trusted, so only its snapshot can vouch for it.
+      if (!isConfirmed()) {
+        onReadIndex(fetcher.readIndex(cache, deadline()));
+      }
+      return isConfirmed();
+    }
     return !restsOnDeferredValues()
         && (isConfirmed() || (!(isKnownStale() && present != NO_READ_INDEX) && catchUp()));
   }

@@ -8,7 +8,9 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Outcome;
+import dev.keelson.client.OverloadedException;
 import dev.keelson.client.Transaction;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.PageMasks;
@@ -26,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -72,7 +75,10 @@ public final class Editor implements EditingSession {
   private final References references;
 
   /** Held by whoever changes or checks the edits, also while waiting. Displays do not take it. */
-  private final ReentrantLock lock = new ReentrantLock();
+  private final ReentrantLock lock = new ReentrantLock(true);
+
+  /** How many holders of the lock have given up waiting for the cluster. */
+  private final AtomicInteger timeouts = new AtomicInteger();
 
   /** Objects of edits that were discarded or redone. They will never exist. */
   private final PageMasks abandoned = new PageMasks();
@@ -109,13 +115,14 @@ public final class Editor implements EditingSession {
     Objects.requireNonNull(label, "label");
     return exclusively(
         () -> log.isEmpty(),
+        true,
         () -> {
           Deadline deadline = shared.fetcher.newDeadline();
           long present = shared.fetcher.readIndex(log.cache, deadline);
           try {
             Edit edit =
                 deadline.excluding(() -> append(log, label, body, present, abandoned, Run.FIRST));
-            untold.clear();
+            untold.onEdit(shared.session.platform.currentThread());
             dropDoubt();
             shared.refiller.awaitPicture(deadline);
             return edit;
@@ -248,6 +255,7 @@ public final class Editor implements EditingSession {
   public List<Edit> discard(Edit edit) {
     return exclusively(
         () -> true,
+        false,
         () -> {
           EditLog kept = new EditLog(log.cache);
           Set<RecordedEdit> dropped = new LinkedHashSet<>();
@@ -311,8 +319,8 @@ public final class Editor implements EditingSession {
     Untold earlier = untold.take(shared.session.platform.currentThread(), isRepeated).orElse(null);
     if (earlier == null || !(earlier.save().state instanceof SaveAttempt.Committed done)) {
       return commit(last);
-    } else if (earlier.thread() == null) {
-      throw notRun(done, "it may be a repeat, although another save has told its thread of that");
+    } else if (earlier.isOvertaken()) {
+      throw notRun(done, "it may be a repeat, although another save or edit has come between");
     } else if (last.equals(NO_BODY) || isRepeated.test(earlier)) {
       return done.number();
     } else if (earlier.body().equals(NO_BODY)) {
@@ -353,7 +361,7 @@ public final class Editor implements EditingSession {
       // One that the last body throws is about some other commit.
       if (lastSave.state instanceof SaveAttempt.Sent) {
         lastSave.state = new SaveAttempt.InDoubt(e.transactionId());
-        untold.add(new Untold(lastSave, last, shared.session.platform.currentThread()));
+        untold.add(new Untold(lastSave, last, shared.session.platform.currentThread(), false));
       }
       throw e;
     } finally {
@@ -556,16 +564,24 @@ public final class Editor implements EditingSession {
   }
 
   private <T> T exclusively(Supplier<T> work) {
-    return exclusively(() -> false, work);
+    return exclusively(() -> false, true, work);
   }
 
   /**
    * @param despiteDoubt whether the work may go on if the last save's outcome is forgotten
+   * @param needsCluster whether the work itself waits for the cluster
    */
-  private <T> T exclusively(BooleanSupplier despiteDoubt, Supplier<T> work) {
+  private <T> T exclusively(BooleanSupplier despiteDoubt, boolean needsCluster, Supplier<T> work) {
     shared.bodies.checkOutside("An editing session");
-    lock.lock();
+    Deadline deadline = shared.fetcher.newDeadline();
+    int timeoutsBefore = timeouts.get();
+    lock();
     try {
+      // Waiting behind a call that timed out was waiting for the cluster, unlike behind a body.
+      if (timeouts.get() != timeoutsBefore && (needsCluster || lastSave.isUndecided())) {
+        new Caller(shared.session, deadline).checkTime();
+        shared.fetcher.readIndex(shared.session.cache(), deadline);
+      }
       try {
         settle();
       } catch (InDoubtException forgotten) {
@@ -574,8 +590,22 @@ public final class Editor implements EditingSession {
         }
       }
       return work.get();
+    } catch (UnavailableException | OverloadedException | InDoubtException e) {
+      timeouts.incrementAndGet();
+      throw e;
     } finally {
       unlock();
+    }
+  }
+
+  private void lock() {
+    try {
+      lock.lockInterruptibly();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      if (!lock.tryLock()) {
+        throw new UnavailableException("Interrupted while waiting for the session's other calls");
+      }
     }
   }
 

@@ -194,6 +194,12 @@ public final class Runner {
     Reserver reserver = new Reserver(shared, cache, permit);
     PageMasks lastReads = new PageMasks();
     List<Long> lostTo = new ArrayList<>(0);
+    Function<Tx, T> intact =
+        tx -> {
+          T value = body.apply(tx);
+          tx.checkIntact();
+          return value;
+        };
     try {
       for (int attempts = 1; ; attempts++) {
         boolean mayBeLast = attempts >= SURE_ATTEMPTS;
@@ -203,9 +209,8 @@ public final class Runner {
         try {
           // While others wait, what has gone stale comes in one round trip instead of many.
           tx.refreshBy(deadline, lastReads);
-          Returned<T> returned = run(tx, body, deadline);
+          Returned<T> returned = run(tx, intact, deadline);
           if (returned != null) {
-            tx.checkIntact();
             boolean stale = !tx.wasRefreshed();
             OptionalLong number = underWay.tryCommit(tx, reserver.prepareCommit(tx, deadline));
             if (attempts == 1) {
@@ -227,8 +232,13 @@ public final class Runner {
         } finally {
           tx.abort();
         }
-        reserver.onLost(tx);
-        noteWinners(tx, lostTo);
+        if (tx.isBroken()) {
+          reserver.release(); // Nothing is learnt from sets that may be half changed.
+        } else {
+          reserver.onLost(tx);
+          noteWinners(tx, lostTo);
+          lastReads = tx.reads;
+        }
         if (wasTooLong && reserver.isTooLong() && !tx.conflicts.isEmpty()) {
           throw withAdvice(tx.conflict(), TOO_LONG);
         } else if (reserver.blocksItself() && !tx.conflicts.isEmpty()) {
@@ -237,7 +247,6 @@ public final class Runner {
           throw tx.lost();
         }
         present = retry(tx);
-        lastReads = tx.reads;
         start = reserver.prepareRetry(deadline);
       }
     } finally {
@@ -269,7 +278,7 @@ public final class Runner {
       value = deadline.excluding(() -> shared.bodies.<T>run(attempt, () -> body.apply(attempt)));
     } catch (Throwable thrown) {
       attempt.endBy(deadline);
-      if (attempt.isBroken() || (!attempt.wasInterrupted() && stands(thrown, attempt))) {
+      if (!attempt.wasInterrupted() && stands(thrown, attempt)) {
         throw thrown;
       }
       return null;

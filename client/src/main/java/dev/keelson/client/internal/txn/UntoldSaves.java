@@ -4,20 +4,25 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A session's saves that were in doubt and may still be repeated. The session's lock guards it.
  *
  * <p>The next save is told of one, whoever makes it, and so is the next on its own thread. But only
- * a repeat of its body ends it: an autosave must not make a repeat look like new work.
+ * a repeat of its body, or an edit on its thread, ends it: an autosave or another thread's edit must
+ * not make a repeat look like new work.
  */
 final class UntoldSaves {
   /**
    * @param body the one that it ran after the edits
-   * @param thread the one that made it, or null once that has been told of it by another save
+   * @param thread the one that made it
+   * @param isOvertaken whether a save of the same body may now also be meant as new work
    */
-  record Untold(SaveAttempt save, Object body, @Nullable Object thread) {}
+  record Untold(SaveAttempt save, Object body, Object thread, boolean isOvertaken) {
+    Untold overtaken() {
+      return new Untold(save, body, thread, true);
+    }
+  }
 
   private final List<Untold> saves = new ArrayList<>();
   private Optional<Untold> forNextSave = Optional.empty();
@@ -27,7 +32,13 @@ final class UntoldSaves {
     forNextSave = Optional.of(save);
   }
 
-  /** After a further edit, any save is a new one. */
+  /** The thread that has made an edit means new work by its next save. Others may not know of it. */
+  void onEdit(Object thread) {
+    saves.removeIf(save -> thread.equals(save.thread));
+    saves.replaceAll(Untold::overtaken);
+    forNextSave = Optional.empty();
+  }
+
   void clear() {
     saves.clear();
     forNextSave = Optional.empty();
@@ -38,10 +49,10 @@ final class UntoldSaves {
     Optional<Untold> any = forNextSave.filter(UntoldSaves::hasCommitted);
     forNextSave = Optional.empty();
     saves.removeIf(save -> !hasCommitted(save));
-    Optional<Untold> own = find(isRepeated).or(() -> find(save -> thread.equals(save.thread)));
+    Optional<Untold> own = find(isRepeated).or(() -> find(save -> !save.isOvertaken && thread.equals(save.thread)));
     own.ifPresent(saves::remove);
     own.filter(isRepeated.negate())
-        .ifPresent(told -> saves.add(new Untold(told.save, told.body, null)));
+        .ifPresent(told -> saves.add(told.overtaken()));
     return own.or(() -> any);
   }
 

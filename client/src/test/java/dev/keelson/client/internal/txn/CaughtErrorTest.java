@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.client.Database;
 import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.Snapshot;
+import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.ScriptedTest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The application catches an error from a view's call, and goes on. */
 class CaughtErrorTest extends ScriptedTest {
@@ -29,6 +33,33 @@ class CaughtErrorTest extends ScriptedTest {
     assertThatThrownBy(() -> tx.get(Y)).hasCauseInstanceOf(OutOfMemoryError.class);
     assertThatThrownBy(tx::commit).hasCauseInstanceOf(OutOfMemoryError.class);
     assertThat(read(db, X)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anErrorInsideACallLeavesAnUpdateOnlyIfItsRunWasCurrent(boolean isCaught) {
+    Runnable failing =
+        () -> {
+          throw new StackOverflowError("scripted");
+        };
+    Function<Transaction, Long> body =
+        tx -> {
+          long x = value(tx, X);
+          try {
+            if (x == 0) {
+              ((Tx) tx).change(failing);
+            }
+          } catch (StackOverflowError e) {
+            if (!isCaught) {
+              throw e;
+            }
+          }
+          return x;
+        };
+    assertThatThrownBy(() -> db.update(body))
+        .isInstanceOf(isCaught ? IllegalStateException.class : StackOverflowError.class);
+    set(1, X);
+    assertThat(db.update(body)).isEqualTo(1);
   }
 
   @Test

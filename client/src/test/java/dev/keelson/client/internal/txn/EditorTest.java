@@ -22,6 +22,7 @@ import dev.keelson.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -209,6 +210,49 @@ class EditorTest extends ScriptedTest {
         });
     assertThat(session.save(adding(1))).isEqualTo(number);
     assertThat(read(db, Z)).isEqualTo(101);
+  }
+
+  @Test
+  void anotherThreadsEditsDoNotLetTheRepeatRunTheBodyAgain() {
+    saveInDoubt(true, adding(1));
+    long number = cluster.current(Z).number();
+    onAnotherThread(() -> List.of(move(X, Y, 4), move(X, Y, 6)));
+    assertThatThrownBy(() -> session.save(adding(1)))
+        .isExactlyInstanceOf(KeelsonException.class)
+        .hasMessageContaining("commit " + number);
+    session.save();
+    assertThat(List.of(read(db, Y), read(db, Z))).containsExactly(10L, 1L);
+  }
+
+  @Test
+  void aCallThatWaitedOutItsTimeoutBehindOneThatTimedOutWaitsNoLonger() {
+    FutureTask<EditingSession.Edit> queued = new FutureTask<>(() -> move(X, Y, 10));
+    Consumer<Transaction> timingOut =
+        _ -> {
+          awaitQueued(queued);
+          cluster.compute(ScriptedCluster.options().timeout());
+          throw new UnavailableException("scripted");
+        };
+    assertThatThrownBy(() -> session.write("first", timingOut)).hasMessage("scripted");
+    assertThatThrownBy(queued::get).hasCauseInstanceOf(UnavailableException.class);
+    move(X, Y, 10);
+  }
+
+  @Test
+  void aCallWaitsForAnotherThreadsBodyUnlessItIsInterrupted() throws Exception {
+    FutureTask<EditingSession.Edit> patient = new FutureTask<>(() -> move(X, Y, 10));
+    FutureTask<EditingSession.Edit> interrupted = new FutureTask<>(() -> move(X, Y, 1));
+    session.write(
+        "long",
+        _ -> {
+          awaitQueued(patient);
+          awaitQueued(interrupted).interrupt();
+          ScriptedCluster.awaitTrue(interrupted::isDone);
+          cluster.compute(ScriptedCluster.options().timeout().multipliedBy(2));
+        });
+    assertThatThrownBy(interrupted::get).hasCauseInstanceOf(UnavailableException.class);
+    EditingSession.Edit made = patient.get();
+    assertThat(session.edits()).hasSize(2).endsWith(made);
   }
 
   @Test
@@ -427,6 +471,12 @@ class EditorTest extends ScriptedTest {
 
   private static long sum(View view) {
     return value(view, Z) + value(view, Y) + value(view, X) + value(view, NEAR_X);
+  }
+
+  private static Thread awaitQueued(Runnable call) {
+    Thread thread = Thread.ofPlatform().start(call);
+    ScriptedCluster.awaitTrue(() -> thread.getState() == Thread.State.WAITING);
+    return thread;
   }
 
   private static <T> T onAnotherThread(Supplier<T> work) {
