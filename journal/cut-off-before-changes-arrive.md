@@ -10,12 +10,18 @@ The same follows a slow change that a listener has been told of, and for pages t
 **Tried: waiting for the values until the timeout,** and not for a second. The commit took 22 s and the view was whole. With the cut 5 s into that wait, the commit returned after 30 s and the mesh was missing all the same.
 So it only moves the window, and makes each save on a slow link wait for data that can be fetched again. It was undone.
 
+**Tried: keeping the older picture,** for a view that meets the mesh before it has read anything newer. Such a view then refused the note, so as not to hide the commit.
+The program passed, but no view had both: mesh first, it threw for the note, and note first, for the mesh. So a display that skips what is missing lost the user's own work, depending on its order of reading. It was not kept.
+
+No fix can give both. The colleague's commit may be ordered just before the laptop's, and the link be cut just after the answer, so that none of the new bytes has crossed it.
+Only withholding that answer avoids it, which leaves a commit in doubt for the sake of data that can be fetched again.
+
 **Not tried.**
 
 | way | why not |
 |---|---|
 | Refuse the commit until the cache is whole | That validates the whole cache. A laptop could not save while any large cached object keeps changing |
 | Lay the commit over the older picture | The colleague may have read the old note, so no order of the two has that state |
-| Let a view that reads the mesh first go back | It then lacks the note, and an earlier tester found [that](offline-view-behind-own-commit.md) worse |
+| Let a view that reads the mesh first show the old note | That hides the commit, and an earlier tester found [that](offline-view-behind-own-commit.md) worse |
 
 **Test.** `CutOffBeforeChangesArrive` in `rigs/known-bugs`. It passes by luck if the commit's answer queues behind the mesh.

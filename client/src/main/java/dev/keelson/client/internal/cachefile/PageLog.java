@@ -160,7 +160,9 @@ final class PageLog implements AutoCloseable {
   }
 
   /** Ends a save. The file keeps the pages in memory, and as many others as its capacity allows. */
-  void appendCheckpoint(SavedPages.Index inMemory, long picture, long floor, List<SavedPages.Branch> branches) throws IOException {
+  void appendCheckpoint(
+      SavedPages.Index inMemory, long picture, long floor, List<SavedPages.Branch> branches)
+      throws IOException {
     this.branches = branches;
     this.floor = floor;
     this.picture = picture;

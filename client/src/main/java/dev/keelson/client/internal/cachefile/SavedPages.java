@@ -173,7 +173,8 @@ public sealed interface SavedPages {
    * @param branches those whose keys have moved to nodes that may not have come yet
    */
   @Tag(CHECKPOINT_TAG)
-  record Checkpoint(long picture, long floor, List<Branch> branches, Directory directory) implements SavedPages {
+  record Checkpoint(long picture, long floor, List<Branch> branches, Directory directory)
+      implements SavedPages {
     @Override
     public long identity() {
       return directory.identity();

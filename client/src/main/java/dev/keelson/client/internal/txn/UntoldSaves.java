@@ -9,8 +9,8 @@ import java.util.function.Predicate;
  * A session's saves that were in doubt and may still be repeated. The session's lock guards it.
  *
  * <p>The next save is told of one, whoever makes it, and so is the next on its own thread. But only
- * a repeat of its body, or an edit on its thread, ends it: an autosave or another thread's edit must
- * not make a repeat look like new work.
+ * a repeat of its body, or an edit on its thread, ends it: an autosave or another thread's edit
+ * must not make a repeat look like new work.
  */
 final class UntoldSaves {
   /**
@@ -32,7 +32,9 @@ final class UntoldSaves {
     forNextSave = Optional.of(save);
   }
 
-  /** The thread that has made an edit means new work by its next save. Others may not know of it. */
+  /**
+   * The thread that has made an edit means new work by its next save. Others may not know of it.
+   */
   void onEdit(Object thread) {
     saves.removeIf(save -> thread.equals(save.thread));
     saves.replaceAll(Untold::overtaken);
@@ -49,10 +51,10 @@ final class UntoldSaves {
     Optional<Untold> any = forNextSave.filter(UntoldSaves::hasCommitted);
     forNextSave = Optional.empty();
     saves.removeIf(save -> !hasCommitted(save));
-    Optional<Untold> own = find(isRepeated).or(() -> find(save -> !save.isOvertaken && thread.equals(save.thread)));
+    Optional<Untold> own =
+        find(isRepeated).or(() -> find(save -> !save.isOvertaken && thread.equals(save.thread)));
     own.ifPresent(saves::remove);
-    own.filter(isRepeated.negate())
-        .ifPresent(told -> saves.add(told.overtaken()));
+    own.filter(isRepeated.negate()).ifPresent(told -> saves.add(told.overtaken()));
     return own.or(() -> any);
   }
 

@@ -197,7 +197,8 @@ public final class Refiller implements Session.Tenant {
     long now = session.platform.nanoTime();
     isBehind = ended.wasRefused() || now - beganNanos >= PATIENCE_NANOS;
     nextDueNanos = now + Math.max(LEAST_REST_NANOS, now - beganNanos);
-    release(waiter -> waiter.since <= ended.number || ended.cache.picture.isCompleteAt(waiter.number));
+    release(
+        waiter -> waiter.since <= ended.number || ended.cache.picture.isCompleteAt(waiter.number));
     if (!waiters.isEmpty()) {
       begin();
     }

@@ -71,10 +71,12 @@ class FollowedNodesTest extends LaptopTest {
 
   private static byte[] node(int height, long... children) {
     byte[] head =
-        ("\331KE\203\1\150Index<S>\243\146height%c\144refs\230%c".formatted(height, children.length))
+        "\331KE\203\1\150Index<S>\243\146height%c\144refs\230%c"
+            .formatted(height, children.length)
             .getBytes(StandardCharsets.ISO_8859_1);
     byte[] tag = "\330\47\33".getBytes(StandardCharsets.ISO_8859_1);
-    ByteBuffer node = ByteBuffer.allocate(head.length + children.length * (tag.length + Long.BYTES));
+    ByteBuffer node =
+        ByteBuffer.allocate(head.length + children.length * (tag.length + Long.BYTES));
     node.put(head);
     Arrays.stream(children).forEach(id -> node.put(tag).putLong(id));
     return node.array();

@@ -25,7 +25,10 @@ final class IndexOutgrowsItsShare {
           colleague.write(tx -> index.putAll(tx, first));
           Keelson laptop =
               Keelson.connect(
-                  cluster.via(1).withCacheBytes(4 << 20).withCacheFile(Rig.FOLDER.resolve("cache")));
+                  cluster
+                      .via(1)
+                      .withCacheBytes(4 << 20)
+                      .withCacheFile(Rig.FOLDER.resolve("cache")));
           laptop.read(view -> index.entries(view).count());
 
           var more = entries(IntStream.range(0, 10_000).map(i -> 2 * i + 1), pipe);
