@@ -165,8 +165,8 @@ public final class Editor implements EditingSession {
 
   /**
    * Takes the edits for an attempt that has not begun to read, and keeps its snapshot before any
-   * save of them. An earlier attempt to save is kept out by reading its witness, and a later one by
-   * standing still.
+   * save of them. An earlier attempt to save is kept out by reading what it writes, and a later one
+   * by standing still.
    */
   private Unsaved unsavedAt(Attempt attempt) {
     try (var guard = attempt.viewLock.acquire()) {
@@ -179,7 +179,7 @@ public final class Editor implements EditingSession {
           throw new DatabaseReplacedException();
         }
         attempt.startAfresh();
-        if (undecided && !shown.isEmpty() && attempt.committedVersion(save.witness) > save.after) {
+        if (undecided && !shown.isEmpty() && !save.isKeptOutOf(attempt)) {
           awaitOutcome(save);
         } else if (save.equals(lastSave)) {
           attempt.moveOnlyWhile(() -> shown.isEmpty() || save.equals(lastSave));
@@ -189,7 +189,10 @@ public final class Editor implements EditingSession {
     }
   }
 
-  /** For a save that has committed, or that a colleague has overtaken. Its answer is on the way. */
+  /**
+   * For a save that has committed, or whose objects others have all changed. Its answer is on the
+   * way.
+   */
   private void awaitOutcome(SaveAttempt save) {
     Platform platform = shared.session.platform;
     Caller caller = new Caller(shared.session, shared.fetcher.newDeadline());

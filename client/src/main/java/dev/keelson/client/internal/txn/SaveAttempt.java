@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.internal.cache.Copy;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,21 @@ final class SaveAttempt {
       view.prefetch(replaced.ids);
       return Arrays.stream(replaced.ids).anyMatch(id -> view.committedVersion(id) <= after);
     }
+  }
+
+  /**
+   * Has a view read something that it writes and that is still as it was, if the view can find one
+   * without fetching more than the witness. The caller holds the view's lock.
+   */
+  boolean isKeptOutOf(Attempt view) {
+    return view.committedVersion(witness) <= after
+        || Arrays.stream(replaced.ids)
+            .anyMatch(id -> isCachedUnchanged(view, id) && view.committedVersion(id) <= after);
+  }
+
+  private boolean isCachedUnchanged(Attempt view, long id) {
+    return view.session.callInOrder(
+        () -> view.cache.find(id, view.snapshot()) instanceof Copy copy && copy.number() <= after);
   }
 
   boolean mayHaveWritten() {

@@ -212,6 +212,23 @@ class EditorTest extends ScriptedTest {
     assertThat(read(db, Z)).isEqualTo(101);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDisplayDoesNotWaitForASaveThatAColleagueHasOvertaken(boolean changesX) {
+    move(X, Y, 10);
+    CompletableFuture<ScriptedCluster.Incoming> held = new CompletableFuture<>();
+    cluster.once(Request.Commit.class, held::complete);
+    FutureTask<Long> save = new FutureTask<>(session::save);
+    Thread.ofPlatform().start(save);
+    ScriptedCluster.Incoming commit = held.join();
+    set(5, changesX ? X : Y);
+
+    assertThat(session.<Long>read(view -> value(view, Y))).isEqualTo(10);
+    assertThat(save.isDone()).isFalse();
+    commit.answer(commit.carryOut());
+    assertThatThrownBy(save::get).hasCauseInstanceOf(ConflictException.class);
+  }
+
   @Test
   void anotherThreadsEditsDoNotLetTheRepeatRunTheBodyAgain() {
     saveInDoubt(true, adding(1));
