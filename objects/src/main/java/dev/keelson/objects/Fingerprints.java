@@ -15,13 +15,16 @@ import org.jspecify.annotations.Nullable;
  * order of its fields and the name of its own type do not count.
  */
 final class Fingerprints {
-  private final MessageDigest sha;
+  private final MessageDigest sha = sha256();
   private final ObjLongConsumer<JsonNode> onRecord;
 
   private Fingerprints(ObjLongConsumer<JsonNode> onRecord) {
     this.onRecord = onRecord;
+  }
+
+  static MessageDigest sha256() {
     try {
-      sha = MessageDigest.getInstance("SHA-256");
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("Every JDK has SHA-256", e);
     }

@@ -25,13 +25,15 @@ final class ObjectCodec<T> implements Decoder<T> {
         }
       };
 
-  private static final Encoding.Tracer ORIGINS = Origins::of;
-
   /** What the cache keeps in place of a value that could be changed. Each read decodes its own. */
   private record Unshared(byte[] bytes) {}
 
-  /** A value that lacks some of what is stored, and the heap that {@link Origins} spends on it. */
-  private record Remembered(Object value, long originBytes) {}
+  /**
+   * A value that lacks some of what is stored, and the heap that {@link Origins} spends on it.
+   *
+   * @param bytes those of the source, which stay for as long as the cache pays for them
+   */
+  private record Remembered(Object value, Source source, byte[] bytes, long entryBytes) {}
 
   /** Gives the cache a value, a {@link Remembered} or an {@link Unshared}. */
   private final class ForCache implements Decoder<Object> {
@@ -51,12 +53,12 @@ final class ObjectCodec<T> implements Decoder<T> {
 
     @Override
     public long heapBytes(Object value) {
-      return ValueSize.of(value);
+      return ValueSize.of(value instanceof Remembered remembered ? remembered.value : value);
     }
 
     @Override
     public long extraBytes(Object value) {
-      return value instanceof Remembered remembered ? remembered.originBytes : Origins.ENTRY_BYTES;
+      return value instanceof Remembered remembered ? remembered.bytes.length + remembered.entryBytes + Source.OWN_BYTES : Origins.ENTRY_BYTES;
     }
   }
 
@@ -100,16 +102,32 @@ final class ObjectCodec<T> implements Decoder<T> {
     if (cached == null) {
       return null;
     }
-    return cached instanceof Unshared unshared ? decode(unshared.bytes) : valueOf(cached);
+    return cached instanceof Unshared unshared ? decode(unshared.bytes, id) : valueOf(cached, id);
   }
 
   @Override
   public T decode(byte[] bytes) {
+    return valueOf(readAtAnyDepth(bytes));
+  }
+
+  /** The same, for a version of this object. */
+  T decode(byte[] bytes, long id) {
+    return valueOf(readAtAnyDepth(bytes), id);
+  }
+
+  private Object readAtAnyDepth(byte[] bytes) {
     try {
-      return valueOf(read(bytes));
+      return read(bytes);
     } catch (DeepStack.Needed e) {
-      return valueOf(DeepStack.callDeep(() -> read(bytes)));
+      return DeepStack.callDeep(() -> read(bytes));
     }
+  }
+
+  private T valueOf(Object read, long id) {
+    if (read instanceof Remembered remembered) {
+      remembered.source.isOf(id);
+    }
+    return valueOf(read);
   }
 
   @SuppressWarnings("unchecked") // It was read as one of the records of T.
@@ -140,7 +158,8 @@ final class ObjectCodec<T> implements Decoder<T> {
       hasMetUnknown = true;
       return read(bytes, true);
     }
-    return new Remembered(value, Origins.remember(bytes, in.traces) + in.orderBytes);
+    Source source = new Source(bytes);
+    return new Remembered(value, source, bytes, Origins.remember(source, in.traces) + in.orderBytes);
   }
 
   private Object readObject(Decoding in) {
@@ -181,19 +200,23 @@ final class ObjectCodec<T> implements Decoder<T> {
     }
   }
 
-  /** Takes a value for a write, and refuses one that would not read back. */
   Written write(T value) {
+    return write(value, Source.Finder.NONE);
+  }
+
+  /** Takes a value for a write, and refuses one that would not read back. */
+  Written write(T value, Source.Finder finder) {
     RecordBinding record = family().of(value);
     checkReachable();
     try {
-      return writeChecked(record, value);
+      return writeChecked(record, value, finder);
     } catch (DeepStack.Needed e) {
-      return DeepStack.callDeep(() -> writeChecked(record, value));
+      return DeepStack.callDeep(() -> writeChecked(record, value, finder));
     }
   }
 
-  private Written writeChecked(RecordBinding record, Object value) {
-    Encoding out = write(record, value, ORIGINS);
+  private Written writeChecked(RecordBinding record, Object value, Source.Finder finder) {
+    Encoding out = write(record, value, (binding, part) -> Origins.of(binding, part, finder));
     Written written =
         new Written(record, value, Document.stamp(out.toPortableArray(record.name())), out);
     if (out.size() > usualBytes || out.size() < usualBytes / 2) {
@@ -231,9 +254,13 @@ final class ObjectCodec<T> implements Decoder<T> {
         cause);
   }
 
-  /** Encodes a new object. */
   byte[] encode(T value) {
-    Written written = write(value);
+    return encode(value, Source.Finder.NONE);
+  }
+
+  /** Encodes a new object. */
+  byte[] encode(T value, Source.Finder finder) {
+    Written written = write(value, finder);
     JsonNode interfaces = written.record().interfaces();
     return written.isWhole() && interfaces.isEmpty()
         ? written.bytes()

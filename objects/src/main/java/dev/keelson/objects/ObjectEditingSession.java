@@ -46,7 +46,7 @@ public final class ObjectEditingSession {
 
   ObjectEditingSession(Database database) {
     session = database.edit(ObjectEditingSession::references);
-    cuts = new UnsavedCuts(session);
+    cuts = new UnsavedCuts(database, session);
   }
 
   /** Makes an edit. The body runs once, on the present database with the earlier edits. */

@@ -1,5 +1,7 @@
 package dev.keelson.objects;
 
+import dev.keelson.client.Database;
+import dev.keelson.client.History;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Transaction;
 import java.util.ArrayList;
@@ -9,31 +11,34 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A view that can also write. It sees its own writes; others see all of them or none. */
 public sealed class ObjectTransaction extends ObjectView permits OpenObjectTransaction {
+  private final Database database;
   private final Transaction transaction;
   private final MoveGuard moves = new MoveGuard();
   private String message = "";
   private int unfinishedChanges;
 
-  ObjectTransaction(Transaction transaction) {
+  ObjectTransaction(Database database, Transaction transaction) {
     super(transaction);
+    this.database = database;
     this.transaction = transaction;
   }
 
   /** Runs a body on the typed form of a transaction, and checks that it may commit. */
   static <T extends @Nullable Object> T apply(
-      Transaction raw, Function<ObjectTransaction, T> body) {
-    var tx = new ObjectTransaction(raw);
+      Database database, Transaction raw, Function<ObjectTransaction, T> body) {
+    var tx = new ObjectTransaction(database, raw);
     T result = body.apply(tx);
     tx.checkWhole();
     return result;
   }
 
-  static void run(Transaction raw, Consumer<ObjectTransaction> body) {
-    var tx = new ObjectTransaction(raw);
+  static void run(Database database, Transaction raw, Consumer<ObjectTransaction> body) {
+    var tx = new ObjectTransaction(database, raw);
     body.accept(tx);
     tx.checkWhole();
   }
@@ -56,7 +61,7 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
   private <T> Ref<T> create(T value, ToLongFunction<byte[]> store) {
     @SuppressWarnings("unchecked") // An object keeps its class, which is T or one of T's records.
     ObjectCodec<T> codec = ObjectCodec.of((Class<T>) value.getClass());
-    byte[] bytes = codec.encode(value);
+    byte[] bytes = codec.encode(value, this::versionsOf);
     try (var held = guard.lock()) {
       long id = store.applyAsLong(bytes);
       moves.wrote(id);
@@ -84,7 +89,19 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
    *     nested record an unknown field belongs to now; see {@link Key}
    */
   public final <T> void put(Ref<T> ref, T value) {
-    store(ref, ref.codec().write(value));
+    store(ref, ref.codec().write(value, this::versionsOf));
+  }
+
+  /** See {@link Source.Finder}. The history is asked only if this view's version is passed over. */
+  private Stream<byte @Nullable []> versionsOf(long id) {
+    return Stream.<Supplier<Stream<byte @Nullable []>>>of(
+            () -> Stream.ofNullable(view().get(id)), () -> committedVersionsOf(id))
+        .flatMap(Supplier::get);
+  }
+
+  /** The same without reading anything in this transaction. */
+  final Stream<byte @Nullable []> committedVersionsOf(long id) {
+    return database.history().versions(id).map(History.Revision::value);
   }
 
   final void store(Ref<?> ref, Written written) {

@@ -62,7 +62,7 @@ public final class OpenObjectTransaction extends ObjectTransaction implements Au
   }
 
   private OpenObjectTransaction(Database database, OpenTransaction open) {
-    super(open);
+    super(database, open);
     this.database = database;
     this.open = open;
   }
@@ -70,7 +70,7 @@ public final class OpenObjectTransaction extends ObjectTransaction implements Au
   @Override
   public <T> void overwrite(Ref<T> ref, T value) {
     try (var held = guard.lock()) {
-      Value next = new Value(ref, ref.codec().write(value));
+      Value next = new Value(ref, ref.codec().write(value, this::committedVersionsOf));
       open.prefetch(ref.id());
       List<Value> values =
           overwrites.get(ref.id()) instanceof Overwrite earlier

@@ -32,19 +32,22 @@ final class Origins {
   private static final Map<Entry, Entry> ENTRIES = new ConcurrentHashMap<>();
   private static final ReferenceQueue<Object> DEAD = new ReferenceQueue<>();
 
+  /** An {@link Origin} whose bytes may have to be fetched. */
+  private record Place(Source source, int offset, boolean isOneOfSeveral) {}
+
   /** It equals another of the very same instance. */
   private static final class Entry extends WeakReference<Object> {
     /** Null for an object that is held exactly. */
-    final @Nullable Origin origin;
+    final @Nullable Place place;
 
     /** Of a set or map: its items or keys as they were stored, unless there were several orders. */
     volatile Object @Nullable [] order;
 
     private final int hash;
 
-    Entry(Object record, @Nullable Origin origin, @Nullable ReferenceQueue<Object> queue) {
+    Entry(Object record, @Nullable Place place, @Nullable ReferenceQueue<Object> queue) {
       super(record, queue);
-      this.origin = origin;
+      this.place = place;
       hash = System.identityHashCode(record);
     }
 
@@ -69,11 +72,11 @@ final class Origins {
 
   /**
    * Remembers an object's records that hold something unknown, and the others of their types, which
-   * must be told from them. Returns the heap that this takes.
+   * must be told from them. Returns the heap that this takes, apart from the source.
    *
    * @param traces the object's own record comes last
    */
-  static long remember(byte[] bytes, List<Decoding.Trace> traces) {
+  static long remember(Source source, List<Decoding.Trace> traces) {
     List<RecordBinding> types = new ArrayList<>();
     for (int i = 0; i < traces.size(); i++) {
       Decoding.Trace trace = traces.get(i);
@@ -82,12 +85,12 @@ final class Origins {
         trace.binding().noteRemembered();
       }
     }
-    long heap = bytes.length;
+    long heap = 0;
     for (int i = 0; i < traces.size(); i++) {
       Decoding.Trace trace = traces.get(i);
       if (types.contains(trace.binding())) {
         int offset = i + 1 < traces.size() ? trace.offset() : 0;
-        add(trace.record(), new Origin(bytes, offset, trace.isOneOfSeveral()));
+        add(trace.record(), new Place(source, offset, trace.isOneOfSeveral()));
         heap += ENTRY_BYTES;
       }
     }
@@ -116,8 +119,12 @@ final class Origins {
   }
 
   /** Where this very instance was read from, if that holds more than the instance does. */
-  static @Nullable Origin of(RecordBinding binding, Object record) {
-    return binding.isRemembered() && entryOf(record) instanceof Entry entry ? entry.origin : null;
+  static @Nullable Origin of(RecordBinding binding, Object record, Source.Finder finder) {
+    return binding.isRemembered()
+            && entryOf(record) instanceof Entry entry
+            && entry.place instanceof Place place
+        ? new Origin(place.source.bytes(binding, finder), place.offset, place.isOneOfSeveral)
+        : null;
   }
 
   /** Whether this very instance is the value of an object that was read. */
@@ -129,15 +136,21 @@ final class Origins {
     return ENTRIES.get(new Entry(record, null, null));
   }
 
-  private static void add(Object record, @Nullable Origin origin) {
+  private static void add(Object record, @Nullable Place place) {
     forgetTheDead();
-    Entry entry = new Entry(record, origin, DEAD);
+    Entry entry = new Entry(record, place, DEAD);
     ENTRIES.put(entry, entry);
+    if (place != null) {
+      place.source.addInstance();
+    }
   }
 
   private static void forgetTheDead() {
     while (DEAD.poll() instanceof Entry dead) {
       ENTRIES.remove(dead);
+      if (dead.place != null) {
+        dead.place.source.dropInstance();
+      }
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.keelson.objects;
 
+import dev.keelson.client.Database;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.EditingSession.Edit;
 import dev.keelson.client.Transaction;
@@ -38,6 +39,7 @@ final class UnsavedCuts {
     }
   }
 
+  private final Database database;
   private final EditingSession session;
 
   /** The session's edits when the cuts were last looked through. */
@@ -57,7 +59,8 @@ final class UnsavedCuts {
   /** The place of the body that ran last. */
   private long lastPlace;
 
-  UnsavedCuts(EditingSession session) {
+  UnsavedCuts(Database database, EditingSession session) {
+    this.database = database;
     this.session = session;
   }
 
@@ -73,7 +76,7 @@ final class UnsavedCuts {
         keepThoseThatStand();
       }
       lastPlace = place;
-      var tx = new ObjectTransaction(raw);
+      var tx = new ObjectTransaction(database, raw);
       T result = body.apply(tx);
       Map<Long, Left> left = new HashMap<>();
       for (var removal : tx.checkWholeAfter(losses, place)) {
@@ -89,7 +92,7 @@ final class UnsavedCuts {
   /** Runs the body of a save, and checks that it may commit. */
   void runLast(Transaction raw, Consumer<ObjectTransaction> body) {
     keepThoseThatStand();
-    var tx = new ObjectTransaction(raw);
+    var tx = new ObjectTransaction(database, raw);
     body.accept(tx);
     tx.checkWholeAfter(losses, Long.MAX_VALUE);
   }

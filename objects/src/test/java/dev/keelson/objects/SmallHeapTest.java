@@ -58,6 +58,7 @@ class SmallHeapTest {
         "abandonedSessionsGiveTheirRoomBack",
         "aTransactionKeepsNoLargeValueThatItShrinks",
         "aTransactionKeepsNoUnknownFieldThatItDeletes",
+        "smallValuesOfLargeObjectsPinFewOfThemAndKeepTheirFields",
       })
   void memoryStaysBounded(String scenario) throws Exception {
     Programs.run(
@@ -93,6 +94,30 @@ class SmallHeapTest {
 
     public static void main(String[] args) throws ReflectiveOperationException {
       Workstation.class.getMethod(args[0]).invoke(new Workstation(args[1], Path.of(args[2])));
+    }
+
+    public void smallValuesOfLargeObjectsPinFewOfThemAndKeepTheirFields() {
+      Keelson db = Keelson.connect(options.withCacheBytes(4 << 20));
+      IntFunction<Part> part = n -> new Part("part", Blob.of(new byte[LARGE + n]));
+      List<Ref<OlderPart>> refs =
+          IntStream.range(0, 300)
+              .mapToObj(n -> db.update(tx -> tx.create(part.apply(n))).as(OlderPart.class))
+              .toList();
+      List<OlderPart> listed = db.read(view -> view.getAll(refs));
+
+      db.write(tx -> tx.delete(refs.get(50)));
+      db.write(tx -> tx.put(refs.get(51).as(Part.class), part.apply(0)));
+      for (int n = 49; n < 54; n++) {
+        OlderPart kept = listed.get(n);
+        Ref<Part> copy = db.update(tx -> tx.create(kept)).as(Part.class);
+        assertThat(db.read(view -> view.get(copy)).equals(part.apply(n))).isTrue();
+      }
+      try (OpenObjectTransaction tx = db.begin()) {
+        tx.overwrite(refs.get(60), listed.get(60));
+        tx.commit();
+      }
+      assertThat(db.read(view -> view.get(refs.get(60).as(Part.class))).equals(part.apply(60)))
+          .isTrue();
     }
 
     public void attributeMapsCountAtTheirRealSize() {
