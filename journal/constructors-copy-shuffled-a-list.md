@@ -38,6 +38,7 @@ taken for chance. An `EnumSet` reports none either, so a set whose old items are
 
 **Its tests** are the seven from `StoredOrderTest.rebuiltElementsKeepTheOrdersOfTheCopies...` on. **It costs** 128 bytes for each copied set or map in the cache, and 8 for each item.
 A write with a `HashSet` or `HashMap` that the program built is now merged on trees even if the types hold the object exactly.
+For 20,000 nested records with a set each, on a busy machine: rebuilding them with new `HashSet`s went from 0.15 to 1 s, and around their `Set.copyOf` sets from 1.3 to 0.17 s. A rename of their holder went from 0.3 to 0.5 s.
 
 **Still open** (`CopiedSetsLoseTheirOrders`). `new HashSet<>(set)` makes an instance that nothing links to the old one. If records without a key are rebuilt with it and also change places, and
 their sets have items in common, a set can get the other's order. The write is call for call that of records which stayed in place and were edited otherwise.

@@ -58,7 +58,9 @@ final class ObjectCodec<T> implements Decoder<T> {
 
     @Override
     public long extraBytes(Object value) {
-      return value instanceof Remembered remembered ? remembered.bytes.length + remembered.entryBytes + Source.OWN_BYTES : Origins.ENTRY_BYTES;
+      return value instanceof Remembered remembered
+          ? remembered.bytes.length + remembered.entryBytes + Source.OWN_BYTES
+          : Origins.ENTRY_BYTES;
     }
   }
 
@@ -159,7 +161,8 @@ final class ObjectCodec<T> implements Decoder<T> {
       return read(bytes, true);
     }
     Source source = new Source(bytes);
-    return new Remembered(value, source, bytes, Origins.remember(source, in.traces) + in.orderBytes);
+    return new Remembered(
+        value, source, bytes, Origins.remember(source, in.traces) + in.orderBytes);
   }
 
   private Object readObject(Decoding in) {
