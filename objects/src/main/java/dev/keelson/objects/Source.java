@@ -83,7 +83,7 @@ final class Source {
       try (Stream<byte @Nullable []> versions = finder.versionsOf(id)) {
         bytes =
             versions
-                .filter(Objects::nonNull)
+                .<byte[]>flatMap(Stream::ofNullable)
                 .map(version -> matches(version) ? version : regular(version))
                 .filter(this::matches)
                 .findFirst()
