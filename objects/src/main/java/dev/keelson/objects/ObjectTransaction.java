@@ -1,7 +1,6 @@
 package dev.keelson.objects;
 
 import dev.keelson.client.Database;
-import dev.keelson.client.History;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Transaction;
 import java.util.ArrayList;
@@ -93,15 +92,15 @@ public sealed class ObjectTransaction extends ObjectView permits OpenObjectTrans
   }
 
   /** See {@link Source.Finder}. The history is asked only if this view's version is passed over. */
-  private Stream<byte @Nullable []> versionsOf(long id) {
-    return Stream.<Supplier<Stream<byte @Nullable []>>>of(
+  private Stream<byte[]> versionsOf(long id) {
+    return Stream.<Supplier<Stream<byte[]>>>of(
             () -> Stream.ofNullable(view().get(id)), () -> committedVersionsOf(id))
         .flatMap(Supplier::get);
   }
 
   /** The same without reading anything in this transaction. */
-  final Stream<byte @Nullable []> committedVersionsOf(long id) {
-    return database.history().versions(id).map(History.Revision::value);
+  final Stream<byte[]> committedVersionsOf(long id) {
+    return database.history().versions(id).flatMap(version -> Stream.ofNullable(version.value()));
   }
 
   final void store(Ref<?> ref, Written written) {

@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  * and a write that passes such an instance on then fetches the same bytes again.
  */
 final class Source {
-  /** Gives what an object holds and has held, newest first. A null is a deletion. */
+  /** Gives what an object holds and has held, newest first. */
   interface Finder {
     Finder NONE = id -> Stream.empty();
 
-    Stream<byte @Nullable []> versionsOf(long id);
+    Stream<byte[]> versionsOf(long id);
   }
 
   /** One of these, with what points at it. */
@@ -80,10 +80,9 @@ final class Source {
   byte[] bytes(RecordBinding record, Finder finder) {
     byte[] bytes = held != null ? held : Objects.requireNonNull(loose).get();
     if (bytes == null) {
-      try (Stream<byte @Nullable []> versions = finder.versionsOf(id)) {
+      try (Stream<byte[]> versions = finder.versionsOf(id)) {
         bytes =
             versions
-                .<byte[]>flatMap(Stream::ofNullable)
                 .map(version -> matches(version) ? version : regular(version))
                 .filter(this::matches)
                 .findFirst()
