@@ -15,9 +15,11 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyStore;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -201,6 +203,24 @@ class SetupTest {
             other.resolve("authority"),
             other.resolve("node-1/credentials"),
             cluster.path().resolve("authority"));
+  }
+
+  @Test
+  void aNodesFolderIsSyncedWholeAndThenUnderItsName() throws IOException {
+    Path events = scratch.resolve("events.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      cluster.addNode(NodeConfig.of(4, "127.0.0.1:7404", ClusterFolder.DEFAULT_DATA));
+      recording.dump(events);
+    }
+    List<Path> synced =
+        RecordingFile.readAllEvents(events).stream()
+            .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+            .map(event -> Path.of(event.getString("path").replaceFirst("partial-node[^/]*", "new")))
+            .filter(path -> path.startsWith(cluster.path()))
+            .toList();
+    assertThat(synced).endsWith(cluster.path().resolve("new"), cluster.path());
   }
 
   @Test

@@ -172,7 +172,6 @@ class SalvageTest {
     public void release() {}
   }
 
-  /** Commits that create, replace and delete objects on several shards. */
   private record Filled(Scene scene, Machine small, long whole) {}
 
   /** By chance all shards may stop at one commit. That is checked, and another cluster tried. */
@@ -201,6 +200,7 @@ class SalvageTest {
     throw new AssertionError("The shards always shared a commit");
   }
 
+  /** Commits that create, replace and delete objects on several shards. */
   private void work(Scene scene, Machine gateway, Random random, int commits) {
     while (users.size() < 5) {
       users.add(scene.connect(gateway));
