@@ -17,5 +17,5 @@ other writes may overshoot: 1 GiB, or a twentieth of a small disk or limit. Past
 
 **Test.** `FullDiskGuardsTest.fullNodesTakeOnlyTheirMarginFromCommitsThatDeleteElsewhere`.
 
-**Cost.** A transaction that leaves less data can now be refused, if it would take a full node past that margin. No rule can take all of those and keep the limit too.
+**Cost.** A transaction that leaves less data can now be refused, if it would take a full node past that margin. No rule can take all of those and keep the limit too. `DeletionThatAddsElsewhere` shows the refusal, as a known issue.
 The count is in memory, so a restart lends the margin again, though never over a quarter of what is free. Weighing may read more, and `Stage` and `Piece` have changed within protocol 6.
