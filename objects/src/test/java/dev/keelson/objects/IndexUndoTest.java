@@ -54,6 +54,17 @@ class IndexUndoTest {
   }
 
   @Test
+  void aSplitStandsInTheWayThoughItsMessageCallsItAnUndo() {
+    long other = add(65, 65);
+    db.write(
+        tx -> {
+          tx.setMessage("Undo commit " + other);
+          IntStream.rangeClosed(66, 97).forEach(key -> index.put(tx, key, part));
+        });
+    assertThatThrownBy(() -> db.history().undo(mistake)).isInstanceOf(UndoRefusedException.class);
+  }
+
+  @Test
   void aSplitThatWasUndoneAndThenRedoneStandsInTheWay() {
     db.history().undo(db.history().undo(add(65, 97)));
     assertThatThrownBy(() -> db.history().undo(mistake)).isInstanceOf(UndoRefusedException.class);

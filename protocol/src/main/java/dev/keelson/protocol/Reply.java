@@ -79,6 +79,10 @@ public sealed interface Reply {
   @Tag(8)
   record Fenced() implements Reply {}
 
+  /** A moment in the work of one sequencer: how many changes it had decided. */
+  @Tag(98)
+  record Ticket(long sequencer, long changes) implements Reply {}
+
   /** The transaction's outcome is not remembered. */
   @Tag(9)
   record Unknown() implements Reply {}

@@ -293,8 +293,24 @@ public sealed interface Request {
           CheckLock,
           Inspect,
           Now,
-          Claims,
-          Admin.Change {}
+          Ticket,
+          Ticketed,
+          Change {}
+
+  /** A request that may undo another, or be undone by one. */
+  sealed interface Change extends Sequenced permits Claims, Admin.Change {}
+
+  /** Asks for a ticket for a {@link Ticketed} change. Answered {@link Reply.Ticket}. */
+  @Tag(98)
+  record Ticket() implements Sequenced {}
+
+  /**
+   * Carries out a change, unless another that it could undo has been decided since the ticket was
+   * given, or the sequencer has changed. It is then answered {@link Reply.Fenced}. So a copy that
+   * was held up, for however long, does nothing once its sender or anybody else has gone on.
+   */
+  @Tag(99)
+  record Ticketed(Reply.Ticket ticket, Change change) implements Sequenced {}
 
   /**
    * Asks for the time of day that commits now get. Answered {@link Reply.Now}.
@@ -373,7 +389,10 @@ public sealed interface Request {
 
   /** Answered {@link Reply.Done}. */
   @Tag(15)
-  record Unlock(long client, long lock) implements Sequenced {}
+  record Unlock(long client, long lock) implements Sequenced {
+    /** As the lock, this ends all that the client has, and any that it may yet ask for. */
+    public static final long ALL = Long.MAX_VALUE;
+  }
 
   /** Answered {@link Reply.Done} if the lock stands, and otherwise refused as lost. */
   @Tag(24)
@@ -385,7 +404,7 @@ public sealed interface Request {
 
   /** Takes, ends or looks at claims. */
   @Tag(97)
-  record Claims(ClaimCall call) implements Sequenced {}
+  record Claims(ClaimCall call) implements Change {}
 
   /** What operators ask. Answered {@link Reply.Done} unless it says otherwise. */
   sealed interface Admin extends Request {
@@ -393,7 +412,7 @@ public sealed interface Request {
     sealed interface Local extends Admin {}
 
     /** A logged change to the cluster. */
-    sealed interface Change extends Admin, Sequenced {}
+    sealed interface Change extends Admin, Request.Change {}
 
     /** Answered {@link Reply.Status}. */
     @Tag(30)

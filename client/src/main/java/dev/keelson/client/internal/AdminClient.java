@@ -92,17 +92,17 @@ public final class AdminClient implements Admin {
 
   @Override
   public void addNode(int node, String address, String zone) {
-    call(new Request.Admin.AddNode(node, address, zone), Reply.Done.class);
+    change(new Request.Admin.AddNode(node, address, zone));
   }
 
   @Override
   public void drainNode(int node) {
-    call(new Request.Admin.DrainNode(node), Reply.Done.class);
+    change(new Request.Admin.DrainNode(node));
   }
 
   @Override
   public void revoke(String name) {
-    call(new Request.Admin.Revoke(name), Reply.Done.class);
+    change(new Request.Admin.Revoke(name));
   }
 
   @Override
@@ -199,21 +199,21 @@ public final class AdminClient implements Admin {
 
   /** Shuts out all but operators, provided that nothing has been committed after this number. */
   public void beginRestore(long commitNumber, String source) {
-    call(new Request.Admin.BeginRestore(commitNumber, source), Reply.Done.class);
+    change(new Request.Admin.BeginRestore(commitNumber, source));
   }
 
   /** Has a restore's next commit come after this number. */
   public void skipTo(long commitNumber) {
-    call(new Request.Admin.SkipTo(commitNumber), Reply.Done.class);
+    change(new Request.Admin.SkipTo(commitNumber));
   }
 
   public void endRestore() {
-    call(new Request.Admin.EndRestore(), Reply.Done.class);
+    change(new Request.Admin.EndRestore());
   }
 
   /** Makes a rehearsal live, provided that nothing has been committed after this number. */
   public void promote(long commitNumber) {
-    call(new Request.Admin.Promote(commitNumber), Reply.Done.class);
+    change(new Request.Admin.Promote(commitNumber));
   }
 
   @Override
@@ -236,6 +236,19 @@ public final class AdminClient implements Admin {
           batch.forEach(entry -> tx.createAt(entry.id(), entry.value()));
           return true;
         });
+  }
+
+  /** Making a change twice does no harm, so one that is fenced goes again with a new ticket. */
+  private void change(Request.Admin.Change change) {
+    Caller caller = new Caller(client.session, client.timeoutNanos);
+    while (true) {
+      Reply reply = caller.call(client.only, new Request.Ticketed(caller.ticket(client.only), change));
+      if (!(reply instanceof Reply.Fenced)) {
+        Caller.expect(reply, Reply.Done.class);
+        return;
+      }
+      caller.checkTime();
+    }
   }
 
   private <R extends Reply> R call(Request request, Class<R> expected) {

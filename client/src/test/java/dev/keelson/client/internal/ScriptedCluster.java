@@ -304,6 +304,8 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
         yield Reply.DONE;
       }
       case Request.Claims _ -> new Reply.Claims(List.of(), ObjectSet.EMPTY);
+      case Request.Ticket _ -> new Reply.Ticket(1, 0);
+      case Request.Ticketed ticketed -> handle(from, ticketed.change());
       case Request.Register _ -> new Reply.Registered(++lastClient);
       case Request.Allocate allocate -> {
         nextPage += allocate.pages();

@@ -57,6 +57,22 @@ class LocksTest {
   }
 
   @Test
+  void closingReleasesAllCheckoutsInOneCall() {
+    long[] many = bob.create(100);
+    ann.call(db -> LongStream.of(many).mapToObj(db::lock).toList());
+    List<Reply> releases = scene.repliesTo(Request.Unlock.class);
+
+    ann.call(
+        db -> {
+          db.close();
+          return true;
+        });
+
+    assertThat(releases).containsExactly(Reply.DONE);
+    assertThat(bob.<Checkout>call(db -> db.lock(many))).isNotNull();
+  }
+
+  @Test
   void aLockOutlastsAPatientLeaderThatHearsNoMajority() {
     User user = scene.connectAnywhere();
     Checkout checkout = user.call(db -> db.lock(x));

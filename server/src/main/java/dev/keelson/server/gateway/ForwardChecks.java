@@ -3,6 +3,7 @@ package dev.keelson.server.gateway;
 import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Request;
@@ -22,6 +23,9 @@ final class ForwardChecks {
   /** What is wrong with the request whatever the ledger holds, or null. */
   static @Nullable Refused check(Request.Sequenced request) {
     return switch (request) {
+      case Request.Ticketed(Reply.Ticket _, Request.Claims(ClaimCall.Query _)) ->
+          invalid("A question takes no ticket");
+      case Request.Ticketed ticketed -> check(ticketed.change());
       case Request.Allocate(long _, int pages) when pages < 1 || pages > Limits.ALLOCATION_PAGES ->
           limit("Ask for 1 to " + Limits.ALLOCATION_PAGES + " pages at a time");
       case Admin.Allocate(int pages) -> check(new Request.Allocate(0, pages));

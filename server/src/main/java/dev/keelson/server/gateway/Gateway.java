@@ -284,7 +284,8 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
   private static Role roleFor(Request request) {
     return switch (request) {
       case Admin.Status _, Admin.RevokedNodes _, Request.Inspect _, Request.Now _ -> Role.READER;
-      case Request.Claims(ClaimCall.Query _) -> Role.READER;
+      case Request.Claims(ClaimCall.Query _), Request.Ticket _ -> Role.READER;
+      case Request.Ticketed ticketed -> roleFor(ticketed.change());
       case Admin _, Request.Claims(ClaimCall.Break _) -> Role.ADMIN;
       case Request.Commit _, Request.Sequenced _ -> Role.WRITER;
       default -> Role.READER;

@@ -4,6 +4,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.Command;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -130,7 +131,9 @@ public final class Locks {
 
   void remove(long client, long number) {
     clients.onLockEnded(client, number);
-    if (holders.get(client) instanceof Holder holder
+    if (number == Request.Unlock.ALL && holders.containsKey(client)) {
+      end(client);
+    } else if (holders.get(client) instanceof Holder holder
         && holder.locks.remove(number) instanceof Command.Lock lock) {
       ObjectSet objects = lock.objects();
       for (int i = 0; i < objects.pageCount(); i++) {

@@ -50,6 +50,7 @@ public final class Sequencer {
   private final LoggedWrites loggedWrites;
   private final DeferredCommits deferred;
   private final Balancer balancer;
+  private final Tickets tickets;
   private final LongOpenHashSet heardLockHolders = new LongOpenHashSet();
   private final Period expiring = new Period(50_000);
   private final Period renewing = new Period(250_000);
@@ -72,6 +73,7 @@ public final class Sequencer {
             speculative,
             loggedWrites,
             numbered -> reservations.release(numbered.name(), numbered.reservation()));
+    this.tickets = new Tickets(speculative.ledger().epoch());
     this.balancer = new Balancer(context);
     this.placer = new Placer(context, raft, speculative, deferred);
   }
@@ -327,7 +329,13 @@ public final class Sequencer {
       numberDeferredBefore(forward.request());
       speculative.open();
     }
+    tickets.onDeciding(name, forward.request());
     return switch (forward.request()) {
+      case Request.Ticket _ -> tickets.issue();
+      case Request.Ticketed(Reply.Ticket ticket, Request.Change change) ->
+          tickets.admits(ticket, name, change)
+              ? carryOut(from, new Forward(forward.call(), forward.principal(), change))
+              : new Reply.Fenced();
       case Request.Reserve reserve -> {
         reservations.reserve(
             name, from, reserve, granted -> answerReserve(from, forward.call(), reserve, granted));

@@ -296,7 +296,7 @@ public sealed interface PeerMessage {
   record Forward(long call, Principal principal, Request.Sequenced request) implements ToSequencer {
     @Override
     public boolean bulk() {
-      return switch (request) {
+      return switch (request instanceof Request.Ticketed ticketed ? ticketed.change() : request) {
         case Request.Reserve reserve -> reserve.pageCount() > BULK_PAGES;
         case Request.Claims(ClaimCall.Take take) -> take.objects().pageCount() > BULK_PAGES;
         case Request.Lock lock -> lock.objects().pageCount() > BULK_PAGES;

@@ -61,6 +61,11 @@ public final class Caller {
     return finish(session.submit(cache, request, null));
   }
 
+  /** Gets a ticket for one {@link Request.Ticketed} change. */
+  public Reply.Ticket ticket(@Nullable Cache cache) {
+    return call(cache, new Request.Ticket(), Reply.Ticket.class);
+  }
+
   /** Like {@link #call}, for one that is under way. */
   public Reply finish(Exchange first) {
     Exchange exchange = first;

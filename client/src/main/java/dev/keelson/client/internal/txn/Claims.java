@@ -84,12 +84,14 @@ public final class Claims {
     try {
       while (true) {
         Incarnation incarnation = registrar.incarnation(cache, caller);
+        Reply.Ticket ticket = caller.ticket(cache);
         TxId id = incarnation.takeClaimId();
         if (id == null) {
           caller.pauseAfter(LANES_BUSY);
           continue;
         }
-        Exchange exchange = session.submit(cache, new Request.Claims(change.apply(id)), null);
+        Request request = new Request.Ticketed(ticket, new Request.Claims(change.apply(id)));
+        Exchange exchange = session.submit(cache, request, null);
         Reply reply;
         try {
           reply = caller.finish(exchange);

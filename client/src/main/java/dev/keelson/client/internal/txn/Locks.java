@@ -48,6 +48,9 @@ public final class Locks implements Session.Tenant {
 
   private static final long INTERRUPTED_NANOS = 1_000_000_000;
 
+  /** Posted calls do not queue, so these must fit in the room that the session leaves for them. */
+  private static final int REPEATED_AT_ONCE = 128;
+
   private final Session session;
   private final Registrar registrar;
   private final long timeoutNanos;
@@ -215,7 +218,14 @@ public final class Locks implements Session.Tenant {
   public void close(long patienceNanos) {
     List<Held> all;
     try (var guard = session.lock()) {
-      all = Stream.concat(open.stream(), closed ? Stream.empty() : releasing.stream()).toList();
+      all =
+          Stream.concat(open.reversed().stream(), closed ? Stream.empty() : releasing.stream())
+              .map(held -> held.incarnation)
+              .distinct()
+              .map(incarnation -> new Held(incarnation, Request.Unlock.ALL, ObjectSet.EMPTY))
+              .toList();
+      open.clear();
+      releasing.clear();
       closed = true;
     }
     long deadline = session.platform.nanoTime() + patienceNanos;
@@ -233,10 +243,21 @@ public final class Locks implements Session.Tenant {
   @Override
   public void onTick() {
     releasing.removeIf(held -> held.incarnation.cache.isVoid());
-    for (Held held : releasing) {
+    repeatReleases();
+  }
+
+  private void repeatReleases() {
+    for (Held held : releasing.stream().limit(REPEATED_AT_ONCE).toList()) {
       if (!held.releaseInFlight) {
         held.releaseInFlight = true;
-        session.post(held.unlock(), reply -> onUnlockAnswered(held, reply));
+        session.post(
+            held.unlock(),
+            reply -> {
+              onUnlockAnswered(held, reply);
+              if (!releasing.contains(held)) {
+                repeatReleases();
+              }
+            });
       }
     }
   }

@@ -91,10 +91,34 @@ class CommitGuardsTest extends ScriptedTest {
   }
 
   @Test
+  void repeatedReleasesLeaveRoomForOtherCalls() {
+    int count = Limits.CALLS_IN_FLIGHT + 1;
+    cluster.always(Request.Unlock.class, _ -> true);
+    cluster.always(
+        Request.Lock.class,
+        lock -> {
+          lock.refuse(Reply.Reason.LOCKED);
+          return true;
+        });
+    // Each lock that fails is released, in case an earlier try got through.
+    for (int i = 0; i < count; i++) {
+      assertThatThrownBy(() -> db.lock(X)).isInstanceOf(LockedException.class);
+    }
+    ScriptedCluster.awaitTrue(() -> !cluster.seen(Request.Unlock.class).isEmpty());
+    increment(db, X);
+    assertThat(cluster.seen(Request.Unlock.class)).hasSizeLessThan(count / 2);
+
+    cluster.clearRules();
+    cluster.cutAll();
+    ScriptedCluster.awaitTrue(
+        () -> cluster.seen(Request.Unlock.class).stream().distinct().count() == count);
+  }
+
+  @Test
   void aClaimThatWasSentAndNotAnsweredIsInDoubt() {
     Database impatient =
         cluster.connect(ScriptedCluster.options().withTimeout(Duration.ofSeconds(1)));
-    cluster.always(Request.Claims.class, _ -> true);
+    cluster.always(Request.Ticketed.class, _ -> true);
     assertThatThrownBy(() -> impatient.releaseClaim("deck")).isInstanceOf(InDoubtException.class);
     assertThatThrownBy(() -> impatient.claim("deck", X))
         .isInstanceOfSatisfying(
