@@ -29,13 +29,27 @@ final class LogReads {
   static final Reply BEFORE_RESTORE =
       new Reply.Refused(Reason.TOO_OLD, "That commit was part of a restore");
 
-  /** Each answer may hold a megabyte. */
-  private static final int MAX_IN_FLIGHT = 32;
+  /**
+   * A search for the history's beginning, or for an object's last version, waits for any dead node.
+   * So each kind of read has places of its own.
+   */
+  private static final class Places {
+    int free;
+
+    Places(int free) {
+      this.free = free;
+    }
+  }
 
   private final LedgerView feed;
   private final Sessions sessions;
   private final ShardReader reader;
-  private int inFlight;
+
+  // Each of these answers may hold a megabyte.
+  private final Places forCommits = new Places(32);
+  private final Places forVersions = new Places(16);
+
+  private final Places forEarliest = new Places(32);
 
   LogReads(LedgerView feed, Sessions sessions, ShardReader reader) {
     this.feed = feed;
@@ -113,12 +127,18 @@ final class LogReads {
       List<Integer> shards,
       PeerMessage.Past query,
       Consumer<List<ReadResult>> then) {
-    if (inFlight >= MAX_IN_FLIGHT) {
+    Places places =
+        switch (query) {
+          case PeerMessage.Earliest _ -> forEarliest;
+          case PeerMessage.VersionsOf _ -> forVersions;
+          default -> forCommits;
+        };
+    if (places.free == 0) {
       sessions.refuse(
           session, call, Reason.OVERLOADED, "Too many reads of the history are waiting");
       return;
     }
-    inFlight++;
+    places.free--;
     Map<Integer, ReadResult> results = new HashMap<>();
     for (int shard : shards) {
       reader.read(
@@ -127,7 +147,7 @@ final class LogReads {
           result -> {
             results.put(shard, result);
             if (results.size() == shards.size()) {
-              inFlight--;
+              places.free++;
               onResults(session, call, shards.stream().map(results::get).toList(), then);
             }
           });

@@ -10,11 +10,13 @@ import dev.keelson.client.internal.view.CommitLog;
 import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.CommitRecord;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +27,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +49,9 @@ public final class Undo {
 
   /** By later commit, whether it wrote a branch, as each split or join does. */
   private final Map<Long, Boolean> reshaped = new HashMap<>();
+
+  /** By later commit that calls itself an undo, whether it is one as far as indexes go. */
+  private final Map<Long, Boolean> reversing = new HashMap<>();
 
   private final List<Long> changedObjects = new ArrayList<>();
   private final List<String> changedRoots = new ArrayList<>();
@@ -137,18 +143,53 @@ public final class Undo {
     return undoing.matches() ? Long.parseLong(undoing.group(1)) : 0;
   }
 
-  /** Goes back through a node's later versions, and passes over each commit that was undone. */
+  /** Goes back through a node's later versions. A commit and its undo cancel out. */
   private boolean mayHaveAnotherRange(long node) {
+    Set<Long> cancelled = new HashSet<>();
     for (long version = tx.version(node); version > commit; ) {
-      CommitRecord later = new CommitLog(past).record(version);
-      long undone = undoneBy(later);
-      long from = undone > commit && undone < version ? undone : version;
-      if (from == version && reshapes(version, later)) {
-        return true;
+      if (!cancelled.contains(version)) {
+        CommitRecord later = new CommitLog(past).record(version);
+        long undone = undoneBy(later);
+        if (undone > commit && undone < version && putsNodesBack(version, later, undone)) {
+          cancelled.add(undone);
+        } else if (reshapes(version, later)) {
+          return true;
+        }
       }
-      version = past.objects(from - 1, node).getOrDefault(node, Copy.NEVER_USED).number();
+      version = past.objects(version - 1, node).getOrDefault(node, Copy.NEVER_USED).number();
     }
     return false;
+  }
+
+  /**
+   * Whether a commit left each node that it or an earlier one changed as it was before the earlier
+   * one. Its message alone does not show that, since an application may write any.
+   */
+  private boolean putsNodesBack(long number, CommitRecord record, long earlier) {
+    return reversing.computeIfAbsent(
+        number,
+        unused -> {
+          long[] ids =
+              Stream.of(record, new CommitLog(past).record(earlier))
+                  .flatMap(one -> Stream.of(one.written(), one.deleted()))
+                  .flatMapToLong(LongStream::of)
+                  .distinct()
+                  .toArray();
+          return nodesAt(number, ids).equals(nodesAt(earlier - 1, ids));
+        });
+  }
+
+  private Map<Long, ByteBuffer> nodesAt(long number, long[] ids) {
+    Map<Long, ByteBuffer> nodes = new HashMap<>();
+    past.forEachObject(
+        number,
+        ids,
+        (id, copy) -> {
+          if (copy.value() instanceof byte[] value && IndexNodes.isNode(value)) {
+            nodes.put(id, ByteBuffer.wrap(value));
+          }
+        });
+    return nodes;
   }
 
   private boolean reshapes(long number, CommitRecord record) {
