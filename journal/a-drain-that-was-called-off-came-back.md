@@ -6,6 +6,8 @@ O17 and C23. Found by an independent model tester. Its sibling in claims was fou
 Likewise a `releaseClaim` of a process that had ended released the claim that the next process had taken.
 
 **Cause.** Nothing told a late copy from a new call. Admin calls had no id. A claim's id orders only the calls of one process.
+0.3.0 has no guard either, but passes that program. By reading, that is luck: a follower that resumed found its election timeout over, and had no leader to send the call to before it saw the connection close.
+Since `166a8879` that timeout leaves out the node's own pauses.
 
 **Fix.** The client first asks the sequencer for a ticket, and sends the change with it. The sequencer turns it away if it has decided a change on the same subject since it gave the ticket,
 or if another sequencer gave it. A client that is still there asks again. One subject is the cluster: nodes, revocations, restore and promotion. Each claim's name is another.

@@ -242,7 +242,8 @@ public final class AdminClient implements Admin {
   private void change(Request.Admin.Change change) {
     Caller caller = new Caller(client.session, client.timeoutNanos);
     while (true) {
-      Reply reply = caller.call(client.only, new Request.Ticketed(caller.ticket(client.only), change));
+      Reply reply =
+          caller.call(client.only, new Request.Ticketed(caller.ticket(client.only), change));
       if (!(reply instanceof Reply.Fenced)) {
         Caller.expect(reply, Reply.Done.class);
         return;
