@@ -295,10 +295,10 @@ public sealed interface Request {
           Now,
           Ticket,
           Ticketed,
-          Change {}
+          Ordered {}
 
   /** A request that may undo another, or be undone by one. */
-  sealed interface Change extends Sequenced permits Claims, Admin.Change {}
+  sealed interface Ordered extends Sequenced permits Claims, Admin.Change {}
 
   /** Asks for a ticket for a {@link Ticketed} change. Answered {@link Reply.Ticket}. */
   @Tag(98)
@@ -310,7 +310,7 @@ public sealed interface Request {
    * was held up, for however long, does nothing once its sender or anybody else has gone on.
    */
   @Tag(99)
-  record Ticketed(Reply.Ticket ticket, Change change) implements Sequenced {}
+  record Ticketed(Reply.Ticket ticket, Ordered change) implements Sequenced {}
 
   /**
    * Asks for the time of day that commits now get. Answered {@link Reply.Now}.
@@ -404,7 +404,7 @@ public sealed interface Request {
 
   /** Takes, ends or looks at claims. */
   @Tag(97)
-  record Claims(ClaimCall call) implements Change {}
+  record Claims(ClaimCall call) implements Ordered {}
 
   /** What operators ask. Answered {@link Reply.Done} unless it says otherwise. */
   sealed interface Admin extends Request {
@@ -412,7 +412,7 @@ public sealed interface Request {
     sealed interface Local extends Admin {}
 
     /** A logged change to the cluster. */
-    sealed interface Change extends Admin, Request.Change {}
+    sealed interface Change extends Admin, Ordered {}
 
     /** Answered {@link Reply.Status}. */
     @Tag(30)

@@ -332,7 +332,7 @@ public final class Sequencer {
     tickets.onDeciding(name, forward.request());
     return switch (forward.request()) {
       case Request.Ticket _ -> tickets.issue();
-      case Request.Ticketed(Reply.Ticket ticket, Request.Change change) ->
+      case Request.Ticketed(Reply.Ticket ticket, Request.Ordered change) ->
           tickets.admits(ticket, name, change)
               ? carryOut(from, new Forward(forward.call(), forward.principal(), change))
               : new Reply.Fenced();

@@ -34,7 +34,7 @@ final class Tickets {
     return new Reply.Ticket(sequencer, changes);
   }
 
-  boolean admits(Reply.Ticket ticket, String caller, Request.Change change) {
+  boolean admits(Reply.Ticket ticket, String caller, Request.Ordered change) {
     return ticket.sequencer() == sequencer
         && subjectOf(caller, change).stream()
             .allMatch(subject -> lastChange.get(subject) <= ticket.changes());
