@@ -37,11 +37,12 @@ class LateChangesTest {
     var _ = order(first, gateway, admin -> admin.drainNode(spare.id()));
     endOncePaused(first);
 
-    order(
-            scene.cluster.addWorkstation(),
-            scene.leader(),
-            admin -> admin.addNode(spare.id(), spare.address(), ""))
-        .get();
+    var _ =
+        order(
+                scene.cluster.addWorkstation(),
+                scene.leader(),
+                admin -> admin.addNode(spare.id(), spare.address(), ""))
+            .get();
     resume();
 
     assertThat(scene.leader().status().members())
