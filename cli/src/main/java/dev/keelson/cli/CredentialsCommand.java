@@ -4,15 +4,19 @@ import dev.keelson.cli.deploy.CertificateAuthority;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.PrivateFiles;
 import dev.keelson.client.ClientOptions;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Reply;
+import dev.keelson.server.node.health.StatusPoll;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -27,13 +31,20 @@ import picocli.CommandLine.Parameters;
 final class CredentialsCommand {
   private CredentialsCommand() {}
 
-  /** Revokes a name, and notes that in the folder if it is this cluster's. */
+  /** Revokes a name, and notes that in the folder if it is this cluster's, and in the admin's. */
   static void revoke(String name, ClientOptions cluster, ClusterFolder folder) throws IOException {
     try (AdminClient admin = AdminClient.connect(cluster)) {
       Reply.Described database = admin.describe();
       admin.revoke(name);
+      List<String> names = Stream.concat(database.revoked().stream(), Stream.of(name)).toList();
       if (takesNotes(folder, cluster, database)) {
-        folder.noteRevoked(Stream.concat(database.revoked().stream(), Stream.of(name)).toList());
+        folder.noteRevoked(names);
+      }
+      if (cluster.credentials() instanceof Path own) {
+        ClusterFolder home = ClusterFolder.around(own);
+        if (home.isWritable() && home.hasIssued(own) && home.isFor(database.identity())) {
+          home.noteRevoked(names);
+        }
       }
     }
   }
@@ -81,17 +92,56 @@ final class CredentialsCommand {
       }
       CertificateAuthority.Issued issued = cluster.issue(name, role, Duration.ofDays(days));
       Path made = issued.writeTo(target == null ? Path.of(name) : target);
-      List<String> nodes =
-          cluster.revoked().stream().filter(one -> one.startsWith("node-")).toList();
-      PrivateFiles.write(
-          made.resolve(Credentials.REVOKED_FILE), Credentials.load(made).revokedFileFor(nodes));
+      listRevokedNodes(made, cluster.revoked());
       String password = newPassword();
       issued.writePkcs12(made.resolve("browser.p12"), password);
       PrivateFiles.write(made.resolve("browser.password"), password + "\n");
       out().printf("Wrote the credentials of %s to %s.%n", name, made);
       out()
           .println("For the status page, import browser.p12; its password is in browser.password.");
+      List<String> current = revokedAt(cluster.addresses(), made);
+      listRevokedNodes(made, Stream.concat(cluster.revoked().stream(), current.stream()).toList());
       return 0;
+    }
+
+    private static void listRevokedNodes(Path credentials, List<String> names) throws IOException {
+      List<String> nodes = names.stream().filter(one -> one.startsWith("node-")).distinct().toList();
+      Path file = credentials.resolve(Credentials.REVOKED_FILE);
+      Files.deleteIfExists(file);
+      PrivateFiles.write(file, Credentials.load(credentials).revokedFileFor(nodes));
+    }
+
+    /**
+     * The names that the cluster has revoked, or none if it does not answer. The folder does not
+     * hear of a node that leaves while no command waits for it.
+     */
+    private static List<String> revokedAt(List<String> addresses, Path credentials) {
+      if (addresses.isEmpty()) {
+        return List.of();
+      }
+      ClientOptions options =
+          ClientOptions.of(addresses.toArray(String[]::new))
+              .withCredentials(credentials)
+              .withTimeout(StatusPoll.PATIENCE);
+      try (AdminClient admin = AdminClient.connect(options)) {
+        // A session would wait out its timeout for a cluster that is not running.
+        boolean runs =
+            addresses.stream()
+                .gather(Gatherers.mapConcurrent(addresses.size(), one -> answers(admin, one)))
+                .anyMatch(Boolean::booleanValue);
+        return runs ? admin.describe().revoked() : List.of();
+      } catch (KeelsonException e) {
+        return List.of();
+      }
+    }
+
+    private static boolean answers(AdminClient admin, String address) {
+      try {
+        var _ = admin.status(address);
+        return true;
+      } catch (KeelsonException e) {
+        return false;
+      }
     }
 
     private static String newPassword() {

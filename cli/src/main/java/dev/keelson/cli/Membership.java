@@ -117,6 +117,7 @@ final class Membership {
             + Stream.concat(
                     health.nodes().stream().map(Health.Member::node), revokedNodes().stream())
                 .reduce(folder.highestNode(), Math::max);
+    folder.noteNodesTaken(node);
     folder.addNode(
         site.config(node, folder.dataSetting(), database).withHistory(historyOf(health)));
     return node;

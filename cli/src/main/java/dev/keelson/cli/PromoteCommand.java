@@ -52,7 +52,7 @@ final class PromoteCommand extends Subcommand {
     Path credentials = cluster.credentials();
     long meant = 0;
     if (credentials != null) {
-      ClusterFolder own = new ClusterFolder(credentials.resolve(".."));
+      ClusterFolder own = ClusterFolder.around(credentials);
       meant = own.hasIssued(credentials) ? own.database() : 0;
     }
     return !live.source().isEmpty()

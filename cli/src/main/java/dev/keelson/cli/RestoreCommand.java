@@ -32,7 +32,7 @@ final class RestoreCommand extends Subcommand {
   public Integer call() throws IOException {
     ClientOptions cluster = connection.clientOptions();
     Restore restore = Restore.of(files, progress().meter("Checked"));
-    boolean rehearsal = restore.into(cluster, progress().meter("Restored"));
+    boolean rehearsal = restore.into(cluster, folder.get(), progress().meter("Restored"));
     restore.chain().forEach(each -> out().println("Restored " + BackupCommand.describe(each)));
     RestoredNames.share(cluster, folder.get(), restore.highestNode());
     if (promote) {

@@ -7,7 +7,6 @@ import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Reply;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Brings together what a restored database and the operator's folders know of names. */
@@ -28,29 +27,17 @@ final class RestoredNames {
       return;
     }
     try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind().inOneDatabase()) {
+      NameClashes.toRevokeFrom(given, admin.describe(), own).forEach(admin::revoke);
       if (given.hasIssued(own)) {
-        revokeAsIn(given, admin, own);
         highestNode = Math.max(highestNode, given.highestNode());
       }
       Reply.Described database = admin.describe();
-      for (ClusterFolder one : List.of(given, new ClusterFolder(own.resolve("..")))) {
+      for (ClusterFolder one : List.of(given, ClusterFolder.around(own))) {
         if (one.hasIssued(own) && one.isFor(database.identity())) {
           one.noteRevoked(database.revoked());
-          if (highestNode > one.highestNode()) {
-            one.noteNodesTaken(highestNode);
-          }
+          one.noteNodesTaken(highestNode);
         }
       }
     }
-  }
-
-  private static void revokeAsIn(ClusterFolder folder, AdminClient admin, Path own)
-      throws IOException {
-    List<String> names = new ArrayList<>(folder.revoked());
-    Reply.Described target = admin.describe();
-    names.removeAll(target.revoked());
-    NameClashes.check(
-        folder.path().toString(), names, List.of(), folder.highestNode(), target, own);
-    names.forEach(admin::revoke);
   }
 }

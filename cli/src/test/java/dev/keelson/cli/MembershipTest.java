@@ -7,6 +7,7 @@ import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.client.Admin;
+import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,6 +33,17 @@ class MembershipTest {
       cluster.kill(2);
       keelson("drain-node", 2, through(cluster, 2)).succeeds();
       assertThat(cluster.folder().revoked()).containsExactly("node-1", "node-2");
+    }
+  }
+
+  @Test
+  void newCredentialsNameANodeThatLeftWhileNoCommandWaited() throws IOException {
+    try (LocalCluster cluster =
+        Clusters.started(scratch.resolve("a"), small(2).withTls(true).withReplication(1))) {
+      keelson("drain-node", 2, "--no-wait", through(cluster, 1)).succeeds();
+      Waiting.until(PATIENCE, () -> members(cluster, 1).size() == 1);
+      Path ann = Clusters.issue(cluster, "ann", "reader", scratch.resolve("ann"));
+      assertThat(ann.resolve(Credentials.REVOKED_FILE)).content().contains("node-2");
     }
   }
 

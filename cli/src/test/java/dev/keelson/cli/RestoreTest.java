@@ -588,6 +588,48 @@ class RestoreTest {
   }
 
   @Test
+  void aLiveClusterAndItsStandbysGiveOutDifferentNumbers() throws IOException {
+    Cluster live = cluster(1);
+    Path file = backup(live);
+    Cluster first = successor(live, addresses(1));
+    Cluster second = successor(first, addresses(1));
+    for (Cluster standby : List.of(first, second)) {
+      keelson("restore", file, standby.at()).succeeds();
+      String own = "--folder=" + standby.folder.path();
+      keelson("add-node", addresses(1), "--no-wait", "--rehearsal", own, standby.at()).succeeds();
+    }
+    keelson("add-node", addresses(1), "--no-wait", "--folder", live.folder.path(), live.at())
+        .succeeds();
+    assertThat(first.folder.nodes()).containsExactly(2, 4);
+    assertThat(second.folder.nodes()).containsExactly(3, 5);
+    assertThat(live.folder.nodes()).containsExactly(1, 6);
+  }
+
+  @Test
+  void aRevocationIsNotedInTheFolderThatTheAdminsCredentialsLieIn() throws IOException {
+    Cluster old = cluster(1);
+    issue(old, "ann", "ann");
+    Cluster live = restored(old, backup(old));
+    keelson("credentials", "revoke", "ann", "--folder", old.folder.path(), live.at()).succeeds();
+    assertThat(old.folder.revoked()).containsExactly("ann");
+    assertThat(live.folder.revoked()).containsExactly("ann");
+  }
+
+  @Test
+  void aRestoreThatTheFolderRulesOutLoadsNothing() throws IOException {
+    Cluster old = cluster(1);
+    Path file = backup(old);
+    Cluster target = successor(old, addresses(1));
+    old.folder.noteRevoked(List.of("admin-2"));
+    keelson("restore", file, "--folder", old.folder.path(), target.at())
+        .failsWith("has revoked admin-2");
+    try (AdminClient admin = AdminClient.connect(target.options()).ofEitherKind()) {
+      assertThat(admin.describe().restoring()).isTrue();
+      assertThat(admin.describe().source()).isEmpty();
+    }
+  }
+
+  @Test
   void aBackupThatNamesNoNodesRulesOutEveryNumberUpToARevokedOne() throws IOException {
     Cluster old = cluster(1);
     Path file = scratch.resolve("backup");

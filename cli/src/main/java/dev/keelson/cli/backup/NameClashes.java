@@ -5,6 +5,7 @@ import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Reply;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -15,6 +16,22 @@ public final class NameClashes {
   private NameClashes() {}
 
   /**
+   * The names that a folder with the target's authority has revoked, and the target has not yet.
+   * Refuses a target that goes by one of them.
+   */
+  public static List<String> toRevokeFrom(
+      @Nullable ClusterFolder folder, Reply.Described target, @Nullable Path credentials)
+      throws IOException {
+    if (folder == null || credentials == null || !folder.hasIssued(credentials)) {
+      return List.of();
+    }
+    List<String> names = new ArrayList<>(folder.revoked());
+    names.removeAll(target.revoked());
+    check(folder.path().toString(), names, List.of(), folder.highestNode(), target, credentials);
+    return names;
+  }
+
+  /**
    * Refuses a target that goes by a name which the original has ruled out.
    *
    * @param source where the names come from, as the start of a sentence
@@ -22,7 +39,7 @@ public final class NameClashes {
    * @param taken other node numbers that the target must not have
    * @param highestNode the highest number among the original's nodes, or 0
    */
-  public static void check(
+  static void check(
       String source,
       List<String> revoked,
       Collection<Integer> taken,

@@ -15,10 +15,12 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -93,12 +95,19 @@ public final class Restore {
    * @return whether the database is a rehearsal, as it is unless it was promoted after such a run
    */
   public boolean into(ClientOptions cluster, Meter meter) throws IOException {
+    return into(cluster, null, meter);
+  }
+
+  /** Does the same, and first shuts out the names that the original's folder has revoked. */
+  public boolean into(ClientOptions cluster, @Nullable ClusterFolder original, Meter meter)
+      throws IOException {
     try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind().inOneDatabase()) {
       Database database = admin.database();
       Reply.Described target = admin.describe();
       if (!database.read(view -> isLoaded(view, target))) {
         RestoreMark start = RestoreMark.atStart(chain, SHARDS_PER_NODE * target.nodes().size());
-        List<String> revocations = revocationsFor(target, cluster.credentials());
+        Set<String> revocations = new LinkedHashSet<>(revocationsFor(target, cluster.credentials()));
+        revocations.addAll(NameClashes.toRevokeFrom(original, target, cluster.credentials()));
         admin.beginRestore(database.read(view -> checkTarget(view, start)), source());
         revocations.forEach(admin::revoke);
         if (database.read(view -> view.root(UNFINISHED).isEmpty())) {

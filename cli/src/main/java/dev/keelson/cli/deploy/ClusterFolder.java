@@ -21,7 +21,8 @@ import java.util.stream.Stream;
  *
  * <pre>
  * authority/   the certificate authority, the names that were issued and revoked, and the node
- *              numbers and addresses that other clusters with this authority have taken
+ *              numbers and addresses that other clusters with this authority have taken, and the
+ *              paths of the folders that the authority came through
  * admin/       the first operator's credentials
  * node-N/      all that node N needs: keelson.toml, credentials/, and for node 1 the ticket
  * </pre>
@@ -35,6 +36,11 @@ public record ClusterFolder(Path path) {
   public static final Path DEFAULT_DATA = Path.of("data");
 
   private static final String PARTIAL = "partial-node.";
+
+  /** The folder that these credentials lie in, which need not be a cluster's. */
+  public static ClusterFolder around(Path credentials) {
+    return new ClusterFolder(credentials.resolve(".."));
+  }
 
   /** A random identity for a new database. */
   public static long newIdentity() {
@@ -56,6 +62,11 @@ public record ClusterFolder(Path path) {
     earlier.authority().writeTo(authorityFolder());
     noteRevoked(earlier.revoked());
     noteKinAt(earlier.kinsAddresses());
+    PrivateFiles.append(
+        forerunnersFile(),
+        earlier.withForerunners().stream()
+            .map(one -> one.path.toAbsolutePath().toString())
+            .toList());
     if (Files.exists(earlier.issuedFile())) {
       PrivateFiles.write(issuedFile(), Files.readString(earlier.issuedFile()));
     }
@@ -66,17 +77,31 @@ public record ClusterFolder(Path path) {
     issueAdmin(name);
   }
 
-  /** Keeps this folder from giving out node numbers up to one that a successor has taken. */
+  /** Keeps this folder and its forerunners from giving out node numbers up to this one. */
   public void noteNodesTaken(int lastNode) throws IOException {
-    // A copy on read-only media gives out no numbers.
-    if (Files.isWritable(authorityFolder())) {
-      PrivateFiles.append(takenFile(), List.of(CertificateAuthority.nodeName(lastNode)));
+    for (ClusterFolder one : withForerunners()) {
+      // A copy on read-only media gives out no numbers.
+      if (one.isWritable() && lastNode > one.highestNodeHere()) {
+        PrivateFiles.append(one.takenFile(), List.of(CertificateAuthority.nodeName(lastNode)));
+      }
     }
+  }
+
+  /** This folder, and those that its authority came through, if they are still where they were. */
+  private List<ClusterFolder> withForerunners() throws IOException {
+    Stream<ClusterFolder> forerunners =
+        lines(forerunnersFile()).stream().map(line -> new ClusterFolder(Path.of(line)));
+    return Stream.concat(Stream.of(this), forerunners.filter(ClusterFolder::isWritable)).toList();
+  }
+
+  /** Whether it has an authority, and can take notes. */
+  public boolean isWritable() {
+    return Files.isWritable(authorityFolder());
   }
 
   /** Notes where another cluster with this one's authority runs, or is to run. */
   public void noteKinAt(List<String> addresses) throws IOException {
-    if (Files.isWritable(authorityFolder())) {
+    if (isWritable()) {
       PrivateFiles.append(kinFile(), addresses);
     }
   }
@@ -175,8 +200,16 @@ public record ClusterFolder(Path path) {
     }
   }
 
-  /** The highest number that a node has had, as far as this folder knows; or 0. */
+  /** The highest number that a node has had, as far as it and its forerunners know; or 0. */
   public int highestNode() throws IOException {
+    int highest = 0;
+    for (ClusterFolder one : withForerunners()) {
+      highest = Math.max(highest, one.highestNodeHere());
+    }
+    return highest;
+  }
+
+  private int highestNodeHere() throws IOException {
     Stream<String> names = Stream.concat(revoked().stream(), lines(takenFile()).stream());
     return Stream.concat(nodes().stream(), nodeNumbers(names)).reduce(0, Math::max);
   }
@@ -274,6 +307,10 @@ public record ClusterFolder(Path path) {
 
   private Path takenFile() {
     return authorityFolder().resolve("taken");
+  }
+
+  private Path forerunnersFile() {
+    return authorityFolder().resolve("forerunners");
   }
 
   private Path kinFile() {
