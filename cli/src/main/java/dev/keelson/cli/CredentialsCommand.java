@@ -105,7 +105,8 @@ final class CredentialsCommand {
     }
 
     private static void listRevokedNodes(Path credentials, List<String> names) throws IOException {
-      List<String> nodes = names.stream().filter(one -> one.startsWith("node-")).distinct().toList();
+      List<String> nodes =
+          names.stream().filter(one -> one.startsWith("node-")).distinct().toList();
       Path file = credentials.resolve(Credentials.REVOKED_FILE);
       Files.deleteIfExists(file);
       PrivateFiles.write(file, Credentials.load(credentials).revokedFileFor(nodes));

@@ -8,6 +8,7 @@ import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.FoundingTicket;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.server.node.NodeConfig;
+import dev.keelson.server.node.net.LoopbackPorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The commands that only make files. No address here is ever called. */
+/** The commands that make files. No node runs, and only the reserved addresses are called. */
 class SetupTest {
   @TempDir Path scratch;
   ClusterFolder cluster;
@@ -35,6 +36,14 @@ class SetupTest {
   @BeforeEach
   void init() {
     cluster = new ClusterFolder(scratch.resolve("cluster"));
+    List<String> sites =
+        Stream.of("/a", "/b", "").map(zone -> LoopbackPorts.reserve() + zone).toList();
+    keelson("init", "--folder", cluster.path(), sites).succeeds();
+  }
+
+  @Test
+  void eachNodeGetsSettingsAndACertificateOfOneDatabase() throws IOException {
+    cluster = new ClusterFolder(scratch.resolve("spread"));
     keelson(
             "init",
             "--folder",
@@ -43,10 +52,6 @@ class SetupTest {
             "db2.invalid:7400/b",
             "[::1]:7401")
         .succeeds();
-  }
-
-  @Test
-  void eachNodeGetsSettingsAndACertificateOfOneDatabase() throws IOException {
     List<NodeConfig> configs = cluster.nodes().stream().map(cluster::config).toList();
     assertThat(configs)
         .map(NodeConfig::listen)

@@ -106,7 +106,8 @@ public final class Restore {
       Reply.Described target = admin.describe();
       if (!database.read(view -> isLoaded(view, target))) {
         RestoreMark start = RestoreMark.atStart(chain, SHARDS_PER_NODE * target.nodes().size());
-        Set<String> revocations = new LinkedHashSet<>(revocationsFor(target, cluster.credentials()));
+        Set<String> revocations =
+            new LinkedHashSet<>(revocationsFor(target, cluster.credentials()));
         revocations.addAll(NameClashes.toRevokeFrom(original, target, cluster.credentials()));
         admin.beginRestore(database.read(view -> checkTarget(view, start)), source());
         revocations.forEach(admin::revoke);
