@@ -7,7 +7,7 @@
 **Cause.** The two folders told each other of numbers only at `init`.
 
 **Fix.** A folder keeps the paths of those that its authority came through. It reads their numbers, and notes its own there. Folders that have been moved, that lie on different
-machines, or that an earlier release made still cannot see each other.
+machines, or that an earlier release made still cannot see each other: `DistantStandbyRepeatsANumber` is expected to fail.
 
 **Test.** `RestoreTest.aLiveClusterAndItsStandbysGiveOutDifferentNumbers`.
 

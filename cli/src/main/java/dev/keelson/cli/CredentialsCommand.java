@@ -40,7 +40,8 @@ final class CredentialsCommand {
       if (takesNotes(folder, cluster, database)) {
         folder.noteRevoked(names);
       }
-      if (cluster.credentials() instanceof Path own) {
+      Path own = cluster.credentials();
+      if (own != null) {
         ClusterFolder home = ClusterFolder.around(own);
         if (home.isWritable() && home.hasIssued(own) && home.isFor(database.identity())) {
           home.noteRevoked(names);
