@@ -47,6 +47,15 @@ class ClaimListingsTest implements Tap {
   }
 
   @Test
+  void whatEveryCommitWithoutWritesAsksWaitsForNoTurn() {
+    scene.cluster.machines().forEach(machine -> machine.setDiskStuck(true));
+    flood(new ClaimCall.BrokenAfter(0));
+
+    scene.await("every question at the leader", () -> asked >= CALLS);
+    assertThat(replies).isEmpty();
+  }
+
+  @Test
   void aLargeClaimsObjectsDoNotShareALaneWithTheLog() {
     long[] many = owner.create(PeerMessage.BULK_PAGES + 1);
     long large = owner.call(db -> db.claim("deck", many).number());
@@ -57,10 +66,14 @@ class ClaimListingsTest implements Tap {
   }
 
   private void flood() {
+    flood(new ClaimCall.Show(claim));
+  }
+
+  private void flood(ClaimCall call) {
     Probe probe = scene.open(gateway);
     scene.cluster.addTap(this);
     for (int i = 0; i < CALLS; i++) {
-      probe.send(new Request.Claims(new ClaimCall.Show(claim)), replies::add);
+      probe.send(new Request.Claims(call), replies::add);
     }
   }
 

@@ -36,8 +36,9 @@ final class ClaimListings {
     this.forwarder = forwarder;
   }
 
+  /** Not {@link ClaimCall.BrokenAfter}, which every commit without writes asks. */
   static boolean takes(Request.Claims request) {
-    return request.call() instanceof ClaimCall.Query && !(request.call() instanceof ClaimCall.On);
+    return request.call() instanceof ClaimCall.Show || request.call() instanceof ClaimCall.After;
   }
 
   void add(Session session, long call, Request.Claims request) {

@@ -1,5 +1,8 @@
 package dev.keelson.server.support;
 
+import static dev.keelson.server.limits.ClockLimits.TOLERANCE_MILLIS;
+import static dev.keelson.server.limits.ClockLimits.agree;
+
 import dev.keelson.server.host.Host;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -22,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * how much time has passed, it cannot tell which is right, and is {@link #isUnsure unsure}.
  */
 public final class ClusterClock {
-  /** Clocks that are this close agree. */
-  private static final long TOLERANCE_MILLIS = 500;
 
   /**
    * A clock that moves by more than this has been set. It moves by less when this node's own clock
@@ -342,11 +343,6 @@ public final class ClusterClock {
   /** How many of its own and its peers' clocks may be wrong: a minority, or one of two. */
   private int mostWrong() {
     return peers.size() == 1 ? 1 : peers.size() / 2;
-  }
-
-  /** Whether two times are close enough to count as the same. */
-  public static boolean agree(long millis, long otherMillis) {
-    return Math.abs(millis - otherMillis) <= TOLERANCE_MILLIS;
   }
 
   /**

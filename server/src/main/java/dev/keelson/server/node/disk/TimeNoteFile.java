@@ -1,6 +1,6 @@
 package dev.keelson.server.node.disk;
 
-import dev.keelson.server.support.ClusterClock;
+import dev.keelson.server.limits.ClockLimits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,8 +28,8 @@ public final class TimeNoteFile {
    */
   private record Note(long originMillis, long errorMillis) {
     boolean isLike(Note other) {
-      return ClusterClock.agree(originMillis, other.originMillis)
-          && ClusterClock.agree(errorMillis, other.errorMillis);
+      return ClockLimits.agree(originMillis, other.originMillis)
+          && ClockLimits.agree(errorMillis, other.errorMillis);
     }
   }
 
@@ -67,7 +67,7 @@ public final class TimeNoteFile {
 
   /** Writes only if that would change what is recalled, which is rare. */
   public void note(long trueMillis, long wallMillis, long monotonicMillis) {
-    long errorMillis = ClusterClock.agree(wallMillis, trueMillis) ? 0 : wallMillis - trueMillis;
+    long errorMillis = ClockLimits.agree(wallMillis, trueMillis) ? 0 : wallMillis - trueMillis;
     Note note = new Note(trueMillis - monotonicMillis, errorMillis);
     if (!isWriting && (last == null || !last.isLike(note))) {
       last = note;
