@@ -13,4 +13,7 @@
 **Cost.** A gateway answers two such questions in each round of the log.
 
 **Its program.** The nodes now live in every run. It passes with 40 clients, and with all 100 if their one JVM has 3 GB. With the 768 MB that it was written for, that JVM ran out of heap in both runs on a busy machine.
-A histogram of the run with 3 GB showed no answer kept. The likely cause is the 3,000 answers of 1.6 MB that its threads ask for at once.
+
+**That is no leak.** The client keeps nothing of claims. An answer hangs on its call alone, and the session forgets the call as it hands the answer over. Beyond that a connection holds the one frame that it is reading.
+A heap dump at the failure had 298 answers of 1.6 MB, which take 2 MB each on that heap. Of these, 265 had been handed to their calls, which only threads' stacks still held, and 33 were on the stacks of threads at work on them.
+None was in a cache, a queue or a map. The 100 connections decode faster than the 3,000 callers get a core to take their answers, and those asked for 4.8 GB in all. Nothing was changed.

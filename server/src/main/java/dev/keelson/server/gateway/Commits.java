@@ -2,6 +2,7 @@ package dev.keelson.server.gateway;
 
 import static dev.keelson.server.support.AgentContext.check;
 
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.QueueOrder;
@@ -37,7 +38,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -180,7 +184,8 @@ final class Commits {
     Reply objection = CommitChecks.check(request, feed.ledger());
     if (objection == null) {
       admission.onCommit(session);
-      new Commit(session, call, request, bytes, null, busyObjects.at(context.now())).begin();
+      ObjectSet busy = busyObjects.at(context.now());
+      new Commit(session, call, request, bytes, null, busy, Set.of()).begin();
     } else {
       readerPools.release(session, request.reservation());
       answer(session, call, objection);
@@ -300,6 +305,9 @@ final class Commits {
     /** Those of {@link BusyObjects} whose bytes it tries to do without. */
     private final ObjectSet busy;
 
+    /** The shards that had room for it. Once it has lost a race, it counts on no object of theirs. */
+    private final Set<Integer> roomyShards;
+
     /** Whether it reserved a hot object to change it. */
     private final boolean queuedAsHot;
 
@@ -326,10 +334,12 @@ final class Commits {
         Request.Commit request,
         long bytes,
         Savings.@Nullable Proof proof,
-        ObjectSet busy) {
+        ObjectSet busy,
+        Set<Integer> roomyShards) {
       this.room = proof == null ? Room.UNKNOWN : Room.MAKES;
       this.saving = proof == null ? null : proof.saving();
       this.busy = busy;
+      this.roomyShards = roomyShards;
       this.counted = proof == null ? ObjectSet.EMPTY : proof.counted().without(request.reads());
       this.weighedAt = proof == null || counted.pageCount() == 0 ? Long.MAX_VALUE : proof.number();
       this.session = session;
@@ -456,7 +466,16 @@ final class Commits {
     /** A new key keeps the refusals that are still on their way from counting. */
     private void beginAgain(Savings.@Nullable Proof proof, ObjectSet nowBusy) {
       parts.forEach(part -> part.unstage(upload != null));
-      new Commit(session, call, request, bytes, proof, nowBusy).begin();
+      new Commit(session, call, request, bytes, proof, nowBusy, shardsWithRoom()).begin();
+    }
+
+    private Set<Integer> shardsWithRoom() {
+      IntPredicate hasRoom =
+          node -> patience.isThere(node) && parts.stream().noneMatch(one -> one.metFullDiskOn(node));
+      return parts.stream()
+          .filter(part -> part.couldBeDurableOn(hasRoom))
+          .map(Part::shard)
+          .collect(Collectors.toSet());
     }
 
     private void onWeighed(Savings.@Nullable Proof proof) {
@@ -610,8 +629,10 @@ final class Commits {
                   newer -> newer.kind() == Version.Kind.DELETED || !counted.contains(newer.id()))
               .toList();
       if (lostOn.isEmpty() && !conflict.newer().isEmpty()) {
-        long[] changed = conflict.newer().stream().mapToLong(Version::id).toArray();
-        busyObjects.add(ObjectSet.of(changed), context.now());
+        LongStream changed = conflict.newer().stream().mapToLong(Version::id);
+        LongStream needless =
+            LongStream.of(counted.toArray()).filter(id -> roomyShards.contains(Ids.shard(id)));
+        busyObjects.add(ObjectSet.of(LongStream.concat(changed, needless).toArray()), context.now());
         beginAgain(null, busyObjects.at(context.now()));
       } else {
         conclude(new Reply.Conflict(lostOn));

@@ -177,6 +177,7 @@ final class Savings {
       }
     }
     next = end;
+    writesPerRead = Math.min(2 * writesPerRead, Limits.FETCH_PAGES);
     readOn();
   }
 
@@ -195,7 +196,7 @@ final class Savings {
     long bytes = OBJECT_BYTES + valueBytes;
     boolean isDoubtful = isBlind(write) && valueBytes <= write.value().length;
     whole.credit(bytes, isDoubtful);
-    if (!busy.contains(write.id())) {
+    if (!(isBlind(write) && busy.contains(write.id()))) {
       nodesOf(write.id()).forEach(node -> node.credit(bytes, isDoubtful));
       if (isBlind(write)) {
         overwritten.add(new Overwritten(write.id(), bytes));

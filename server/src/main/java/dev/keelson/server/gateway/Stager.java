@@ -120,6 +120,11 @@ final class Stager {
       return count(Status.DISK_FULL) > 0;
     }
 
+    boolean metFullDiskOn(int node) {
+      int place = placement.replicas().indexOf(node);
+      return place >= 0 && statuses[place] == Status.DISK_FULL;
+    }
+
     /**
      * Whether it must wait for room. If too few replicas answer at all, waiting would not help.
      *

@@ -20,6 +20,7 @@ import dev.keelson.server.wire.PeerMessage.Stage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,9 +140,58 @@ class FullDiskGuardsTest {
         .hasOnlyElementsOfType(Reply.Committed.class);
   }
 
+  @Test
+  void overwritesOnAShardWithRoomLoseOneRaceHoweverManyOfThemAreBusy() {
+    Cluster five = new Cluster(5);
+    Client cyd = five.connect(2);
+    List<Write> writes = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      cyd.commit(blind(five.a + i, "0"));
+      writes.add(blind(five.a + i, "1"));
+    }
+    cyd.commit(put(five.z, text(1000)));
+    writes.add(blind(five.z, ""));
+    List.of(4, 5).forEach(node -> five.node(node).diskFull = true);
+
+    assertThat(decisions(five, writes, i -> cyd.commit(blind(five.a + i, "2")))).isEqualTo(2);
+  }
+
+  @Test
+  void aBusyObjectThatWasReadIsNotChargedToWhatTheDisksLend() {
+    ann.commit(put(a, text(1000)));
+    decisionsBesideBusyObject(List.of(blind(a, text(500))), 999);
+    cluster.nodes().forEach(node -> node.marginBytes = 0);
+    Client bob = cluster.connect(3);
+    cluster.forgetSent();
+
+    bob.commit(put(a, text(400)));
+    assertThat(cluster.sent(Stage.class, 3, 1)).as("refused once, and then taken").hasSize(2);
+  }
+
+  @Test
+  void overwritesAreWeighedManyAtATimeAgainAfterALargeOne() {
+    Cluster five = new Cluster(5);
+    Client bob = five.connect(3);
+    List<Write> writes = new ArrayList<>(List.of(blind(five.a, ""), blind(five.b, "1")));
+    bob.commit(put(five.a, text(100_000)));
+    List<Write> small = LongStream.range(0, 60).mapToObj(i -> blind(five.z + i, "1")).toList();
+    bob.commit(small.toArray(Write[]::new));
+    writes.addAll(small);
+    five.nodes().forEach(node -> node.diskFull = true);
+    five.forgetSent();
+
+    bob.commit(writes.toArray(Write[]::new));
+    assertThat(five.sent(Read.class, 3, ANY)).hasSizeBetween(1, 15);
+  }
+
   /** Commits on full disks, while {@link #a} is made a byte smaller before each decision. */
   private int decisionsBesideBusyObject(List<Write> writes, int busyBytes) {
     fillDisks();
+    return decisions(cluster, writes, i -> ann.commit(blind(a, text(busyBytes - i))));
+  }
+
+  /** How many decisions it takes to commit through node 3, if a rival acts before each. */
+  private static int decisions(Cluster cluster, List<Write> writes, IntConsumer rival) {
     Client bob = cluster.connect(3);
     var requests = cluster.hold(Decide.class, 3, 1);
     var reply = bob.send(bob.transaction(writes.toArray(Write[]::new)));
@@ -150,7 +200,7 @@ class FullDiskGuardsTest {
       var waiting = requests;
       cluster.runUntil(() -> reply.isDone() || !waiting.held().isEmpty());
       if (!reply.isDone()) {
-        ann.commit(blind(a, text(busyBytes - ++decisions)));
+        rival.accept(++decisions);
         requests =
             cluster.hold(
                 each ->
