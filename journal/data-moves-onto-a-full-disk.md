@@ -17,5 +17,9 @@ other writes may overshoot: 1 GiB, or a twentieth of a small disk or limit. Past
 
 **Test.** `FullDiskGuardsTest.fullNodesTakeOnlyTheirMarginFromCommitsThatDeleteElsewhere`.
 
-**Cost.** A transaction that leaves less data can now be refused, if it would take a full node past that margin. No rule can take all of those and keep the limit too. `DeletionThatAddsElsewhere` shows the refusal, as a known issue.
-The count is in memory, so a restart lends the margin again, though never over a quarter of what is free. Weighing may read more, and `Stage` and `Piece` have changed within protocol 6.
+**Still open.** A transaction that leaves less data can now be refused, if it would take a full node past that margin. That breaks the promise that such transactions commit, as `DeletionThatAddsElsewhere` shows.
+The manual first gave the refusal as the rule. It is now a known issue, and the promise stands.
+Where another node has room, the full node's replica moves and the commits pass unaided: 80 of them took 1.5 s on two real nodes with one copy, and 60 took 3.9 s once the other node's limit was lifted after a refusal.
+Where no node can hold the shard, its bytes have nowhere to go but past the limit, so one of the two promises must give way. The refusal loses nothing.
+
+**Cost.** The count is in memory, so a restart lends the margin again, though never over a quarter of what is free. Weighing may read more, and `Stage` and `Piece` have changed within protocol 6.

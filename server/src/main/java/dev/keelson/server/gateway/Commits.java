@@ -305,7 +305,9 @@ final class Commits {
     /** Those of {@link BusyObjects} whose bytes it tries to do without. */
     private final ObjectSet busy;
 
-    /** The shards that had room for it. Once it has lost a race, it counts on no object of theirs. */
+    /**
+     * The shards that had room for it. Once it has lost a race, it counts on no object of theirs.
+     */
     private final Set<Integer> roomyShards;
 
     /** Whether it reserved a hot object to change it. */
@@ -471,7 +473,8 @@ final class Commits {
 
     private Set<Integer> shardsWithRoom() {
       IntPredicate hasRoom =
-          node -> patience.isThere(node) && parts.stream().noneMatch(one -> one.metFullDiskOn(node));
+          node ->
+              patience.isThere(node) && parts.stream().noneMatch(one -> one.metFullDiskOn(node));
       return parts.stream()
           .filter(part -> part.couldBeDurableOn(hasRoom))
           .map(Part::shard)
@@ -632,7 +635,8 @@ final class Commits {
         LongStream changed = conflict.newer().stream().mapToLong(Version::id);
         LongStream needless =
             LongStream.of(counted.toArray()).filter(id -> roomyShards.contains(Ids.shard(id)));
-        busyObjects.add(ObjectSet.of(LongStream.concat(changed, needless).toArray()), context.now());
+        busyObjects.add(
+            ObjectSet.of(LongStream.concat(changed, needless).toArray()), context.now());
         beginAgain(null, busyObjects.at(context.now()));
       } else {
         conclude(new Reply.Conflict(lostOn));
