@@ -12,6 +12,7 @@
 
 **Tests.** `HistoryTest.aSnapshotThatIsOpenedAfterAFullDiskDeclinedItsCommitOutlastsARestart` and `aFileIsNotLeftBehindIfItsPinEndsWhileItIsWritten`, in the server.
 
-**What stays.** `asOf` does not wait for that checkpoint, so all replicas can still be lost in the moment that it takes. That is the race of [a young snapshot](a-young-snapshot-went-with-a-disk.md).
+**What stays.** `asOf` does not wait for that checkpoint, so all replicas can still be lost in the moment that it takes. That is the race of [a young snapshot](a-young-snapshot-went-with-a-disk.md), where a wait was tried.
+`SnapshotInMemoryAlone` shows it on real nodes, and passes with a pause of 2 s after `asOf`.
 
 **Cost.** One more checkpoint for each such generation.
