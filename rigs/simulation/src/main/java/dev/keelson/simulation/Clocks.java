@@ -21,11 +21,14 @@ final class Clocks implements Tap {
 
   private static final long LONGEST_STEP_MILLIS = Duration.ofDays(30).toMillis();
 
-  /** The leader's clock, and those of four peers. */
-  private static final int MOST_VOTES = 5;
+  /** This many right clocks outvote a node's own, while most clocks are right. */
+  private static final int ENOUGH_VOTES = 3;
 
   /** A peer's clock has a vote if its word came this quickly, and this lately. */
   private static final long QUICK_MICROS = 250 * World.MILLIS;
+
+  /** Greetings come once a second. */
+  private static final long GREETING_MICROS = World.SECONDS + QUICK_MICROS;
 
   private static final long WATCH_MICROS = 10 * World.MILLIS;
 
@@ -46,12 +49,16 @@ final class Clocks implements Tap {
     }
   }
 
+  /** The last greeting that one node heard from another, if it brought the right time quickly. */
+  private record Greeting(Program listener, long heardMicros) {}
+
   private final World world;
   private final Cluster cluster;
   private final boolean skewed;
   private final Map<Machine, Long> errors = new HashMap<>();
 
   private final Map<List<Integer>, Way> ways = new HashMap<>();
+  private final Map<List<Integer>, Greeting> greetings = new HashMap<>();
   private long worstErrorMillis;
   private boolean wereStepped;
 
@@ -110,6 +117,20 @@ final class Clocks implements Tap {
     return true;
   }
 
+  /** Pulses go to four peers at most. The other clocks vote by their greetings. */
+  @Override
+  public void onHeard(int from, int to, PeerMessage message, long nowMicros) {
+    if (message instanceof PeerMessage.Here here) {
+      if (PeerMessage.transitMicros(here.echoMicros(), nowMicros) <= QUICK_MICROS
+          && Math.abs(here.wallMillis() - trueTime().toEpochMilli()) <= SKEW_MILLIS) {
+        greetings.put(
+            List.of(from, to), new Greeting(cluster.machine(to).program(), world.nowMicros()));
+      } else {
+        greetings.remove(List.of(from, to));
+      }
+    }
+  }
+
   private void set(Machine machine, long errorMillis) {
     world.trace().note(machine, "clock is set", errorMillis);
     machine.setClockError(errorMillis);
@@ -129,16 +150,30 @@ final class Clocks implements Tap {
     }
   }
 
-  /** Whether it has just heard the right time from most of those who have a vote. */
+  /** Whether it has just heard the right time from enough members. All of them have a vote. */
   private boolean isOutvoted(Machine machine) {
     List<NodeStatus.Member> members = machine.status().members();
     long right = members.stream().filter(one -> hearsRightTime(machine, one.node())).count();
-    return 2 * right > Math.min(members.size(), MOST_VOTES);
+    long wrong = members.stream().filter(one -> isWrong(cluster.machine(one.node()))).count();
+    return 2 * right > members.size() || (right >= ENOUGH_VOTES && 2 * wrong < members.size());
   }
 
   private boolean hearsRightTime(Machine machine, int peer) {
     return !isWrong(cluster.machine(peer))
-        && ways.get(List.of(peer, machine.id())) instanceof Way in
+        && (hasRightPulses(machine, peer) || hasRightGreeting(machine, peer));
+  }
+
+  /** Only of a peer that sends it no pulses, since those would replace the greeting's time. */
+  private boolean hasRightGreeting(Machine machine, int peer) {
+    List<Integer> way = List.of(peer, machine.id());
+    return greetings.get(way) instanceof Greeting last
+        && machine.program().equals(last.listener)
+        && world.nowMicros() - last.heardMicros <= GREETING_MICROS
+        && !ways.containsKey(way);
+  }
+
+  private boolean hasRightPulses(Machine machine, int peer) {
+    return ways.get(List.of(peer, machine.id())) instanceof Way in
         && ways.get(List.of(machine.id(), peer)) instanceof Way out
         && machine.program().equals(out.run)
         && in.isSound()

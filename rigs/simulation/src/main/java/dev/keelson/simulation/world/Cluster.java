@@ -164,6 +164,11 @@ public final class Cluster {
     }
 
     @Override
+    public void onHeard(int from, int to, PeerMessage message, long nowMicros) {
+      taps.forEach(each -> each.onHeard(from, to, message, nowMicros));
+    }
+
+    @Override
     public void onRequest(Connection connection, Request request) {
       taps.forEach(each -> each.onRequest(connection, request));
     }

@@ -117,6 +117,7 @@ final class SimulatedHost implements Host {
           PeerMessage message = PeerMessage.CODEC.decode(encoded);
           world.trace().data(machine, "hears", from, message, encoded);
           knownNodes.add(from);
+          cluster.tap().onHeard(from, machine.id(), message, nowMicros());
           logic.onMessage(from, message);
         });
   }

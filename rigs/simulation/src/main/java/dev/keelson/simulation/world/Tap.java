@@ -12,6 +12,9 @@ public interface Tap {
     return true;
   }
 
+  /** A node takes up a message, when its monotonic clock shows this time. */
+  default void onHeard(int from, int to, PeerMessage message, long nowMicros) {}
+
   /** A client sends a request. */
   default void onRequest(Connection connection, Request request) {}
 
