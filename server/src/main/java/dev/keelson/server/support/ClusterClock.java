@@ -271,6 +271,8 @@ public final class ClusterClock {
     isConfirmed = isAgreed || (isConfirmed && goesOn);
     if (isAgreed) {
       recalledOffsetMillis = null;
+    }
+    if (isConfirmed) {
       host.noteTime(time);
     }
 

@@ -94,6 +94,15 @@ class ClusterClockTest {
   }
 
   @Test
+  void theTimeIsStillNotedOnceAClockIsSetBesideADeadNode() {
+    hear(2, 0, 0);
+    hear(2, 0);
+    host.wallAheadMillis = -5000;
+    hear(2, 0);
+    assertThat(host.notedMillis).isEqualTo(trueMillis());
+  }
+
+  @Test
   void aNotedTimeThatNoClockBearsOutDecidesNothing() {
     hear(2, 0, 0);
     restartAfter(HOUR, 10_000);
