@@ -9,6 +9,8 @@
 **Fix.** A gateway that has not run for 2 s closes its lock holders' sessions before it reads any call. Live holders connect again and renew. For the next 2 s it ignores renewals from sessions that are not open, whose connections may date from the pause too.
 Dating a renewal back was not chosen: it would change a stored command, and a gateway cannot tell which heartbeats are old.
 
-**Test.** `LocksTest.aHeartbeatThatWaitedAtAPausedGatewayDoesNotLengthenADeadClientsLock`.
+**What that missed.** A second tester paused the node before the holder's first lock, so the gateway did not know it for a holder. A session that has been through the pause is now also closed at its first word of a lock in those 2 s.
+
+**Test.** `LocksTest.aHeartbeatThatWaitedAtAPausedGatewayDoesNotLengthenADeadClientsLock` and `aFirstLockThatWaitedAtAPausedGatewayDoesNotOutlastItsClient`.
 
 **Cost.** A lock's holder that has stayed with such a gateway must reconnect. A heartbeat that the network itself delays by seconds still counts from its arrival.

@@ -56,6 +56,28 @@ class LocksTest {
     assertThat(colleague.increment(x)).isPositive();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aFirstLockThatWaitedAtAPausedGatewayDoesNotOutlastItsClient(boolean grantedElsewhere) {
+    Machine gateway = scene.followers().getFirst();
+    User holder = scene.connect(gateway);
+    User colleague = scene.connect(scene.leader());
+    holder.increment(y);
+
+    gateway.program().freeze();
+    Supplier<Checkout> locking = holder.start(db -> db.lock(x));
+    if (grantedElsewhere) {
+      var _ = locking.get();
+    }
+    scene.world.run(10 * MILLIS);
+    holder.workstation.crash();
+    scene.world.run(5500 * MILLIS);
+    gateway.program().thaw();
+    scene.world.run(4500 * MILLIS);
+
+    assertThat(colleague.increment(x)).isPositive();
+  }
+
   @Test
   void closingReleasesAllCheckoutsInOneCall() {
     long[] many = bob.create(100);

@@ -148,7 +148,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     return new ClientLink.Listener() {
       @Override
       public void onCall(Call call) {
-        heartbeats.noticePause();
+        heartbeats.beforeCall(session, call.request());
         session.heardMicros = context.now();
         if (!session.closed) {
           dispatch(session, call.id(), call.request());

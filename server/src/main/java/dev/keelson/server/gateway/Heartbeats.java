@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 
 /** Passes on what heartbeats keep alive: leases to the sequencer, and pins to every node. */
 final class Heartbeats {
@@ -38,6 +39,9 @@ final class Heartbeats {
   /** Until then, a new connection may be one that was made during a pause. */
   private long doubtfulUntilMicros = Long.MIN_VALUE;
 
+  /** The sessions that have been through a pause, until what waited in their sockets is read. */
+  private Set<Session> doubted = Set.of();
+
   Heartbeats(AgentContext context, LedgerView feed, Sessions sessions, Forwarder forwarder) {
     this.sessions = sessions;
     this.awakeMicros = context.now();
@@ -56,8 +60,23 @@ final class Heartbeats {
     if (now - awakeMicros > PAUSE_MICROS && !feed.members().equals(List.of(context.node()))) {
       sessions.closeAll(session -> session.lockingClient != 0, Counter.SESSIONS_DROPPED);
       doubtfulUntilMicros = now + PAUSE_MICROS;
+      doubted = Set.copyOf(sessions.all());
+    } else if (now > doubtfulUntilMicros) {
+      doubted = Set.of();
     }
     awakeMicros = now;
+  }
+
+  /** Does the same for a client that began to lock during the pause, as its calls now show. */
+  void beforeCall(Session session, Request request) {
+    noticePause();
+    if (doubted.contains(session)
+        && !session.closed
+        && (request instanceof Request.Lock
+            || (request instanceof Request.Heartbeat beat && beat.lockingClient() != 0))) {
+      context.count(Counter.SESSIONS_DROPPED);
+      sessions.close(session);
+    }
   }
 
   void onHeartbeat(Session session, long call, Request.Heartbeat heartbeat) {
