@@ -13,4 +13,5 @@ Dating a renewal back was not chosen: it would change a stored command, and a ga
 
 **Test.** `LocksTest.aHeartbeatThatWaitedAtAPausedGatewayDoesNotLengthenADeadClientsLock` and `aFirstLockThatWaitedAtAPausedGatewayDoesNotOutlastItsClient`.
 
-**Cost.** A lock's holder that has stayed with such a gateway must reconnect. A heartbeat that the network itself delays by seconds still counts from its arrival.
+**Cost.** A lock's holder that has stayed with such a gateway must reconnect. A heartbeat that the network itself delays by seconds still counts from its arrival: see `HeldUpHeartbeatRenewsLock` in the known issues.
+Ignoring late renewals was not tried, since it would take locks from live holders on slow links.
