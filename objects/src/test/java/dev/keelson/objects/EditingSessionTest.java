@@ -14,6 +14,7 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.testkit.TestDatabase;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -247,6 +248,35 @@ class EditingSessionTest {
     bob.write(tx -> tx.delete(y));
     assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
     assertThat(session.clashes()).extracting(Clash::id).containsExactly(y.id());
+  }
+
+  @Test
+  void aBlindWriteClashesWithADeletionAsSoonAsThatIsAcknowledged() {
+    byte[] bytes = bob.raw().read(view -> view.get(z.id()));
+    for (Ref<Pipe> pipe : List.of(x, y, z)) {
+      ann.read(view -> view.get(pipe));
+      var edit = session.raw().write("blind", tx -> tx.overwrite(pipe.id(), bytes));
+      bob.write(tx -> tx.delete(pipe));
+      assertThat(session.clashes()).extracting(Clash::id).containsExactly(pipe.id());
+      session.raw().discard(edit);
+    }
+  }
+
+  @Test
+  void aBlindWriteClashesWithADeletionThatANestedReadSaw() {
+    byte[] bytes = bob.raw().read(view -> view.get(z.id()));
+    session
+        .raw()
+        .write(
+            "blind",
+            tx -> {
+              tx.commitNumber();
+              tx.overwrite(x.id(), bytes);
+              CompletableFuture.runAsync(() -> bob.write(other -> other.delete(x))).join();
+              assertThat(ann.<Boolean>read(view -> view.find(x).isEmpty())).isTrue();
+            });
+    assertThat(session.clashes()).extracting(Clash::id).containsExactly(x.id());
+    assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
   }
 
   @Test

@@ -113,16 +113,21 @@ final class RecordedEdit implements EditingSession.Edit {
 
   /** Reads again, through this view, all that the edit read, and reports what has changed. */
   void findClashes(BaseView now, Consumer<EditingSession.Clash> found) {
+    PageMasks stale = new PageMasks();
     for (int i = 0; i < versions.length; i += 2) {
       long current = now.committedVersion(versions[i]);
       if (current > versions[i + 1]) {
+        stale.add(versions[i]);
         found.accept(new EditingSession.Clash(this, versions[i], versions[i + 1], current));
       }
     }
+    // A save's commit checks that these still exist. Any other view is only as current as its
+    // reads.
+    BaseView.Need need = now instanceof Tx ? BaseView.Need.EXISTENCE : BaseView.Need.READ;
     for (Write write : writes) {
       long id = write.id();
-      if (write.kind() == Write.Kind.BLIND && !reads.contains(id) && !readUnsaved.contains(id)) {
-        now.locate(id, BaseView.Need.EXISTENCE);
+      if (write.kind() == Write.Kind.BLIND && !stale.contains(id) && !readUnsaved.contains(id)) {
+        now.locate(id, need);
         if (!now.at.exists()) {
           found.accept(new EditingSession.Clash(this, id, snapshot, now.committedVersion(id)));
         }
