@@ -37,7 +37,7 @@ final class Fingerprints {
   /** Visits each record or map in a stored object, with its fingerprint. */
   static void forEachRecord(byte @Nullable [] object, ObjLongConsumer<JsonNode> action) {
     if (object != null && Document.isDocument(object)) {
-      new Fingerprints(action).node(Document.decode(object).fields().without(Interfaces.FIELD));
+      new Fingerprints(action).node(Document.decode(object).fields());
     }
   }
 

@@ -91,11 +91,7 @@ final class ObjectCodec<T> implements Decoder<T> {
 
   /** Whether a stored object is of this type, whatever its fields. */
   boolean isTypeOf(byte[] bytes) {
-    if (!Document.isDocument(bytes)) {
-      return false;
-    }
-    Document object = Document.decode(bytes);
-    return family().has(object.type()) || Interfaces.include(object, type);
+    return Document.isDocument(bytes) && family().has(Document.decode(bytes).type());
   }
 
   /** An object's value, or null if it does not exist. */
@@ -264,11 +260,9 @@ final class ObjectCodec<T> implements Decoder<T> {
   /** Encodes a new object. */
   byte[] encode(T value, Source.Finder finder) {
     Written written = write(value, finder);
-    JsonNode interfaces = written.record().interfaces();
-    return written.isWhole() && interfaces.isEmpty()
+    return written.isWhole()
         ? written.bytes()
-        : DeepStack.call(
-            () -> finish(written, (ObjectNode) PassedOn.restore(written.fields()), interfaces, 0));
+        : DeepStack.call(() -> finish(written, (ObjectNode) PassedOn.restore(written.fields()), 0));
   }
 
   /**
@@ -311,26 +305,18 @@ final class ObjectCodec<T> implements Decoder<T> {
       throw new WrongTypeException(
           "its type is " + before.type() + ", and cannot become " + record.name());
     }
-    JsonNode interfaces = before.fields().path(Interfaces.FIELD);
-    ObjectNode old = record.fieldsOf(before);
-    byte[] bare = interfaces.isMissingNode() ? stored : new Document(before.type(), old).encode();
     // Over an object that is held exactly, a copy differs from an edit only by a chance order.
-    ObjectNode after = isExact(record, bare) ? written.fields() : written.fieldsOverAnother();
-    ObjectNode fields = Merge.object(record, old, after, removed);
-    return finish(
-        written, fields, interfaces, written.encoding().hasFallbacks ? fallbacksIn(stored) : 0);
+    ObjectNode after = isExact(record, stored) ? written.fields() : written.fieldsOverAnother();
+    ObjectNode fields = Merge.object(record, record.fieldsOf(before), after, removed);
+    return finish(written, fields, written.encoding().hasFallbacks ? fallbacksIn(stored) : 0);
   }
 
   /** The bytes of an object with these fields, unless a {@link Fallback} has got into them. */
-  private byte[] finish(
-      Written written, ObjectNode fields, JsonNode interfaces, int fallbacksBefore) {
+  private byte[] finish(Written written, ObjectNode fields, int fallbacksBefore) {
     String name = written.record().name();
     if (written.record().isFallback()
         && fields.remove(SealedBinding.TYPE_FIELD) instanceof JsonNode stored) {
       name = stored.asText();
-    }
-    if (!interfaces.isEmpty()) {
-      fields.set(Interfaces.FIELD, interfaces);
     }
     byte[] bytes = new Document(name, fields).encodePortably();
     if (written.encoding().hasFallbacks && fallbacksIn(bytes) > fallbacksBefore) {

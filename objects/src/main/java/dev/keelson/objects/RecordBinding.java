@@ -19,7 +19,6 @@ final class RecordBinding implements Binding {
   private final Class<?> type;
   private final String name;
   private final boolean isFallback;
-  private final JsonNode interfaces;
   private final List<RecordField> fields = new ArrayList<>();
   private final Map<String, RecordField> byName = new HashMap<>();
   private final RecordAccess access;
@@ -40,8 +39,8 @@ final class RecordBinding implements Binding {
 
   RecordBinding(Class<?> type) {
     this.type = type;
-    name = storedName(type);
-    interfaces = Interfaces.of(type);
+    StoredAs storedAs = type.getAnnotation(StoredAs.class);
+    name = storedAs == null ? type.getSimpleName() : storedAs.value();
     isFallback = type.isAnnotationPresent(Fallback.class);
     access = new RecordAccess(type, fields);
     isRemembered = Origins.isRemembered(type);
@@ -51,19 +50,11 @@ final class RecordBinding implements Binding {
     stored = new StoredFields(this);
   }
 
-  /** The name of a record or sealed interface in stored data. */
-  static String storedName(Class<?> type) {
-    StoredAs storedAs = type.getAnnotation(StoredAs.class);
-    return storedAs == null ? type.getSimpleName() : storedAs.value();
-  }
-
   /** Adds the next field. They come after construction because a record may contain itself. */
   void addField(RecordComponent component, Binding binding) {
     StoredAs storedAs = component.getAnnotation(StoredAs.class);
     String key = storedAs == null ? component.getName() : storedAs.value();
-    if (key.equals(SealedBinding.TYPE_FIELD)
-        || key.equals(Interfaces.FIELD)
-        || byName.containsKey(key)) {
+    if (key.equals(SealedBinding.TYPE_FIELD) || byName.containsKey(key)) {
       throw new IllegalArgumentException("the stored name \"" + key + "\" is taken");
     }
     Method accessor = component.getAccessor();
@@ -114,11 +105,6 @@ final class RecordBinding implements Binding {
     return isFallback;
   }
 
-  /** See {@link Interfaces#of}. */
-  JsonNode interfaces() {
-    return interfaces;
-  }
-
   List<RecordField> fields() {
     return fields;
   }
@@ -158,8 +144,9 @@ final class RecordBinding implements Binding {
 
   /** An object's fields. For a fallback they include its type, as those of a nested one do. */
   ObjectNode fieldsOf(Document object) {
-    ObjectNode fields = object.fields().without(Interfaces.FIELD);
-    return isFallback ? fields.put(SealedBinding.TYPE_FIELD, object.type()) : fields;
+    return isFallback
+        ? object.fields().put(SealedBinding.TYPE_FIELD, object.type())
+        : object.fields();
   }
 
   /** The names of the stored fields that this record lacks, or reads as a {@link Fallback}. */
@@ -169,17 +156,12 @@ final class RecordBinding implements Binding {
         (key, value) -> {
           if (byName.get(key) instanceof RecordField field
               ? field.binding().hasUnknownConstant(value)
-              : isUnknown(key, value)) {
+              : !key.equals(SealedBinding.TYPE_FIELD)
+                  || (isFallback && !name.equals(value.asText()))) {
             unknown.add(key);
           }
         });
     return unknown;
-  }
-
-  private boolean isUnknown(String key, JsonNode value) {
-    return key.equals(SealedBinding.TYPE_FIELD)
-        ? isFallback && !name.equals(value.asText())
-        : !key.equals(Interfaces.FIELD);
   }
 
   /** A stored node's unknown fields, with their values. */

@@ -114,9 +114,6 @@ final class StoredFields {
       } else if (!record.isFallback()) {
         check(in);
       }
-    } else if (in.take(Interfaces.KEY)) {
-      in.skip();
-      return null;
     } else if (names.read(in) instanceof RecordField field) {
       return field;
     }

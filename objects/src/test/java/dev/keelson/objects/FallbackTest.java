@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.testkit.TestDatabase;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -53,22 +52,13 @@ class FallbackTest {
     }
   }
 
-  /** A later version of {@link Old}, which has kept its fallback. */
-  interface Later {
+  interface Book {
     sealed interface Part {}
 
-    sealed interface Moving extends Part {}
-
-    record Plate(String tag, New.Metal metal) implements Part {}
-
-    record Pump(String tag, List<String> ports) implements Moving {}
-
-    record Plug() implements Part {}
+    record Chapter(String tag) implements Part {}
 
     @Fallback
-    record Other(String tag) implements Part {}
-
-    record Store(List<Part> parts) {}
+    record Unknown() implements Part {}
   }
 
   private static final List<New.Part> PARTS =
@@ -165,55 +155,9 @@ class FallbackTest {
   }
 
   @Test
-  void aCommitsChangesListTheKindsThatALaterVersionHasAdded() {
-    record Invoice(String tag) {}
-    List<Ref<Old.Part>> refs = new ArrayList<>();
-    long created =
-        db.write(
-            tx -> {
-              refs.clear();
-              refs.add(tx.create(new Later.Pump("p", List.of("in"))).as(Old.Part.class));
-              refs.add(tx.create(new Later.Plug()).as(Old.Part.class));
-              tx.create(new Invoice("p"));
-            });
-    Ref<Old.Part> pump = refs.getFirst();
-    Ref<Later.Part> later = pump.as(Later.Part.class);
-    Later.Part spare = read(store(new Later.Pump("s", List.of())), Later.Part.class);
-    List<Long> commits =
-        List.of(
-            db.write(tx -> tx.put(later, new Later.Pump("q", List.of()))),
-            db.write(tx -> tx.put(pump, new Old.Other("r"))),
-            db.write(tx -> tx.put(later, spare)),
-            db.write(tx -> tx.create(tx.get(pump))),
-            db.write(tx -> tx.delete(pump)));
-
-    assertThat(db.history().changes(created, Old.Part.class))
-        .extracting(ObjectHistory.Difference::ref)
-        .containsExactlyInAnyOrderElementsOf(refs);
-    assertThat(commits)
-        .allSatisfy(commit -> assertThat(db.history().changes(commit, Old.Part.class)).hasSize(1));
-    assertThat(db.history().changes(created, Old.Other.class)).isEmpty();
-  }
-
-  @Test
-  void theInterfacesThatAnObjectNamesAreNoUnknownField() {
-    @StoredAs("Pump")
-    record Longer(String tag, List<String> ports, List<String> seals) {}
-    var pump = new Later.Pump("p", List.of("in"));
-    Ref<Later.Pump> ref = store(pump);
-    Ref<Later.Store> shelf = store(new Later.Store(List.of()));
-    assertThat(read(ref, Longer.class)).isEqualTo(new Longer("p", pump.ports(), List.of()));
-
-    db.write(
-        tx -> {
-          Later.Pump old = tx.get(ref);
-          tx.delete(ref);
-          tx.put(shelf, new Later.Store(List.of(old, new Later.Pump(old.tag(), old.ports()))));
-        });
-
-    assertThat(read(shelf, Later.Store.class).parts()).containsExactly(pump, pump);
-    Document stored = Document.decode(db.raw().read(view -> view.get(shelf.id())));
-    assertThat(stored.fields().findValues(Interfaces.FIELD)).isEmpty();
+  void aCommitsChangesLeaveOutAnotherInterfaceOfTheSameName() {
+    long commit = db.write(tx -> tx.create(new Book.Chapter("one")));
+    assertThat(db.history().changes(commit, Old.Part.class)).isEmpty();
   }
 
   @Test

@@ -7,7 +7,6 @@ import dev.keelson.objects.Keelson;
 
 /** A commit's changes of a sealed interface include the objects that read as its fallback. */
 final class ChangesOmitNewKinds {
-  /** Without a fallback, it stores objects that do not name their interface, as 0.3.0 did. */
   interface New {
     sealed interface Equipment {}
 
