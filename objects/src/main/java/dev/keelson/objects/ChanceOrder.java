@@ -9,11 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedCollection;
-import java.util.SequencedMap;
 import java.util.Set;
-import java.util.Spliterator;
-import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,17 +27,24 @@ final class ChanceOrder {
   /** An item of a remembered order. */
   private static final int ITEM_BYTES = 8;
 
+  /** The class around those of {@code Set.of} and {@code Map.of}. */
+  private static final Class<?> IMMUTABLE = Set.of().getClass().getNestHost();
+
+  private static final Set<Class<?>> HASHED =
+      Set.of(HashMap.class, ConcurrentHashMap.class, IdentityHashMap.class, WeakHashMap.class);
+
   private ChanceOrder() {}
 
-  /** Whether a set or map has several items, in no defined order. */
+  /**
+   * Whether a set or map has several items, and is known to have no order. Many that have one do
+   * not report it, so any other is taken to have one.
+   */
   static boolean isOf(Object value) {
-    Collection<?> items = value instanceof Map<?, ?> map ? map.entrySet() : (Collection<?>) value;
+    Collection<?> items = value instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) value;
+    // A wrapper, such as that of unmodifiableSet, hands out the spliterator of what it wraps.
     return items.size() > 1
-        && !items.spliterator().hasCharacteristics(Spliterator.ORDERED)
-        // These have an order, which their spliterators may not report.
-        && !(value instanceof SequencedCollection
-            || value instanceof SequencedMap
-            || value instanceof CopyOnWriteArraySet);
+        && (value.getClass().getNestHost() == IMMUTABLE
+            || HASHED.contains(items.spliterator().getClass().getNestHost()));
   }
 
   /** Whether a binding's values can have one, outside any record. */

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -189,15 +188,8 @@ sealed interface Unordered {
     }
   }
 
-  /**
-   * The new items come last, unless the others are in order as they are. Then the order may be no
-   * chance, as that of an {@code EnumSet} is not.
-   */
+  /** The new items come last. */
   private static <T> List<T> inOrder(List<T> items, int[] places) {
-    int[] old = Arrays.stream(places).filter(place -> place != NEW).toArray();
-    if (IntStream.range(1, old.length).allMatch(i -> old[i - 1] < old[i])) {
-      return items;
-    }
     return IntStream.range(0, items.size())
         .boxed()
         .sorted(Comparator.comparingInt(i -> places[i]))

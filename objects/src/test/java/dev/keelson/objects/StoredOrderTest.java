@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -383,6 +384,39 @@ class StoredOrderTest {
     db.write(tx -> tx.put(ref, new Tags(tags.reversed())));
 
     assertThat(db.read(view -> view.get(ref)).tags()).containsExactlyElementsOf(tags.reversed());
+  }
+
+  @Test
+  void aWrappedViewIsAnOrder() {
+    record Route(Set<String> stops, Map<String, Integer> ranks) {
+      Route {
+        stops = Collections.unmodifiableSet(stops);
+        ranks = Collections.unmodifiableMap(ranks);
+      }
+    }
+    var stops = new LinkedHashSet<>(listed(1).trays());
+    var ranks = new TreeMap<>(listed(1).cores());
+    Ref<Route> ref = db.update(tx -> tx.create(new Route(stops, ranks)));
+    Route back = new Route(stops.reversed(), ranks.descendingMap());
+    db.write(tx -> tx.put(ref, back));
+
+    assertThat(db.read(view -> view.get(ref)).toString()).isEqualTo(back.toString());
+  }
+
+  @Test
+  void aWrappedHashSetOrMapIsNoOrder() {
+    @StoredAs("Leg")
+    record Leg(int n, Set<String> trays, Map<String, Integer> cores) {
+      Leg {
+        trays = Collections.unmodifiableSet(new HashSet<>(trays));
+        cores = Collections.unmodifiableMap(new HashMap<>(cores));
+      }
+    }
+    Ref<Listing.Leg> ref = db.update(tx -> tx.create(listed(1)));
+    db.write(tx -> tx.modify(ref.as(Leg.class), old -> new Leg(2, old.trays, old.cores)));
+
+    assertThat(db.read(view -> view.get(ref)).toString())
+        .isEqualTo(numbered(2, listed(1)).toString());
   }
 
   @Test

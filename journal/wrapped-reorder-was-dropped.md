@@ -1,0 +1,16 @@
+# A write's new order was dropped
+
+**Found by** an independent model tester. [An earlier fix of this release](constructors-copy-shuffled-a-list.md) had caused it.
+
+**How it showed.** A record wrapped its arguments with `Collections.unmodifiableSet` and `unmodifiableMap`, and was given `set.reversed()` and `map.descendingMap()`.
+The write was acknowledged, and the old order stayed.
+
+**Cause.** `ChanceOrder` took a collection for unordered unless it reported an order. These views report none, and the wrapper hides their class.
+
+**Fix.** Only what is known to have no order counts as unordered: the JDK's hash sets and maps, also inside its wrappers, and those of `Set.of`, `Map.of` and `copyOf`.
+An `EnumSet` now counts as ordered, so the exception that the merge had for it is gone.
+
+**Tests.** `StoredOrderTest.aWrappedViewIsAnOrder`, and `aWrappedHashSetOrMapIsNoOrder` for the other side.
+
+**Cost.** Another library's hash set, or a wrapper around the set of `Set.copyOf`, cannot be told from an ordered one. It is written in the order in which it iterates, as in 0.3.0,
+which can replace the order that another tool stored.
