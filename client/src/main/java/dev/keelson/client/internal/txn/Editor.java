@@ -27,6 +27,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
@@ -302,18 +303,26 @@ public final class Editor implements EditingSession {
   @Override
   public long save(Consumer<Transaction> last) {
     try {
-      return exclusively(() -> saveOnce(last));
+      return exclusively(() -> false, repeatedBy(last).isEmpty(), () -> saveOnce(last));
+    } catch (InDoubtException | DatabaseReplacedException e) {
+      throw e;
     } catch (KeelsonException e) {
       // Any other error would promise that the edits are not saved.
-      if (e instanceof InDoubtException
-          || e instanceof DatabaseReplacedException
-          || !(lastSave.state instanceof SaveAttempt.InDoubt(String id))) {
-        throw e;
-      }
-      InDoubtException doubt = new InDoubtException(id);
+      InDoubtException doubt =
+          new InDoubtException(
+              lastSave.state instanceof SaveAttempt.InDoubt(String id)
+                  ? id
+                  : repeatedBy(last).orElseThrow(() -> e).transactionId());
       doubt.initCause(e);
       throw doubt;
     }
+  }
+
+  /** The save that a call with this body repeats, until a call has been told of it. */
+  private Optional<Untold> repeatedBy(Consumer<Transaction> last) {
+    return last.equals(NO_BODY)
+        ? untold.dueTo(shared.session.platform.currentThread())
+        : untold.find(save -> SameBody.holds(last, save.body()));
   }
 
   private long saveOnce(Consumer<Transaction> last) {
@@ -364,7 +373,8 @@ public final class Editor implements EditingSession {
       // One that the last body throws is about some other commit.
       if (lastSave.state instanceof SaveAttempt.Sent) {
         lastSave.state = new SaveAttempt.InDoubt(e.transactionId());
-        untold.add(new Untold(lastSave, last, shared.session.platform.currentThread(), false));
+        Object thread = shared.session.platform.currentThread();
+        untold.add(new Untold(lastSave, e.transactionId(), last, thread, false));
       }
       throw e;
     } finally {

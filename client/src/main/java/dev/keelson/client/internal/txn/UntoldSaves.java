@@ -1,12 +1,13 @@
 package dev.keelson.client.internal.txn;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 
 /**
- * A session's saves that were in doubt and may still be repeated. The session's lock guards it.
+ * A session's saves that were in doubt and may still be repeated. Changing it takes the session's
+ * lock.
  *
  * <p>The next save is told of one, whoever makes it, and so is the next on its own thread. But only
  * a repeat of its body, or an edit on its thread, ends it: an autosave or another thread's edit
@@ -18,14 +19,15 @@ final class UntoldSaves {
    * @param thread the one that made it
    * @param isOvertaken whether a save of the same body may now also be meant as new work
    */
-  record Untold(SaveAttempt save, Object body, Object thread, boolean isOvertaken) {
+  record Untold(
+      SaveAttempt save, String transactionId, Object body, Object thread, boolean isOvertaken) {
     Untold overtaken() {
-      return new Untold(save, body, thread, true);
+      return new Untold(save, transactionId, body, thread, true);
     }
   }
 
-  private final List<Untold> saves = new ArrayList<>();
-  private Optional<Untold> forNextSave = Optional.empty();
+  private final List<Untold> saves = new CopyOnWriteArrayList<>();
+  private volatile Optional<Untold> forNextSave = Optional.empty();
 
   void add(Untold save) {
     saves.add(save);
@@ -51,15 +53,28 @@ final class UntoldSaves {
     Optional<Untold> any = forNextSave.filter(UntoldSaves::hasCommitted);
     forNextSave = Optional.empty();
     saves.removeIf(save -> !hasCommitted(save));
-    Optional<Untold> own =
-        find(isRepeated).or(() -> find(save -> !save.isOvertaken && thread.equals(save.thread)));
+    Optional<Untold> own = find(isRepeated).or(() -> ownOf(thread));
     own.ifPresent(saves::remove);
     own.filter(isRepeated.negate()).ifPresent(told -> saves.add(told.overtaken()));
     return own.or(() -> any);
   }
 
-  private Optional<Untold> find(Predicate<Untold> test) {
-    return saves.stream().filter(test).findFirst();
+  /** The one that may have committed and that a save without a body on this thread repeats. */
+  Optional<Untold> dueTo(Object thread) {
+    return ownOf(thread).or(() -> forNextSave.filter(UntoldSaves::mayHaveCommitted));
+  }
+
+  /** The first that may have committed and passes a test. */
+  Optional<Untold> find(Predicate<Untold> test) {
+    return saves.stream().filter(UntoldSaves::mayHaveCommitted).filter(test).findFirst();
+  }
+
+  private Optional<Untold> ownOf(Object thread) {
+    return find(save -> !save.isOvertaken && thread.equals(save.thread));
+  }
+
+  private static boolean mayHaveCommitted(Untold untold) {
+    return !(untold.save.state instanceof SaveAttempt.Lost);
   }
 
   private static boolean hasCommitted(Untold untold) {

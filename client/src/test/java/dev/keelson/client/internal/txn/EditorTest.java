@@ -255,6 +255,31 @@ class EditorTest extends ScriptedTest {
     move(X, Y, 10);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRepeatThatWaitsBehindAnotherCallNeverDeniesItsSave(boolean isInterrupted) throws Exception {
+    saveInDoubt(true, adding(1));
+    long number = cluster.current(Z).number();
+    FutureTask<Long> repeat = new FutureTask<>(() -> session.save(adding(1)));
+    Consumer<Transaction> timingOut =
+        _ -> {
+          Thread saver = awaitQueued(repeat);
+          if (isInterrupted) {
+            saver.interrupt();
+            ScriptedCluster.awaitTrue(repeat::isDone);
+          }
+          cluster.compute(ScriptedCluster.options().timeout());
+          throw new UnavailableException("scripted");
+        };
+    assertThatThrownBy(() -> session.write("ahead", timingOut)).hasMessage("scripted");
+
+    if (isInterrupted) {
+      assertThatThrownBy(repeat::get).hasCauseInstanceOf(InDoubtException.class);
+    }
+    assertThat(isInterrupted ? session.save(adding(1)) : repeat.get()).isEqualTo(number);
+    assertThat(read(db, Z)).isEqualTo(1);
+  }
+
   @Test
   void aCallWaitsForAnotherThreadsBodyUnlessItIsInterrupted() throws Exception {
     FutureTask<EditingSession.Edit> patient = new FutureTask<>(() -> move(X, Y, 10));
