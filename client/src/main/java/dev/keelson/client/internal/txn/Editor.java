@@ -45,6 +45,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Editor implements EditingSession {
   private static final int REDO_ATTEMPTS = 10;
+
+  private static final String OTHER_BODY =
+      "it is another, or its module hides what it has captured";
   private static final long POLL_NANOS = 1_000_000;
 
   /** How long an offline view that can show nothing without a save's outcome waits for it. */
@@ -308,13 +311,22 @@ public final class Editor implements EditingSession {
       throw e;
     } catch (KeelsonException e) {
       // Any other error would promise that the edits are not saved.
-      InDoubtException doubt =
-          new InDoubtException(
-              lastSave.state instanceof SaveAttempt.InDoubt(String id)
-                  ? id
-                  : repeatedBy(last).orElseThrow(() -> e).transactionId());
-      doubt.initCause(e);
-      throw doubt;
+      KeelsonException unsure;
+      if (repeatedBy(last).orElse(null) instanceof Untold repeated) {
+        unsure = new InDoubtException(repeated.transactionId());
+      } else if (!(lastSave.state instanceof SaveAttempt.InDoubt(String id))) {
+        throw e;
+      } else if (last.equals(NO_BODY)) {
+        unsure = new InDoubtException(id);
+      } else {
+        unsure =
+            new KeelsonException(
+                ("The earlier save %s is still in doubt, with its edits and its body. This call's"
+                        + " body was not run: %s.")
+                    .formatted(id, OTHER_BODY));
+      }
+      unsure.initCause(e);
+      throw unsure;
     }
   }
 
@@ -338,7 +350,7 @@ public final class Editor implements EditingSession {
     } else if (earlier.body().equals(NO_BODY)) {
       return commit(last);
     }
-    throw notRun(done, "it is another, or its module hides what it has captured");
+    throw notRun(done, OTHER_BODY);
   }
 
   private static KeelsonException notRun(SaveAttempt.Committed earlier, String why) {

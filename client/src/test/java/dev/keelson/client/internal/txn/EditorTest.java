@@ -281,6 +281,21 @@ class EditorTest extends ScriptedTest {
   }
 
   @Test
+  void aSaveWithAnotherBodyDoesNotBorrowTheDoubtOfAnEarlierOne() {
+    saveInDoubt(true, adding(1));
+    Thread.currentThread().interrupt();
+    try {
+      assertThatThrownBy(() -> session.save(adding(100)))
+          .isExactlyInstanceOf(KeelsonException.class)
+          .hasMessageContaining("body was not run");
+    } finally {
+      Thread.interrupted();
+    }
+    assertThat(session.save(adding(1))).isEqualTo(cluster.current(Z).number());
+    assertThat(read(db, Z)).isEqualTo(1);
+  }
+
+  @Test
   void aCallWaitsForAnotherThreadsBodyUnlessItIsInterrupted() throws Exception {
     FutureTask<EditingSession.Edit> patient = new FutureTask<>(() -> move(X, Y, 10));
     FutureTask<EditingSession.Edit> interrupted = new FutureTask<>(() -> move(X, Y, 1));
