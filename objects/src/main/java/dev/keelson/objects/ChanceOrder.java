@@ -73,14 +73,12 @@ final class ChanceOrder {
               in);
       case MapBinding map -> {
         Map<?, ?> entries = new HashMap<>((Map<?, ?>) read);
-        if (isOf(held)) {
-          remember(held, ((Map<?, ?>) read).keySet(), ((Map<?, ?>) held).keySet(), in);
-        }
+        noteCopy(held, ((Map<?, ?>) read).keySet(), ((Map<?, ?>) held).keySet(), in);
         ((Map<?, ?>) held).forEach((key, value) -> note(map.value(), entries.get(key), value, in));
       }
       case CollectionBinding collection -> {
-        if (collection.isSet() && isOf(held)) {
-          remember(held, (Set<?>) read, (Set<?>) held, in);
+        if (collection.isSet()) {
+          noteCopy(held, (Set<?>) read, (Set<?>) held, in);
         }
         if (mayBeIn(collection.element())) {
           noteItems(collection.element(), itemsOf(read), itemsOf(held), in);
@@ -117,10 +115,17 @@ final class ChanceOrder {
     return places;
   }
 
-  private static void remember(Object copy, Set<?> read, Set<?> held, Decoding in) {
-    in.unknowns++; // An accessor may hand out yet another copy, so the record is remembered too.
+  /** Where the order cannot follow the copy, it follows the record, as an unknown field does. */
+  private static void noteCopy(Object copy, Set<?> read, Set<?> held, Decoding in) {
+    if (!isOf(copy)) {
+      boolean isReordered = !itemsOf(read).equals(itemsOf(held)) && read.equals(held);
+      in.unknowns += isReordered ? 1 : 0;
+      return;
+    }
     Map<@Nullable Object, Integer> places = placesOf(read);
-    if (in.keepsOrders && places.keySet().containsAll(held)) {
+    if (!in.keepsOrders || !places.keySet().containsAll(held)) {
+      in.unknowns++;
+    } else {
       Object[] order = held.toArray();
       sort(order, places, item -> item);
       Origins.rememberOrder(copy, order);

@@ -230,7 +230,11 @@ final class RecordBinding implements Binding {
     Object record = construct(in);
     for (int i = shufflable.size() - 1; i >= 0; i--) {
       RecordField field = shufflable.get(i);
+      long orderBytesBefore = in.orderBytes;
       ChanceOrder.note(field.binding(), in.arguments.removeLast(), field.heldBy(record), in);
+      if (in.orderBytes > orderBytesBefore && !field.isHandedOutBy(record)) {
+        in.unknowns++; // The accessor's copy has no order, so the record is remembered too.
+      }
     }
     if (in.entriesLeft > 0 || in.places != null || outerPlaces != null) {
       stored.finish(in);

@@ -34,6 +34,16 @@ record RecordField(
     }
   }
 
+  /** Whether a record's accessor gives the very instance that it holds here. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isHandedOutBy(Object record) {
+    try {
+      return accessor.invoke(record) == heldBy(record);
+    } catch (ReflectiveOperationException e) {
+      return false; // A write reports it.
+    }
+  }
+
   /** Goes to this field's value in the record that is being read, and says whether it has one. */
   private boolean seek(Decoding in) {
     boolean isNext = in.entriesLeft > 0 && in.take(key);

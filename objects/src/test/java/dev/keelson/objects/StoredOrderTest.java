@@ -420,6 +420,34 @@ class StoredOrderTest {
   }
 
   @Test
+  void aConstructorsEnumSetLeavesTheStoredOrder() {
+    record Run(String name, List<Side> sides) {}
+    @StoredAs("Run")
+    record Copied(String name, Set<Side> sides) {
+      Copied {
+        sides = Collections.unmodifiableSet(EnumSet.copyOf(sides));
+      }
+    }
+    List<Side> sides = List.of(Side.values()).reversed();
+    Ref<Run> ref = db.update(tx -> tx.create(new Run("a", sides)));
+    db.write(tx -> tx.modify(ref.as(Copied.class), old -> new Copied("b", old.sides)));
+
+    assertThat(db.read(view -> view.get(ref)).sides()).isEqualTo(sides);
+  }
+
+  @Test
+  void aRecordWhoseCopiesKeepTheirOrdersNeedsNoStoredBytes() {
+    Ref<Listing.Leg> ref = db.update(tx -> tx.create(listed(1)));
+    Copying.Leg leg = db.read(view -> view.get(ref.as(Copying.Leg.class)));
+    RecordBinding binding = ObjectCodec.of(Copying.Leg.class).write(leg).record();
+    Ref<Copying.Leg> copy = db.update(tx -> tx.create(leg));
+
+    assertThat(Origins.of(binding, leg, Source.Finder.NONE)).isNull();
+    assertThat(db.read(view -> view.get(copy.as(Listing.Leg.class))).toString())
+        .isEqualTo(listed(1).toString());
+  }
+
+  @Test
   void anEnumSetThatGrowsKeepsItsNaturalOrder() {
     record Sides(Set<Side> sides) {}
     Ref<Sides> ref = db.update(tx -> tx.create(new Sides(EnumSet.of(Side.STARBOARD))));
