@@ -16,3 +16,4 @@ If they have gone when a write passes the instance on, it takes the version with
 
 **Cost.** Past the eighth, each such read hashes its object, and a write may fetch it, which counts as reading it. If the heap has dropped the bytes, and the version is neither current nor
 in the history, the write is refused and says to read again. So it is for an earlier unsaved version. Offline, the fetch can throw `UnavailableException`.
+`OlderValueCannotBePutBack` in `rigs/known-bugs` shows the refusal.

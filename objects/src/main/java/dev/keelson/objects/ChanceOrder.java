@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.Spliterator;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -139,11 +140,15 @@ final class ChanceOrder {
    */
   static <T> void settle(Encoding out, Object value, T[] items, Function<T, ?> key) {
     if (!isOf(value)) {
+      Collection<?> all = value instanceof Map<?, ?> map ? map.entrySet() : (Collection<?>) value;
+      out.hasUnsureOrder |=
+          items.length > 1 && !all.spliterator().hasCharacteristics(Spliterator.ORDERED);
       return;
     }
     Object[] order = Origins.orderOf(value);
     if (order == null) {
       out.markUnordered();
+      out.hasUnsureOrder = true;
       return;
     }
     var places = new IdentityHashMap<@Nullable Object, Integer>(order.length);

@@ -36,6 +36,9 @@ final class Encoding extends CborOutput {
 
   boolean hasFallbacks;
 
+  /** Whether a set or map has an order that may be a constructor's doing, and not an edit. */
+  boolean hasUnsureOrder;
+
   Encoding(int capacity, Tracer tracer) {
     super(capacity);
     this.tracer = tracer;
@@ -86,10 +89,6 @@ final class Encoding extends CborOutput {
       unordered = new HashSet<>();
     }
     unordered.add(size());
-  }
-
-  boolean hasUnordered() {
-    return unordered != null;
   }
 
   /** The tree of an item of these bytes, with its {@link PassedOn} and {@link Unordered} nodes. */

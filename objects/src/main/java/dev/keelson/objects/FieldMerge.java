@@ -93,7 +93,7 @@ final class FieldMerge {
 
   /** A set or map may be in another order than the stored one by chance, which is no change. */
   private boolean mayBeShuffled(RecordField field) {
-    return written.encoding().hasUnordered() && !(field.binding() instanceof Scalar);
+    return written.encoding().hasUnsureOrder && !(field.binding() instanceof Scalar);
   }
 
   private boolean skipIfSame(RecordField field) {
