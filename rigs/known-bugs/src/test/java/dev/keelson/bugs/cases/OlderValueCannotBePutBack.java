@@ -6,7 +6,6 @@ import dev.keelson.objects.Blob;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.Ref;
 import dev.keelson.objects.StoredAs;
-import java.lang.ref.Reference;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -38,7 +37,7 @@ final class OlderValueCannotBePutBack {
           Rig.note(Rig.thrownBy(() -> Rig.note(new byte[760 << 20].length)));
 
           Object undo = Rig.outcome(() -> session.write("undo", tx -> tx.put(pump, first)));
-          Reference.reachabilityFence(model);
+          Rig.note("the tool still holds " + model.size() + " values");
           Rig.expect(!(undo instanceof Throwable), "the undo is made", undo);
         });
   }
