@@ -76,6 +76,9 @@ final class Nemesis implements Tap {
     }
   }
 
+  /** A disk as it was, and the commits that had been called too old by then. */
+  private record OldCopy(Disk disk, Set<Long> calledTooOld) {}
+
   private static final int MAX_MACHINES = 8;
 
   private final World world;
@@ -87,7 +90,7 @@ final class Nemesis implements Tap {
   private final int tolerableLosses;
   private final Set<Machine> damaged = new LinkedHashSet<>();
   private final Set<Machine> lackingHistory = new LinkedHashSet<>();
-  private final Map<Machine, Disk> oldCopies = new HashMap<>();
+  private final Map<Machine, OldCopy> oldCopies = new HashMap<>();
   private final List<Runnable> remedies = new ArrayList<>();
   private final Map<Machine, Class<?>> deafTo = new HashMap<>();
   private final Map<Machine, Class<?>> muteIn = new HashMap<>();
@@ -119,7 +122,9 @@ final class Nemesis implements Tap {
       lackingHistory.removeIf(machine -> machine.isUp() && isRefilled(machine));
       workload.historyDue().setTooManyLack(lackingHistory.size() > tolerableLosses);
       Machine copied = world.pick(cluster.machines());
-      oldCopies.put(copied, copied.disk().afterPowerCut(world));
+      oldCopies.put(
+          copied,
+          new OldCopy(copied.disk().afterPowerCut(world), Set.copyOf(workload.calledTooOld())));
       Fault fault = faults.next();
       world.trace().note("nemesis", "fault " + fault.name().toLowerCase(Locale.ROOT));
       inflict(fault, target(), world.pick(workload.seats()));
@@ -206,8 +211,7 @@ final class Nemesis implements Tap {
         inflict(Fault.POWER_CUT, machine, seat);
       }
       case WIPE -> damage(machine, new Disk());
-      case ROLL_BACK ->
-          damage(machine, oldCopies.getOrDefault(machine, new Disk()).afterPowerCut(world));
+      case ROLL_BACK -> rollBack(machine);
       case FREEZE -> ifUp(machine, this::freeze);
       case ISOLATE -> partition(List.of(machine));
       case SPLIT -> partition(cluster.machines().stream().filter(_ -> world.chance(0.5)).toList());
@@ -284,6 +288,16 @@ final class Nemesis implements Tap {
   private void crash(Machine machine) {
     machine.crash();
     later(machine::start);
+  }
+
+  /** The old disk may have history that all nodes have rightly dropped since it was copied. */
+  private void rollBack(Machine machine) {
+    OldCopy old = oldCopies.get(machine);
+    Disk disk = (old == null ? new Disk() : old.disk).afterPowerCut(world);
+    damage(machine, disk);
+    if (old != null && machine.disk().equals(disk)) {
+      workload.calledTooOld().retainAll(old.calledTooOld);
+    }
   }
 
   private void damage(Machine machine, Disk disk) {
