@@ -10,11 +10,12 @@
       <source>../keelson</source>
       <fileMode>0755</fileMode>
     </file>
-    <file>
-      <source>../docs/operations.md</source>
-    </file>
   </files>
   <fileSets>
+    <fileSet>
+      <directory>../docs</directory>
+      <outputDirectory>docs</outputDirectory>
+    </fileSet>
     <fileSet>
       <directory>src/main/resources/dev/keelson/cli</directory>
       <includes>

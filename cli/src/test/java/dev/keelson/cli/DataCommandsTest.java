@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Import, export, get and roots as a person uses them, on the file that the guide shows. */
+/** Import, export, get and roots as a person uses them, on the file that the manual shows. */
 class DataCommandsTest {
   @TempDir Path folder;
   @AutoClose final TestDatabase database = TestDatabase.start();
@@ -39,7 +39,7 @@ class DataCommandsTest {
 
   @Test
   void importLookAroundAndExport() throws IOException {
-    String guide = Files.readString(Path.of("../docs/guide.md"));
+    String guide = Files.readString(Path.of("../docs/develop/import.md"));
     String sample = guide.replaceFirst("(?s).*?```jsonl\n(.*?)```.*", "$1");
     String file = Files.writeString(folder.resolve("deck.jsonl"), sample).toString();
     assertThat(run(0, "roots")).contains("no roots");

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,16 +24,32 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DocumentationTest {
   private static final Pattern BLOCK = Pattern.compile("(?ms)^ *```java\\R(.*?)^ *```");
   private static final Pattern DECLARATION = Pattern.compile("\\s*(record|sealed|enum|static|@)");
+  private static final Pattern INDEX_ROW = Pattern.compile("(?m)^\\| \\[.*?]\\((.*?)\\)");
   private static final Pattern TEST = Pattern.compile("@Test\\s+void (\\w+)");
   private static final Pattern PRINTS = Pattern.compile("// prints (.*)");
 
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {"README.md", "docs/guide.md"})
+  @ValueSource(strings = {"README.md", "docs/tutorial.md"})
   void everyJavaBlockRuns(String page) throws Exception {
-    Path file = Path.of("..", page);
-    List<String> programs = programs(Files.readString(file));
+    runBlocks(Files.readString(Path.of("..", page)));
+  }
+
+  @Test
+  void theDevelopersPagesFormOneProgramInTheOrderOfTheirIndex() throws Exception {
+    Path develop = Path.of("../docs/develop");
+    List<String> pages = matches(INDEX_ROW, Files.readString(develop.resolve("README.md")));
+    assertThat(develop.toFile().list()).containsAll(pages).hasSize(pages.size() + 1);
+    var text = new StringBuilder();
+    for (String page : pages) {
+      text.append(Files.readString(develop.resolve(page)));
+    }
+    runBlocks(text.toString());
+  }
+
+  private void runBlocks(String text) throws Exception {
+    List<String> programs = programs(text);
     assertThat(programs).isNotEmpty();
     try (var database = TestDatabase.start()) {
       for (String program : programs) {

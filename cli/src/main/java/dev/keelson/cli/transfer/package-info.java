@@ -1,4 +1,4 @@
-/** Import and export of object graphs as JSON Lines. The guide describes the format. */
+/** Import and export of object graphs as JSON Lines. The manual describes the format. */
 @NullMarked
 package dev.keelson.cli.transfer;
 

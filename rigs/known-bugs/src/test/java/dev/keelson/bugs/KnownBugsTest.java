@@ -20,9 +20,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Each of the README's known issues links to a program in {@code cases}, which asserts the right
+ * Each of the manual's known issues links to a program in {@code cases}, which asserts the right
  * behaviour of real processes. Every one is expected to fail. Once it passes, this test fails until
- * the issue is taken out of the README.
+ * the issue is taken off that page.
  */
 class KnownBugsTest {
   private static final Path CHECKOUT = Path.of("../..").toAbsolutePath().normalize();
@@ -30,7 +30,7 @@ class KnownBugsTest {
 
   static List<String> listed() throws IOException {
     return Pattern.compile("bugs/cases/(\\w+)\\.java")
-        .matcher(Files.readString(CHECKOUT.resolve("README.md")))
+        .matcher(Files.readString(CHECKOUT.resolve("docs/known-issues.md")))
         .results()
         .map(link -> link.group(1))
         .distinct()
@@ -38,7 +38,7 @@ class KnownBugsTest {
   }
 
   @Test
-  void theReadmeListsEveryCase() throws IOException {
+  void theManualListsEveryCase() throws IOException {
     try (Stream<Path> files = Files.list(CASES)) {
       assertThat(files.map(file -> file.getFileName().toString().replace(".java", "")))
           .containsExactlyInAnyOrderElementsOf(listed());
