@@ -5,25 +5,13 @@ import dev.keelson.client.EditingSession;
 import dev.keelson.objects.Keelson;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
-import java.util.ArrayList;
-import java.util.List;
 
-/** Prints which bodies of its saves the byte layer would take for a repeat of the first. */
+/** Prints the number that a save through the typed layer gets from the byte layer. */
 public class Saves {
   public static void main(String[] arguments) {
-    List<Object> bodies = new ArrayList<>();
-    EditingSession raw =
-        stub(
-            EditingSession.class,
-            (self, method, given) -> {
-              bodies.add(given[0]);
-              return 0L;
-            });
+    EditingSession raw = stub(EditingSession.class, (self, method, given) -> 17L);
     var session = Keelson.of(stub(Database.class, (self, method, given) -> raw)).edit();
-    for (int revision : new int[] {1, 1, 2}) {
-      session.save(tx -> tx.setMessage("revision " + revision));
-    }
-    System.out.println(bodies.stream().map(bodies.getFirst()::equals).toList());
+    System.out.println(session.save(tx -> tx.setMessage("revision")));
   }
 
   private static <T> T stub(Class<T> type, InvocationHandler handler) {

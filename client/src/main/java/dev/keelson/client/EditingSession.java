@@ -72,6 +72,7 @@ public interface EditingSession {
    * @throws LimitExceededException if the session would outgrow one transaction
    * @throws ConflictException if it reads a {@linkplain Structures structure} in which an earlier
    *     edit clashes
+   * @throws InDoubtException if a save was in doubt, and {@link #resolve} has not returned since
    */
   <T extends @Nullable Object> T update(String label, Function<Transaction, T> body);
 
@@ -104,41 +105,50 @@ public interface EditingSession {
    */
   List<Edit> discard(Edit edit);
 
+  /** Like {@link #redo(List)} for what {@link #clashes} last returned. */
+  List<Edit> redo();
+
   /**
    * Runs the bodies of the edits that clash again, on the present database, and those of the later
-   * edits that this affects. They create new objects, under new ids. If a body throws, the session
-   * stays as it was.
+   * edits that this affects. They create new objects, under new ids. After any exception the
+   * session is as it was.
    *
+   * @param accepted the clashes that the user has been shown
    * @return the edits that have taken their places
+   * @throws ConflictException if an edit clashes with a version that is neither in that list nor
+   *     has been displayed
    */
-  List<Edit> redo();
+  List<Edit> redo(List<Clash> accepted);
 
   /**
    * Commits all the edits in one transaction, and returns its number, or {@link Commit#NONE} if
    * they write nothing. The session is then empty, and can be used again. After any exception it
-   * keeps its edits.
+   * keeps its edits. The commit's message has each distinct message of the edits, one a line.
+   *
+   * <p>If the last save was made by this method and was in doubt, this call resolves it. It returns
+   * that commit's number if there is one, and otherwise saves.
    *
    * @throws ConflictException if there is a {@linkplain #clashes clash}
-   * @throws InDoubtException if the outcome is not known. The session then resolves the commit
-   *     before it does anything else to its edits, so they are never saved twice. If the cluster
-   *     has forgotten the outcome, and the edits may be in the database, they can only be
-   *     discarded.
+   * @throws InDoubtException if the outcome is not known: see {@link #resolve}
    */
-  default long save() {
-    return save(tx -> {});
-  }
+  long save();
 
   /**
-   * Like {@link #save()}, and runs a body after the edits, as {@link Database#write} does.
-   *
-   * <p>If a save in doubt has committed and no edit has been made since, the next save with the
-   * same body, or with none, returns that commit's number and runs nothing. A lambda is the same if
-   * it comes of the same expression and has captured equal values. In a named module, that can be
-   * seen only if its package is open to Keelson. Another thread's save leaves the number for the
-   * repeat.
-   *
-   * @throws KeelsonException once, if that next save has another body, or if the repeat comes after
-   *     another save on the first one's thread or an edit on another thread. The body is not run.
+   * Like {@link #save()}, and runs a body after the edits, as {@link Database#write} does. Every
+   * call is new work: if it returns, it has run this body.
    */
   long save(Consumer<Transaction> last);
+
+  /**
+   * Ends the doubt about the last save that threw {@link InDoubtException}, and returns its
+   * outcome. Until then, edits and saves throw that exception and do nothing.
+   *
+   * @return {@link Outcome.Committed} if the edits and the body are saved, which leaves the session
+   *     empty. {@link Outcome.Aborted} if neither is, and the session keeps its edits. {@link
+   *     Outcome.Unknown} if nobody can tell any more, and the edits can only be discarded. Further
+   *     calls return the same.
+   * @throws UnavailableException if the cluster cannot be asked. The doubt then stands.
+   * @throws IllegalStateException if no save of this session has been in doubt
+   */
+  Outcome resolve();
 }

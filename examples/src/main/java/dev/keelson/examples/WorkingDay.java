@@ -69,7 +69,7 @@ final class WorkingDay {
     try {
       session.save();
     } catch (ConflictException e) {
-      story.add("Ada's save clashes, so she redoes " + session.redo());
+      story.add("Ada's save clashes, so she redoes " + session.redo(session.clashes()));
       session.save();
     }
     story.add("Bo sees " + bo.read(zone::numbers) + ", with clashes " + bo.read(zone::clashes));

@@ -52,17 +52,27 @@ class EditingSessionTest {
   }
 
   @Test
-  void aSaveHasTheLastMessageOfTheEditsThatRemainUnlessItSetsItsOwn() {
-    session.write("first", tx -> tx.setMessage("First"));
-    session.write("second", tx -> tx.setMessage("Second"));
+  void aSaveKeepsTheMessagesOfAllTheEditsThatRemainAndItsOwn() {
+    Stream.of("First", "Second", "First").forEach(this::say);
     widen(x, 1);
-    session.discard(session.write("third", tx -> tx.setMessage("Third")));
-    assertThat(bob.history().commit(session.save()).message()).isEqualTo("Second");
+    session.discard(say("Third"));
+    assertThat(bob.history().commit(session.save()).message()).isEqualTo("First\nSecond");
 
-    session.write("fourth", tx -> tx.setMessage("Fourth"));
+    say("Fourth");
     widen(x, 1);
     long number = session.save(tx -> tx.setMessage("Saved"));
-    assertThat(bob.history().commit(number).message()).isEqualTo("Saved");
+    assertThat(bob.history().commit(number).message()).isEqualTo("Fourth\nSaved");
+  }
+
+  @Test
+  void anEditWhoseMessageCouldNotBeKeptIsRefused() {
+    widen(x, 1);
+    for (int i = 0; i < Limits.SESSION_MESSAGE_CHARS / 1000; i++) {
+      say(Character.toString('船' + i).repeat(999));
+    }
+    assertThatThrownBy(() -> say("x")).isInstanceOf(LimitExceededException.class);
+    long number = session.save(tx -> tx.setMessage("海".repeat(Limits.MESSAGE_CHARS)));
+    assertThat(bob.history().commit(number).message()).hasSize(Limits.COMMIT_MESSAGE_CHARS);
   }
 
   @Test
@@ -155,7 +165,9 @@ class EditingSessionTest {
     session.write("copy", tx -> tx.put(y, tx.get(x)));
     set(x, 100);
 
-    assertThat(session.redo()).extracting(Edit::label).containsExactly("widen", "copy");
+    assertThat(session.redo(session.clashes()))
+        .extracting(Edit::label)
+        .containsExactly("widen", "copy");
 
     assertThat(session.edits()).contains(apart);
     session.save();
@@ -168,7 +180,7 @@ class EditingSessionTest {
     widen(y, 1);
     set(x, 9);
 
-    session.redo();
+    session.redo(session.clashes());
     session.save();
 
     assertThat(saved()).containsExactly(9, 51, 3);
@@ -189,7 +201,8 @@ class EditingSessionTest {
     assertThat(shown()).containsExactly(11, 2, 3);
     bob.write(tx -> tx.delete(x));
 
-    assertThatThrownBy(session::redo).isInstanceOf(NoSuchObjectException.class);
+    assertThatThrownBy(() -> session.redo(session.clashes()))
+        .isInstanceOf(NoSuchObjectException.class);
     assertThat(session.edits()).containsExactly(edit);
   }
 
@@ -232,7 +245,7 @@ class EditingSessionTest {
     Function<ObjectView, List<Pipe>> display = view -> view.getAll(view.get(run).pipes());
 
     assertThatThrownBy(() -> session.read(display)).isInstanceOf(ConflictException.class);
-    session.redo();
+    session.redo(session.clashes());
     assertThat(session.read(display)).containsExactly(new Pipe(2));
   }
 
@@ -319,6 +332,10 @@ class EditingSessionTest {
     }
     session.save();
     assertThat(saved()).containsExactly(2, 2, 3);
+  }
+
+  private Edit say(String message) {
+    return session.write("say", tx -> tx.setMessage(message));
   }
 
   private Edit widen(Ref<Pipe> pipe, int by) {

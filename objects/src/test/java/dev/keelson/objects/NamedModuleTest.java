@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A tool that is a named module, and opens its package to the typed layer alone. */
 class NamedModuleTest {
   @Test
-  void aRepeatedSaveIsToldFromAnother(@TempDir Path folder) throws Exception {
+  void aNamedModuleCanUseTheTypedLayer(@TempDir Path folder) throws Exception {
     Path output = folder.resolve("output");
     Process process =
         new ProcessBuilder(
@@ -30,7 +30,7 @@ class NamedModuleTest {
     } finally {
       process.destroyForcibly();
     }
-    assertThat(Files.readAllLines(output)).endsWith("[true, true, false]");
+    assertThat(Files.readAllLines(output)).endsWith("17");
   }
 
   private static String libraries() {

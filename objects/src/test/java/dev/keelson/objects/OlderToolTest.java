@@ -493,7 +493,7 @@ class OlderToolTest {
     session.write("cut", tx -> tx.put(from, new Old.Route("R", List.of())));
     db.write(tx -> tx.put(to, new Old.Route("T", List.of())));
 
-    session.redo();
+    session.redo(session.clashes());
     session.save();
     assertThat(read(to)).isEqualTo(new Old.Route("T", points));
   }

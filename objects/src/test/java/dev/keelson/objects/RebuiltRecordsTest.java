@@ -111,7 +111,7 @@ class RebuiltRecordsTest {
     var flange = new New.Flange(7, List.of(), "C-7");
     db.write(tx -> tx.put(from.as(New.Pipe.class), new New.Pipe(List.of(flange))));
 
-    assertThatThrownBy(session::redo).hasMessageContaining("certificate");
+    assertThatThrownBy(() -> session.redo(session.clashes())).hasMessageContaining("certificate");
   }
 
   @Test

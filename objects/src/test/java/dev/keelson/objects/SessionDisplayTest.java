@@ -74,7 +74,7 @@ class SessionDisplayTest {
     display();
     colleagueSets(100);
     put(7);
-    session.redo();
+    session.redo(session.clashes());
     put(8);
     session.save();
 
@@ -118,7 +118,7 @@ class SessionDisplayTest {
     session.discard(first);
     session.write("remove", tx -> index.remove(tx, 90));
     assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
-    session.redo();
+    session.redo(session.clashes());
     session.save();
     session.write("put back", tx -> index.put(tx, 90, pipe));
     session.save();
@@ -216,7 +216,8 @@ class SessionDisplayTest {
         Optional<Ref<Pipe>> former = keys.contains(key) ? Optional.of(pipe) : Optional.empty();
         isRefused(() -> seenInAnEdit(tx -> index.put(tx, key, pipe)), former);
       }
-      session.redo();
+      session.redo(session.clashes());
+      session.redo(session.clashes()); // The edit may have moved to a leaf that was not listed.
       assertThat(session.read(list)).isEqualTo(right);
       session.save();
       assertThat(bob.read(list)).isEqualTo(right);
@@ -240,7 +241,7 @@ class SessionDisplayTest {
     assertThatThrownBy(() -> session.write("replace", tx -> index.put(tx, 3, pipe)))
         .isInstanceOf(ConflictException.class);
     session.write("add more", tx -> index.putAll(tx, Map.of(4, pipe)));
-    session.redo();
+    session.redo(session.clashes());
     assertThat(session.<Long>read(view -> index.entries(view).count())).isEqualTo(4);
   }
 
@@ -268,7 +269,7 @@ class SessionDisplayTest {
 
     isRefused(() -> session.read(list), names);
     isRefused(() -> session.update("list", list::apply), names);
-    session.redo();
+    session.redo(session.clashes());
     assertThat(session.read(list)).isEqualTo(names);
   }
 

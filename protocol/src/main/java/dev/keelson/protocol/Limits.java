@@ -31,6 +31,12 @@ public final class Limits {
   public static final int NAME_CHARS = 256;
   public static final int MESSAGE_CHARS = 1000;
 
+  /** The messages of an editing session's edits together, with a line break after each. */
+  public static final int SESSION_MESSAGE_CHARS = 30_000;
+
+  /** A commit's message is longest for a save, which has its edits' messages and its own. */
+  public static final int COMMIT_MESSAGE_CHARS = SESSION_MESSAGE_CHARS + MESSAGE_CHARS;
+
   /** Half of the numbers that the log of commits can hold. */
   public static final long HIGHEST_SKIPPED_COMMIT = 1L << 39;
 

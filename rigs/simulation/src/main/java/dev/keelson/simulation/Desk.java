@@ -7,6 +7,7 @@ import dev.keelson.client.ConflictException;
 import dev.keelson.client.EditingSession.Edit;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
+import dev.keelson.client.Outcome;
 import dev.keelson.simulation.oracle.Operation;
 import dev.keelson.simulation.oracle.Operation.Kind;
 import dev.keelson.simulation.oracle.Run;
@@ -86,7 +87,7 @@ final class Desk {
   }
 
   private void redo() {
-    for (Edit edit : session.raw().redo()) {
+    for (Edit edit : session.raw().redo(session.raw().clashes())) {
       hold(edit.label());
       world.trace().count("edits redone", 1);
     }
@@ -107,7 +108,7 @@ final class Desk {
     return seat.transact(Kind.UPDATE, this::save).orElse(null) instanceof ConflictException;
   }
 
-  /** A save that is in doubt may be repeated, and must then take effect once. */
+  /** A save that is in doubt may be resolved and repeated, and must then take effect once. */
   private long save(Operation operation) {
     LongSupplier call = session.saving(() -> gather(operation));
     try {
@@ -122,7 +123,11 @@ final class Desk {
 
   private long saveAgain(LongSupplier call, InDoubtException doubt) {
     try {
-      return saveOnce(call);
+      return switch (session.raw().resolve()) {
+        case Outcome.Committed(long number) -> number;
+        case Outcome.Aborted _ -> saveOnce(call);
+        case Outcome.Unknown _ -> throw doubt;
+      };
     } catch (InDoubtException e) {
       throw e;
     } catch (KeelsonException e) {

@@ -129,7 +129,7 @@ final class DeferredValuesTest {
     assertThat(clash).isNotNull();
     assertThat(List.of(clash.versionRead(), clash.currentVersion()))
         .containsExactly(read, change.get());
-    next.call(_ -> session.redo());
+    next.call(_ -> session.redo(session.clashes()));
     next.call(_ -> session.save());
     assertThat(next.read(plan)).isEqualTo(12);
   }

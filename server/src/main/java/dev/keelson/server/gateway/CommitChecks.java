@@ -36,10 +36,10 @@ final class CommitChecks {
         || commit.locks().length > Limits.LOCKED_OBJECTS) {
       return new Refused(
           Reason.LIMIT, "A transaction may read " + Limits.TRANSACTION_READS + " objects at most");
-    } else if (commit.message().length() > Limits.MESSAGE_CHARS) {
+    } else if (commit.message().length() > Limits.COMMIT_MESSAGE_CHARS) {
       return new Refused(
           Reason.LIMIT,
-          "A commit's message may have " + Limits.MESSAGE_CHARS + " characters at most");
+          "A commit's message may have " + Limits.COMMIT_MESSAGE_CHARS + " characters at most");
     } else if (commit.writes().isEmpty()
         || !Clients.isWellFormed(commit.id())
         || commit.snapshot() < 0

@@ -9,12 +9,15 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Write;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +49,8 @@ final class EditLog {
   private final Map<Long, Unsaved> latest = new ConcurrentHashMap<>();
   private final Map<Long, Set<Long>> parts = new ConcurrentHashMap<>();
   private final PageMasks reads = new PageMasks();
+  private final Set<String> messages = new LinkedHashSet<>();
+  private int messageChars;
   private int readCount;
   private long bytes;
   private long heapBytes;
@@ -195,11 +200,14 @@ final class EditLog {
             tx.created.add(id);
           }
         });
-    for (RecordedEdit edit : edits()) {
-      if (!edit.message.isEmpty()) {
-        tx.message = edit.message;
-      }
-    }
+  }
+
+  /** The edits' distinct messages and then a save's own, one a line. */
+  String messagesAnd(String last) {
+    return Stream.concat(messages.stream(), Stream.of(last))
+        .filter(message -> !message.isEmpty())
+        .distinct()
+        .collect(Collectors.joining("\n"));
   }
 
   private void countIn(RecordedEdit edit) {
@@ -221,6 +229,16 @@ final class EditLog {
           "A session's edits read at most %d objects, and write at most %d objects and %d bytes. Save it first."
               .formatted(
                   Limits.TRANSACTION_READS, Limits.TRANSACTION_WRITES, Limits.TRANSACTION_BYTES));
+    }
+    if (!edit.message.isEmpty() && !messages.contains(edit.message)) {
+      if (messageChars + edit.message.length() + 1 > Limits.SESSION_MESSAGE_CHARS) {
+        throw new LimitExceededException(
+            ("The distinct messages of a session's edits have at most %d characters together. This"
+                    + " edit was not made. Save the session first.")
+                .formatted(Limits.SESSION_MESSAGE_CHARS));
+      }
+      messages.add(edit.message);
+      messageChars += edit.message.length() + 1;
     }
     readCount = totalReads;
     bytes = totalBytes;

@@ -18,23 +18,21 @@ import dev.keelson.client.internal.heap.Holdings;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.session.Deadline;
-import dev.keelson.client.internal.txn.UntoldSaves.Untold;
 import dev.keelson.client.internal.view.OfflineView;
 import dev.keelson.client.internal.view.OverlayView;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,24 +42,13 @@ import org.jspecify.annotations.Nullable;
  * later version, and repeats their writes. So the usual validation covers every read.
  */
 public final class Editor implements EditingSession {
-  private static final int REDO_ATTEMPTS = 10;
-
-  private static final String OTHER_BODY =
-      "it is another, or its module hides what it has captured";
   private static final long POLL_NANOS = 1_000_000;
 
   /** How long an offline view that can show nothing without a save's outcome waits for it. */
   private static final long OUTCOME_PATIENCE_NANOS = 1_000_000_000;
 
-  /** The body of a save that has none. */
-  @SuppressWarnings("UnnecessaryLambda") // It is recognised by its identity.
-  private static final Consumer<Transaction> NO_BODY = tx -> {};
-
-  private enum Run {
-    FIRST,
-    /** The user has chosen to redo it on whatever is there now, and nobody sees its result. */
-    AGAIN
-  }
+  /** A save that threw {@link InDoubtException}. */
+  private record Doubted(SaveAttempt save, String transactionId, boolean hadBody) {}
 
   /**
    * The edits that a display shows.
@@ -97,7 +84,13 @@ public final class Editor implements EditingSession {
   /** While it is undecided, {@link #log} holds the edits that it saves. */
   private volatile SaveAttempt lastSave = new SaveAttempt();
 
-  private final UntoldSaves untold = new UntoldSaves();
+  /** The last save that was in doubt, until the application has been told its outcome. */
+  private volatile @Nullable Doubted untold;
+
+  private @Nullable SaveAttempt lastDoubted;
+
+  /** What {@link #clashes} last returned. */
+  private volatile List<Clash> listed = List.of();
 
   public Editor(Transactions shared, Runner runner, References references) {
     this.shared = shared;
@@ -117,17 +110,15 @@ public final class Editor implements EditingSession {
   @Override
   public Edit write(String label, Consumer<Transaction> body) {
     Objects.requireNonNull(label, "label");
+    checkNoDoubt();
     return exclusively(
-        () -> log.isEmpty(),
-        true,
         () -> {
+          checkNoDoubt();
           Deadline deadline = shared.fetcher.newDeadline();
           long present = shared.fetcher.readIndex(log.cache, deadline);
           try {
             Edit edit =
-                deadline.excluding(() -> append(log, label, body, present, abandoned, Run.FIRST));
-            untold.onEdit(shared.session.platform.currentThread());
-            dropDoubt();
+                deadline.excluding(() -> append(log, label, body, present, abandoned, null));
             shared.refiller.awaitPicture(deadline);
             return edit;
           } catch (NoSuchObjectException e) {
@@ -255,13 +246,17 @@ public final class Editor implements EditingSession {
 
   @Override
   public List<Clash> clashes() {
-    return exclusively(this::findClashes);
+    return exclusively(
+        () -> {
+          listed = findClashes();
+          return listed;
+        });
   }
 
   @Override
   public List<Edit> discard(Edit edit) {
     return exclusively(
-        () -> true,
+        true,
         false,
         () -> {
           EditLog kept = new EditLog(log.cache);
@@ -286,81 +281,113 @@ public final class Editor implements EditingSession {
 
   @Override
   public List<Edit> redo() {
-    for (int attempt = 1; ; attempt++) {
-      try {
-        return exclusively(this::redoClashing);
-      } catch (ConflictException e) {
-        // A colleague has changed an index between two of the edits.
-        if (attempt == REDO_ATTEMPTS) {
-          throw e;
-        }
-      }
-    }
+    return redo(listed);
+  }
+
+  @Override
+  public List<Edit> redo(List<Clash> accepted) {
+    return exclusively(() -> redoClashing(accepted));
   }
 
   @Override
   public long save() {
-    return save(NO_BODY);
+    return saveWith(null);
   }
 
   @Override
   public long save(Consumer<Transaction> last) {
+    return saveWith(Objects.requireNonNull(last, "last"));
+  }
+
+  private long saveWith(@Nullable Consumer<Transaction> last) {
+    if (!isRepeat(last)) {
+      checkNoDoubt();
+    }
     try {
-      return exclusively(() -> false, repeatedBy(last).isEmpty(), () -> saveOnce(last));
-    } catch (InDoubtException | DatabaseReplacedException e) {
-      throw e;
+      return exclusively(
+          () -> {
+            if (untold instanceof Doubted doubt && isRepeat(last)) {
+              untold = null;
+              if (doubt.save.state instanceof SaveAttempt.Committed(long number)) {
+                return number;
+              }
+            }
+            checkNoDoubt();
+            return commit(last);
+          });
     } catch (KeelsonException e) {
       // Any other error would promise that the edits are not saved.
-      KeelsonException unsure;
-      if (repeatedBy(last).orElse(null) instanceof Untold repeated) {
-        unsure = new InDoubtException(repeated.transactionId());
-      } else if (!(lastSave.state instanceof SaveAttempt.InDoubt(String id))) {
+      Doubted doubt = untold;
+      if (doubt == null
+          || e instanceof DatabaseReplacedException
+          || (e instanceof InDoubtException own && (own.concernsThisCall() || !isRepeat(last)))) {
         throw e;
-      } else if (last.equals(NO_BODY)) {
-        unsure = new InDoubtException(id);
-      } else {
-        unsure =
-            new KeelsonException(
-                ("The earlier save %s is still in doubt, with its edits and its body. This call's"
-                        + " body was not run: %s.")
-                    .formatted(id, OTHER_BODY));
       }
+      KeelsonException unsure =
+          e instanceof InDoubtException
+              ? new InDoubtException(doubt.transactionId, forgotten(doubt.transactionId))
+              : isRepeat(last) ? inDoubt(doubt.transactionId) : refusal(doubt);
       unsure.initCause(e);
       throw unsure;
     }
   }
 
-  /** The save that a call with this body repeats, until a call has been told of it. */
-  private Optional<Untold> repeatedBy(Consumer<Transaction> last) {
-    return last.equals(NO_BODY)
-        ? untold.dueTo(shared.session.platform.currentThread())
-        : untold.find(save -> SameBody.holds(last, save.body()));
+  /** Only a save without a body can be repeated, since the session knows all that it writes. */
+  private boolean isRepeat(@Nullable Consumer<Transaction> last) {
+    return last == null && untold instanceof Doubted doubt && !doubt.hadBody;
   }
 
-  private long saveOnce(Consumer<Transaction> last) {
-    Predicate<Untold> isRepeated =
-        save -> !last.equals(NO_BODY) && SameBody.holds(last, save.body());
-    Untold earlier = untold.take(shared.session.platform.currentThread(), isRepeated).orElse(null);
-    if (earlier == null || !(earlier.save().state instanceof SaveAttempt.Committed done)) {
-      return commit(last);
-    } else if (earlier.isOvertaken()) {
-      throw notRun(done, "it may be a repeat, although another save or edit has come between");
-    } else if (last.equals(NO_BODY) || isRepeated.test(earlier)) {
-      return done.number();
-    } else if (earlier.body().equals(NO_BODY)) {
-      return commit(last);
+  @Override
+  public Outcome resolve() {
+    return exclusively(
+        true,
+        false,
+        () -> {
+          if (lastDoubted == null) {
+            throw new IllegalStateException("No save of this session has been in doubt");
+          }
+          untold = null;
+          if (log.isEmpty()) {
+            dropDoubt();
+          }
+          return switch (lastDoubted.state) {
+            case SaveAttempt.Committed(long number) -> new Outcome.Committed(number);
+            case SaveAttempt.Lost lost -> new Outcome.Aborted();
+            default -> new Outcome.Unknown();
+          };
+        });
+  }
+
+  private void checkNoDoubt() {
+    if (untold instanceof Doubted doubt) {
+      throw refusal(doubt);
     }
-    throw notRun(done, OTHER_BODY);
   }
 
-  private static KeelsonException notRun(SaveAttempt.Committed earlier, String why) {
-    return new KeelsonException(
-        ("The save that was in doubt is commit %d, with its edits and its body. This call's body"
-                + " was not run: %s. Save again only if it is new work.")
-            .formatted(earlier.number(), why));
+  private static InDoubtException refusal(Doubted doubt) {
+    return new InDoubtException(
+        doubt.transactionId,
+        ("This call did nothing, because the session's earlier save %s was in doubt. Call"
+                + " session.resolve() for that save's outcome, and then make this call again if it"
+                + " is still wanted.")
+            .formatted(doubt.transactionId),
+        false);
   }
 
-  private long commit(Consumer<Transaction> last) {
+  private static InDoubtException inDoubt(String id) {
+    return new InDoubtException(
+        id,
+        "The outcome of the save %s is not known yet. Call session.resolve() once the cluster can be reached."
+            .formatted(id));
+  }
+
+  private static String forgotten(String id) {
+    return ("The cluster has forgotten whether the save %s committed, and it may have. To go on,"
+            + " discard the session's edits, call session.resolve() and see what the database holds.")
+        .formatted(id);
+  }
+
+  private long commit(@Nullable Consumer<Transaction> last) {
     Function<Tx, Boolean> body =
         tx -> {
           onLost();
@@ -370,10 +397,13 @@ public final class Editor implements EditingSession {
           }
           SaveAttempt.Replaced replaced = log.replacedIn(tx);
           log.writeIn(tx);
-          last.accept(tx);
-          if (!last.equals(NO_BODY) && abandoned.pageCount() > 0) {
-            tx.forEachReference(references, id -> checkNotGone(abandoned, id));
+          if (last != null) {
+            last.accept(tx);
+            if (abandoned.pageCount() > 0) {
+              tx.forEachReference(references, id -> checkNotGone(abandoned, id));
+            }
           }
+          tx.message = log.messagesAnd(tx.message);
           SaveAttempt save = new SaveAttempt(tx.snapshot(), log.witness(), replaced);
           lastSave.next = save;
           lastSave = save;
@@ -385,8 +415,9 @@ public final class Editor implements EditingSession {
       // One that the last body throws is about some other commit.
       if (lastSave.state instanceof SaveAttempt.Sent) {
         lastSave.state = new SaveAttempt.InDoubt(e.transactionId());
-        Object thread = shared.session.platform.currentThread();
-        untold.add(new Untold(lastSave, e.transactionId(), last, thread, false));
+        lastDoubted = lastSave;
+        untold = new Doubted(lastSave, e.transactionId(), last != null);
+        throw inDoubt(e.transactionId());
       }
       throw e;
     } finally {
@@ -428,11 +459,7 @@ public final class Editor implements EditingSession {
           if (runner.read(cache, view -> save.isMissingFrom((Attempt) view))) {
             save.state = new SaveAttempt.Lost();
           } else if (save.isUndecided()) {
-            throw new InDoubtException(
-                id,
-                ("The cluster has forgotten whether the save %s committed, and it may have. To go on,"
-                        + " discard the session's edits and see what the database holds.")
-                    .formatted(id));
+            throw new InDoubtException(id, forgotten(id), false);
           }
         }
       }
@@ -442,7 +469,7 @@ public final class Editor implements EditingSession {
   /** A doubt that nobody can resolve matters only while the session has edits of that save. */
   private void dropDoubt() {
     if (lastSave.state instanceof SaveAttempt.InDoubt) {
-      lastSave.state = new SaveAttempt.Lost();
+      lastSave.state = new SaveAttempt.Forgotten();
     }
   }
 
@@ -454,18 +481,20 @@ public final class Editor implements EditingSession {
         shared.refiller.awaitPicture(shared.fetcher.newDeadline());
       }
     } else if (log.isEmpty()) {
-      untold.clear();
       lastSave = new SaveAttempt();
       log = new EditLog(shared.session.cache());
     }
   }
 
-  private List<Edit> redoClashing() {
+  private List<Edit> redoClashing(List<Clash> listed) {
+    Map<Long, Long> accepted = new HashMap<>();
+    listed.forEach(clash -> accepted.merge(clash.id(), clash.currentVersion(), Math::max));
     Set<Edit> replaced = new HashSet<>();
-    findClashes().forEach(clash -> replaced.add(clash.edit()));
+    acceptedClashes(accepted).forEach(clash -> replaced.add(clash.edit()));
     if (replaced.isEmpty()) {
       return List.of();
     }
+    Map<Long, Long> known = new HashMap<>(accepted);
     long present = readIndex();
     EditLog next = new EditLog(log.cache);
     PageMasks rewritten = new PageMasks();
@@ -478,21 +507,51 @@ public final class Editor implements EditingSession {
           || edit.touches(rewritten)) {
         replaced.add(edit);
         gone.addAll(edit.created);
-        RecordedEdit again = append(next, edit.label(), edit.body, present, gone, Run.AGAIN);
+        edit.addVersionsTo(known);
+        RecordedEdit again = append(next, edit.label(), edit.body, present, gone, known);
         again.writes.forEach(write -> rewritten.add(write.id()));
         redone.add(again);
       } else {
         next.add(edit);
       }
     }
+    acceptedClashes(accepted); // A colleague may have committed while the bodies ran.
     abandoned.addAll(gone);
     log = next;
     return List.copyOf(redone);
   }
 
-  /** Runs a body on top of a log, and adds the edit to it. */
+  /** The present clashes. Throws if one is with a version that was neither listed nor shown. */
+  private List<Clash> acceptedClashes(Map<Long, Long> listed) {
+    List<Clash> clashes = findClashes();
+    for (Clash clash : clashes) {
+      long known =
+          Math.max(listed.getOrDefault(clash.id(), 0L), displayed.of(clash.id()).orElse(0));
+      if (clash.currentVersion() > known) {
+        throw new ConflictException(
+            clash.id(),
+            clash.versionRead(),
+            clash.currentVersion(),
+            ("Nothing was redone, because this clash of \"%s\" has been neither listed nor"
+                    + " displayed. Call clashes(), show the user the list, and redo that.")
+                .formatted(clash.edit().label()));
+      }
+    }
+    return clashes;
+  }
+
+  /**
+   * Runs a body on top of a log, and adds the edit to it.
+   *
+   * @param accepted for a redo, the version of each object that the user has accepted
+   */
   private RecordedEdit append(
-      EditLog to, String label, Consumer<Transaction> body, long present, PageMasks gone, Run run) {
+      EditLog to,
+      String label,
+      Consumer<Transaction> body,
+      long present,
+      PageMasks gone,
+      @Nullable Map<Long, Long> accepted) {
     try (Draft draft = new Draft(shared, to, present)) {
       runBody(draft, body);
       draft.checkOpen();
@@ -505,10 +564,9 @@ public final class Editor implements EditingSession {
       if (to.hasCreated() || gone.pageCount() > 0) {
         draft.forEachReference(references, id -> onReference(draft, to, gone, id));
       }
-      RecordedEdit edit =
-          new RecordedEdit(label, body, draft, displayed, displayedKeys, run == Run.AGAIN);
+      RecordedEdit edit = new RecordedEdit(label, body, draft, displayed, displayedKeys, accepted);
       // A redo is not refused, since it takes the place of others and may be the only way to save.
-      if (run == Run.FIRST && !to.cache.budget.edits.hasRoom(edit.heapBytes())) {
+      if (accepted == null && !to.cache.budget.edits.hasRoom(edit.heapBytes())) {
         throw new LimitExceededException(
             "Unsaved edits have filled their share of the heap. This edit was not made, and the"
                 + " earlier ones are kept: save or discard them first.");
@@ -589,14 +647,14 @@ public final class Editor implements EditingSession {
   }
 
   private <T> T exclusively(Supplier<T> work) {
-    return exclusively(() -> false, true, work);
+    return exclusively(false, true, work);
   }
 
   /**
    * @param despiteDoubt whether the work may go on if the last save's outcome is forgotten
    * @param needsCluster whether the work itself waits for the cluster
    */
-  private <T> T exclusively(BooleanSupplier despiteDoubt, boolean needsCluster, Supplier<T> work) {
+  private <T> T exclusively(boolean despiteDoubt, boolean needsCluster, Supplier<T> work) {
     shared.bodies.checkOutside("An editing session");
     Deadline deadline = shared.fetcher.newDeadline();
     int timeoutsBefore = timeouts.get();
@@ -610,7 +668,7 @@ public final class Editor implements EditingSession {
       try {
         settle();
       } catch (InDoubtException forgotten) {
-        if (!despiteDoubt.getAsBoolean()) {
+        if (!despiteDoubt) {
           throw forgotten;
         }
       }

@@ -55,7 +55,7 @@ final class RecordedEdit implements EditingSession.Edit {
   /** The newest of the committed versions that it read. It fits no earlier commit. */
   final long newestRead;
 
-  /** Whether the user has chosen to make it on whatever was there, shown or not. */
+  /** Whether the user has accepted the versions that it replaces, by a redo. */
   final boolean isRedone;
 
   private final String label;
@@ -71,10 +71,10 @@ final class RecordedEdit implements EditingSession.Edit {
       Draft draft,
       ShownVersions shown,
       ShownSpans shownKeys,
-      boolean isRedone) {
+      @Nullable Map<Long, Long> accepted) {
     this.label = label;
     this.body = body;
-    this.isRedone = isRedone;
+    isRedone = accepted != null;
     message = draft.message;
     writes = draft.writes.inOrder();
     created = draft.created.toSet();
@@ -101,13 +101,21 @@ final class RecordedEdit implements EditingSession.Edit {
         long version = versions[i + 1];
         replaced[indexOf(id)] = version;
         // The person may have computed the new value from the display, and so rests on that too.
-        if (!isRedone && !readUnsaved.contains(id) && !created.contains(id)) {
+        if (!readUnsaved.contains(id) && !created.contains(id)) {
           if (draft.spans.get(id) instanceof ShownSpans.Span span) {
             shownKeys.numberOf(id, span).ifPresent(number -> shown.putIfAbsent(id, number));
           }
-          versions[i + 1] = Math.min(version, shown.of(id).orElse(version));
+          long known = accepted == null ? 0 : accepted.getOrDefault(id, 0L);
+          versions[i + 1] = Math.min(version, Math.max(known, shown.of(id).orElse(version)));
         }
       }
+    }
+  }
+
+  /** Raises each object's number to the version that this edit rests on. */
+  void addVersionsTo(Map<Long, Long> known) {
+    for (int i = 0; i < versions.length; i += 2) {
+      known.merge(versions[i], versions[i + 1], Math::max);
     }
   }
 

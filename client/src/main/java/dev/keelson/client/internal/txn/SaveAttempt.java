@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * the session's lock, since edits must never be shown over a snapshot that has their own save.
  */
 final class SaveAttempt {
-  /** It goes from {@link Sent} to any other, and from {@link InDoubt} to one of the last two. */
+  /** It goes from {@link Sent} to any other, and from {@link InDoubt} to one of the last three. */
   sealed interface State {}
 
   record Sent() implements State {}
@@ -17,6 +17,9 @@ final class SaveAttempt {
   record InDoubt(String transactionId) implements State {}
 
   record Lost() implements State {}
+
+  /** Nobody can tell any more, and the session has none of its edits left. */
+  record Forgotten() implements State {}
 
   record Committed(long number) implements State {}
 

@@ -2,6 +2,7 @@ package dev.keelson.client.internal.txn;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.Database;
@@ -9,6 +10,7 @@ import dev.keelson.client.EditingSession;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.Outcome;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
@@ -156,7 +158,7 @@ class EditorTest extends ScriptedTest {
     session.read(EditorTest::sum);
     set(80, X);
     move(X, Y, 10);
-    assertThat(session.redo()).hasSize(1);
+    assertThat(session.redo(session.clashes())).hasSize(1);
     session.save();
     move(X, Y, 10);
     assertThat(session.clashes()).isEmpty();
@@ -187,29 +189,141 @@ class EditorTest extends ScriptedTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aSaveThatIsRepeatedAfterADoubtRunsItsBodyOnce(boolean committed) {
+  void untilADoubtIsResolvedEditsAndSavesOnAnyThreadDoNothing(boolean committed) {
     move(X, Y, 10);
-    saveInDoubt(committed, adding(1));
-    session.clashes();
-    assertThat(session.save(adding(1))).isEqualTo(cluster.current(X).number());
-    assertThat(read(db, Z)).isEqualTo(1);
-    session.save(adding(1));
-    assertThat(read(db, Z)).isEqualTo(2);
+    Consumer<Transaction> body = adding(1);
+    saveInDoubt(committed, body);
+    session.clashes(); // The session may learn the outcome, but the program has not.
+    List<Runnable> calls =
+        List.of(
+            () -> session.save(body),
+            () -> session.save(adding(100)),
+            session::save,
+            () -> move(X, Y, 1));
+    for (Runnable call : calls) {
+      assertDoesNothing(call);
+      onAnotherThread(() -> assertDoesNothing(call));
+    }
+    assertThat(read(db, Z)).isEqualTo(committed ? 1 : 0);
+
+    Outcome outcome =
+        committed ? new Outcome.Committed(cluster.current(X).number()) : new Outcome.Aborted();
+    assertThat(List.of(session.resolve(), session.resolve())).containsOnly(outcome);
+    assertThat(session.edits()).hasSize(committed ? 0 : 1);
+    session.save(body);
+    assertThat(List.of(read(db, Y), read(db, Z))).containsExactly(10L, committed ? 2L : 1L);
   }
 
   @Test
-  void anotherThreadsSavesLeaveTheOutcomeForTheRepeat() {
+  void aSecondDoubtHasItsOwnIdAndOutcome() {
+    String first = saveInDoubt(true, adding(1));
+    session.resolve();
+    onAnotherThread(() -> move(X, Y, 10));
+    String second = saveInDoubt(false, adding(1));
+
+    assertThat(assertDoesNothing(() -> session.save(adding(1))))
+        .isEqualTo(second)
+        .isNotEqualTo(first);
+    assertThat(session.resolve()).isEqualTo(new Outcome.Aborted());
+    assertThat(session.save(adding(1))).isEqualTo(cluster.current(Y).number());
+    assertThat(read(db, Z)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void repeatingAPlainSaveResolvesIt(boolean committed) {
     move(X, Y, 10);
+    inDoubt(committed, session::save);
+    assertDoesNothing(() -> session.save(adding(1)));
+    cluster.once(
+        Request.Resolve.class,
+        resolve -> resolve.answer(new Reply.Refused(Reply.Reason.DENIED, "not just now")));
+    assertThat(catchThrowableOfType(InDoubtException.class, session::save).concernsThisCall())
+        .isTrue();
+
+    assertThat(session.save()).isEqualTo(cluster.current(X).number());
+    move(X, Y, 1);
+    session.save();
+    assertThat(List.of(read(db, Y), read(db, Z))).containsExactly(11L, 0L);
+  }
+
+  @Test
+  void aDoubtStandsIfResolvingFails() {
+    assertThatThrownBy(session::resolve).isInstanceOf(IllegalStateException.class);
     saveInDoubt(true, adding(1));
-    long number = cluster.current(X).number();
-    onAnotherThread(
-        () -> {
-          assertThat(session.save()).isEqualTo(number);
-          session.save();
-          return session.save(adding(100));
+    cluster.once(
+        Request.Resolve.class,
+        resolve -> resolve.answer(new Reply.Refused(Reply.Reason.DENIED, "not just now")));
+    assertThatThrownBy(session::resolve).isInstanceOf(KeelsonException.class);
+    assertDoesNothing(() -> session.save(adding(1)));
+    assertThat(session.resolve()).isInstanceOf(Outcome.Committed.class);
+  }
+
+  @Test
+  void aForgottenDoubtAboutABodyAloneEndsAsUnknown() {
+    saveInDoubt(true, adding(1));
+    forgetOutcomes();
+    assertThat(session.resolve()).isEqualTo(new Outcome.Unknown());
+    move(X, Y, 10);
+    session.save();
+    assertThat(List.of(read(db, Y), read(db, Z))).containsExactly(10L, 1L);
+  }
+
+  @Test
+  void aRedoAcceptsOnlyVersionsThatWereListed() {
+    EditingSession.Edit edit = move(X, Y, 10);
+    set(5, X);
+    assertThatThrownBy(session::redo).hasMessageContaining("clashes()");
+    List<EditingSession.Clash> listed = session.clashes();
+    set(7, Y);
+    assertThatThrownBy(session::redo).isInstanceOf(ConflictException.class);
+    session.clashes();
+    assertThatThrownBy(() -> session.redo(listed)).isInstanceOf(ConflictException.class);
+    assertThat(session.edits()).containsExactly(edit);
+
+    session.redo();
+    session.save();
+    assertThat(List.of(read(db, X), read(db, Y))).containsExactly(-5L, 17L);
+  }
+
+  @Test
+  void aRedoAcceptsAVersionThatWasShown() {
+    session.write("copy", tx -> tx.put(Y, tx.get(X)));
+    set(5, X);
+    session.read(view -> value(view, X));
+    session.redo();
+    session.save();
+    assertThat(read(db, Y)).isEqualTo(5);
+  }
+
+  @Test
+  void aRedoDoesNotAcceptWhatIsCommittedWhileItRuns() {
+    AtomicBoolean races = new AtomicBoolean();
+    session.write(
+        "first",
+        tx -> {
+          tx.put(X, bytes(1));
+          if (races.get()) {
+            set(40, Y);
+            db.snapshot().close();
+          }
         });
-    assertThat(session.save(adding(1))).isEqualTo(number);
-    assertThat(read(db, Z)).isEqualTo(101);
+    session.write("second", tx -> tx.put(Y, tx.get(X)));
+    set(5, X);
+    races.set(true);
+    assertThatThrownBy(() -> session.redo(session.clashes())).isInstanceOf(ConflictException.class);
+  }
+
+  @Test
+  void aRedoneEditThatTurnsToAnotherObjectRestsOnTheDisplayOfIt() {
+    session.read(EditorTest::sum);
+    session.write("choose", tx -> tx.put(value(tx, X) == 0 ? Y : Z, bytes(1)));
+    set(5, X, Z);
+    session.redo(session.clashes());
+    assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
+    session.redo(session.clashes());
+    session.save();
+    assertThat(read(db, Z)).isEqualTo(1);
   }
 
   @ParameterizedTest
@@ -230,18 +344,6 @@ class EditorTest extends ScriptedTest {
   }
 
   @Test
-  void anotherThreadsEditsDoNotLetTheRepeatRunTheBodyAgain() {
-    saveInDoubt(true, adding(1));
-    long number = cluster.current(Z).number();
-    onAnotherThread(() -> List.of(move(X, Y, 4), move(X, Y, 6)));
-    assertThatThrownBy(() -> session.save(adding(1)))
-        .isExactlyInstanceOf(KeelsonException.class)
-        .hasMessageContaining("commit " + number);
-    session.save();
-    assertThat(List.of(read(db, Y), read(db, Z))).containsExactly(10L, 1L);
-  }
-
-  @Test
   void aCallThatWaitedOutItsTimeoutBehindOneThatTimedOutWaitsNoLonger() {
     FutureTask<EditingSession.Edit> queued = new FutureTask<>(() -> move(X, Y, 10));
     Consumer<Transaction> timingOut =
@@ -253,46 +355,6 @@ class EditorTest extends ScriptedTest {
     assertThatThrownBy(() -> session.write("first", timingOut)).hasMessage("scripted");
     assertThatThrownBy(queued::get).hasCauseInstanceOf(UnavailableException.class);
     move(X, Y, 10);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aRepeatThatWaitsBehindAnotherCallNeverDeniesItsSave(boolean isInterrupted) throws Exception {
-    saveInDoubt(true, adding(1));
-    long number = cluster.current(Z).number();
-    FutureTask<Long> repeat = new FutureTask<>(() -> session.save(adding(1)));
-    Consumer<Transaction> timingOut =
-        _ -> {
-          Thread saver = awaitQueued(repeat);
-          if (isInterrupted) {
-            saver.interrupt();
-            ScriptedCluster.awaitTrue(repeat::isDone);
-          }
-          cluster.compute(ScriptedCluster.options().timeout());
-          throw new UnavailableException("scripted");
-        };
-    assertThatThrownBy(() -> session.write("ahead", timingOut)).hasMessage("scripted");
-
-    if (isInterrupted) {
-      assertThatThrownBy(repeat::get).hasCauseInstanceOf(InDoubtException.class);
-    }
-    assertThat(isInterrupted ? session.save(adding(1)) : repeat.get()).isEqualTo(number);
-    assertThat(read(db, Z)).isEqualTo(1);
-  }
-
-  @Test
-  void aSaveWithAnotherBodyDoesNotBorrowTheDoubtOfAnEarlierOne() {
-    saveInDoubt(true, adding(1));
-    Thread.currentThread().interrupt();
-    try {
-      assertThatThrownBy(() -> session.save(adding(100)))
-          .isExactlyInstanceOf(KeelsonException.class)
-          .hasMessageContaining("body was not run");
-    } finally {
-      Thread.interrupted();
-    }
-    assertThat(session.save(adding(1))).isEqualTo(cluster.current(Z).number());
-    assertThat(read(db, Z)).isEqualTo(1);
   }
 
   @Test
@@ -313,26 +375,13 @@ class EditorTest extends ScriptedTest {
   }
 
   @Test
-  void anAutosaveOnTheSameThreadDoesNotLetTheRepeatRunTheBodyAgain() {
-    saveInDoubt(true, adding(1));
-    long number = cluster.current(Z).number();
-    assertThat(session.save()).isEqualTo(number);
-    assertThat(session.save()).isZero();
-    assertThatThrownBy(() -> session.save(adding(1)))
-        .isExactlyInstanceOf(KeelsonException.class)
-        .hasMessageContaining("commit " + number);
-    assertThat(read(db, Z)).isEqualTo(1);
-    session.save(adding(1));
-    assertThat(read(db, Z)).isEqualTo(2);
-  }
-
-  @Test
   void editsThatLeftNoTraceAreSavedOnceTheClusterHasForgottenTheDoubt() {
     move(X, Y, 10);
     saveInDoubt(false, adding(1));
     forgetOutcomes();
     set(5, X);
-    session.redo();
+    assertThat(session.resolve()).isEqualTo(new Outcome.Aborted());
+    session.redo(session.clashes());
     session.save(adding(1));
     assertThat(List.of(read(db, X), read(db, Y), read(db, Z))).containsExactly(-5L, 10L, 1L);
   }
@@ -343,6 +392,7 @@ class EditorTest extends ScriptedTest {
     long made = session.update("make", tx -> tx.create(bytes(1)));
     saveInDoubt(true, _ -> {});
     forgetOutcomes();
+    assertThat(session.resolve()).isEqualTo(new Outcome.Unknown());
     assertThatThrownBy(session::save).hasMessageContaining("discard");
     assertThat(session.discard(first)).containsExactly(first);
     assertThatThrownBy(session::save).isInstanceOf(InDoubtException.class);
@@ -355,40 +405,6 @@ class EditorTest extends ScriptedTest {
     move(X, Y, 1);
     session.save();
     assertThat(read(db, Y)).isEqualTo(11);
-  }
-
-  @Test
-  void aNewEditEndsAForgottenDoubtAboutABodyAlone() {
-    saveInDoubt(true, adding(1));
-    forgetOutcomes();
-    assertThatThrownBy(() -> session.save(adding(1))).isInstanceOf(InDoubtException.class);
-    move(X, Y, 10);
-    session.save();
-    assertThat(List.of(read(db, Y), read(db, Z))).containsExactly(10L, 1L);
-  }
-
-  @Test
-  void aRepeatedSaveThatCannotResolveTheFirstIsInDoubtToo() {
-    move(X, Y, 10);
-    saveInDoubt(true, adding(1));
-    cluster.once(
-        Request.Resolve.class,
-        resolve -> resolve.answer(new Reply.Refused(Reply.Reason.DENIED, "not just now")));
-    assertThatThrownBy(() -> session.save(adding(1))).isInstanceOf(InDoubtException.class);
-    assertThat(session.save(adding(1))).isEqualTo(cluster.current(X).number());
-    assertThat(read(db, Z)).isEqualTo(1);
-  }
-
-  @Test
-  void anotherBodyIsNotTakenForTheOneThatWasInDoubt() {
-    move(X, Y, 10);
-    saveInDoubt(true, adding(1));
-    assertThatThrownBy(() -> session.save(adding(100)))
-        .isExactlyInstanceOf(KeelsonException.class)
-        .hasMessageContaining("commit " + cluster.current(X).number());
-    assertThat(read(db, Z)).isEqualTo(1);
-    session.save(adding(100));
-    assertThat(read(db, Z)).isEqualTo(101);
   }
 
   @Test
@@ -409,14 +425,6 @@ class EditorTest extends ScriptedTest {
   }
 
   @Test
-  void editsAfterADoubtAreSavedWithTheirOwnBody() {
-    saveInDoubt(true, adding(1));
-    move(X, Y, 10);
-    session.save(adding(1));
-    assertThat(List.of(read(db, Y), read(db, Z))).containsExactly(10L, 2L);
-  }
-
-  @Test
   void editsThatWereInDoubtBeforeARestoreCanBeDiscarded() {
     EditingSession.Edit edit = move(X, Y, 10);
     saveInDoubt(false, _ -> {});
@@ -425,6 +433,7 @@ class EditorTest extends ScriptedTest {
     cluster.cutAll();
     read(db, X);
     assertThatThrownBy(session::save).isInstanceOf(KeelsonException.class);
+    assertThat(session.resolve()).isEqualTo(new Outcome.Unknown());
     assertThat(session.discard(edit)).containsExactly(edit);
     move(X, Y, 3);
     session.save();
@@ -447,7 +456,8 @@ class EditorTest extends ScriptedTest {
     long made = session.update("copy", tx -> tx.create(tx.get(X)));
     session.write("name", tx -> tx.setRoot("deck", made));
     set(1, X);
-    assertThatThrownBy(session::redo).isInstanceOf(NoSuchObjectException.class);
+    assertThatThrownBy(() -> session.redo(session.clashes()))
+        .isInstanceOf(NoSuchObjectException.class);
     assertThat(session.edits()).hasSize(2);
   }
 
@@ -490,12 +500,23 @@ class EditorTest extends ScriptedTest {
     }
   }
 
-  /** A new lambda each time, as in a loop that repeats a call. */
   private static Consumer<Transaction> adding(long amount) {
     return tx -> tx.put(Z, bytes(value(tx, Z) + amount));
   }
 
-  private void saveInDoubt(boolean committed, Consumer<Transaction> last) {
+  /** Returns the id of the save that stands in the way. */
+  private static String assertDoesNothing(Runnable call) {
+    InDoubtException refusal = catchThrowableOfType(InDoubtException.class, call::run);
+    assertThat(refusal).hasMessageContaining("session.resolve()");
+    assertThat(refusal.concernsThisCall()).isFalse();
+    return refusal.transactionId();
+  }
+
+  private String saveInDoubt(boolean committed, Consumer<Transaction> last) {
+    return inDoubt(committed, () -> session.save(last));
+  }
+
+  private String inDoubt(boolean committed, Runnable save) {
     cluster.once(
         Request.Commit.class,
         commit -> {
@@ -505,7 +526,9 @@ class EditorTest extends ScriptedTest {
           commit.answer(new Reply.Unknown());
         });
     cluster.once(Request.Resolve.class, resolve -> resolve.answer(new Reply.Unknown()));
-    assertThatThrownBy(() -> session.save(last)).isInstanceOf(InDoubtException.class);
+    InDoubtException doubt = catchThrowableOfType(InDoubtException.class, save::run);
+    assertThat(doubt.concernsThisCall()).isTrue();
+    return doubt.transactionId();
   }
 
   private void forgetOutcomes() {

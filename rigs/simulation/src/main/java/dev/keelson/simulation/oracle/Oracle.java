@@ -101,7 +101,7 @@ public final class Oracle implements Tap {
 
   /** Recognises a run by its message, or else by a value. */
   private Run senderOf(Request.Commit commit, Workstation workstation) {
-    String message = commit.message();
+    String message = commit.message().substring(commit.message().lastIndexOf('\n') + 1);
     if (message.startsWith(Run.SIGNATURE)) {
       return runs.get(Integer.parseInt(message.substring(Run.SIGNATURE.length())));
     } else if (message.startsWith(Run.UNDO)) {
@@ -154,7 +154,7 @@ public final class Oracle implements Tap {
 
   /** What the commit with this number said of itself, as of the last check. */
   public String messageOf(long number) {
-    return commits.get((int) number - 1).run.message;
+    return commits.get((int) number - 1).run.wholeMessage();
   }
 
   /** The objects that the commit with this number wrote or deleted, as of the last check. */

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a transaction's body: what it saw and what it wrote. */
@@ -46,6 +47,7 @@ public final class Run {
   boolean writesThroughLibrary;
 
   private final int number;
+  private final List<String> editMessages = new ArrayList<>();
   private final List<Sight> sights = new ArrayList<>();
   private final Set<Long> overwritten = new TreeSet<>();
 
@@ -167,7 +169,14 @@ public final class Run {
     created.addAll(edit.created);
     writes.putAll(edit.writes);
     writesThroughLibrary |= edit.writesThroughLibrary;
-    message = edit.message.isEmpty() ? message : edit.message;
+    editMessages.add(edit.message);
+  }
+
+  /** What its commit says: the messages of the edits that it saves, and then its own. */
+  String wholeMessage() {
+    return Stream.concat(editMessages.stream(), Stream.of(message))
+        .filter(line -> !line.isEmpty())
+        .collect(Collectors.joining("\n"));
   }
 
   /** As a display, must see an edit's writes in place of what is committed. */

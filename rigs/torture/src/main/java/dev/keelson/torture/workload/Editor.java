@@ -68,7 +68,7 @@ final class Editor {
         if (recorded) {
           throw e; // The run is on record with edits that would now change.
         } else if (redoes) {
-          session.redo();
+          session.redo(session.clashes());
         } else {
           session.clashes().forEach(clash -> session.discard(clash.edit()));
         }
