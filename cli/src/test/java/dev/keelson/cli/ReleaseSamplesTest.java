@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.keelson.cli.SampleShip.Deck;
 import dev.keelson.cli.SampleShip.Pipe;
+import dev.keelson.cli.SampleValves.Valve;
+import dev.keelson.client.Admin;
 import dev.keelson.client.Claim;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.History;
@@ -24,6 +26,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -31,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
@@ -44,7 +48,8 @@ class ReleaseSamplesTest {
   enum Release {
     FIRST("0.1.0", "ship.backup"),
     SECOND("0.2.0", "ship.backup", "later.backup"),
-    THIRD("0.3.0", "ship.backup", "later.backup");
+    THIRD("0.3.0", "ship.backup", "later.backup"),
+    FOURTH("0.4.0", "ship.backup", "later.backup");
 
     private final String version;
     private final List<String> backups;
@@ -52,6 +57,10 @@ class ReleaseSamplesTest {
     Release(String version, String... backups) {
       this.version = version;
       this.backups = List.of(backups);
+    }
+
+    boolean hasValves() {
+      return compareTo(FOURTH) >= 0;
     }
 
     Path sample(String name) {
@@ -72,45 +81,88 @@ class ReleaseSamplesTest {
             assertThat(db.lockHolder(pipes.get(0))).contains(SampleShip.LOCK_HOLDER);
             assertThat(db.lockHolder(pipes.get(1))).contains(SampleShip.LOCK_HOLDER);
             assertThat(db.lockHolder(pipes.get(2))).isEmpty();
-            assertWholeAndWritable(db);
+            assertWholeAndWritable(release, db);
           }
         });
     // By now this version has written to the folders too.
     runCluster(
         options -> {
           try (Keelson db = Keelson.connect(options)) {
-            assertWholeAndWritable(db);
+            assertWholeAndWritable(release, db);
           }
         });
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"SECOND", "THIRD"})
+  @EnumSource(names = {"SECOND", "THIRD", "FOURTH"})
   void dataFoldersKeepTheHistoryTheClaimsAndADeferredCommit(Release release) throws IOException {
     unpackCluster(release);
     for (int start = 0; start < 2; start++) {
       runCluster(
           options -> {
             try (Keelson db = Keelson.connect(options.withName("dan"))) {
-              assertHistory(db);
+              assertHistory(release, db);
               assertClaims(db);
-              assertWholeAndWritable(db);
+              assertWholeAndWritable(release, db);
             }
           });
     }
   }
 
   @Test
+  void dataFoldersKeepTheirPinsAndTheTimesOfCommits() throws IOException {
+    unpackCluster(Release.FOURTH);
+    List<Instant> times =
+        Files.readAllLines(Release.FOURTH.sample("times.txt")).stream()
+            .map(Instant::parse)
+            .toList();
+    for (int start = 0; start < 2; start++) {
+      runCluster(
+          options -> {
+            try (Keelson db = Keelson.connect(options);
+                Admin admin = Admin.connect(options)) {
+              // The second start may also find the pins of the first one's own reads.
+              for (String node : options.addresses()) {
+                assertThat(admin.status(node).gauges())
+                    .filteredOn(gauge -> gauge.name().equals("pinned_snapshots"))
+                    .singleElement()
+                    .matches(gauge -> gauge.value() >= 2);
+              }
+              History history = db.raw().history();
+              for (int number = 1; number <= times.size(); number++) {
+                Instant time = times.get(number - 1);
+                assertThat(history.commit(number).time()).isEqualTo(time);
+                assertThat(history.commitAt(time)).isEqualTo(times.lastIndexOf(time) + 1);
+              }
+              try (var before = db.history().asOf(6)) {
+                Ref<Valve> first = before.root(SampleValves.BY_FRAME).get(before, 0).orElseThrow();
+                assertThat(before.get(first)).isEqualTo(SampleValves.valve(-1));
+              }
+            }
+          });
+    }
+  }
+
+  @Test
+  void stoppedDataFoldersAreSalvagedWhole() throws IOException {
+    unpackCluster(Release.FOURTH);
+    Path backup = folder.resolve("salvaged.backup");
+    keelson("salvage", "--out", backup, folder.resolve("node-2/data")).succeeds();
+    assertLoadedWhole(Release.FOURTH, List.of("restore", "--promote"), List.of(backup));
+  }
+
+  @Test
   void rehearsalStaysOneUntilItIsPromoted() throws IOException {
-    unpack(Release.THIRD.sample("rehearsal.zip"));
+    Release release = Release.THIRD;
+    unpack(release.sample("rehearsal.zip"));
     runCluster(
         options -> {
           try (Keelson db = Keelson.connect(options.withRehearsal(true))) {
-            db.write(ReleaseSamplesTest::assertWhole);
+            db.write(tx -> assertWhole(release, tx));
           }
           keelson("promote", "--cluster=" + options.addresses().getFirst()).succeeds();
           try (Keelson db = Keelson.connect(options)) {
-            assertWholeAndWritable(db);
+            assertWholeAndWritable(release, db);
           }
         });
   }
@@ -133,52 +185,53 @@ class ReleaseSamplesTest {
     runCluster(
         options -> {
           try (Keelson db = Keelson.connect(options.withCacheFile(cache))) {
-            assertWhole(db.offline());
-            assertWholeAndWritable(db);
+            assertWhole(release, db.offline());
+            assertWholeAndWritable(release, db);
           }
         });
   }
 
   @ParameterizedTest
   @EnumSource
-  void backupsAreRestoredWhole(Release release) {
+  void backupsAreRestoredWhole(Release release) throws IOException {
     List<Path> chain = release.backups.stream().map(release::sample).toList();
     chain.forEach(backup -> keelson("backup", "verify", backup).succeeds());
-    assertLoadedWhole(List.of("restore", "--promote"), chain);
+    assertLoadedWhole(release, List.of("restore", "--promote"), chain);
   }
 
   @ParameterizedTest
   @EnumSource
-  void exportIsImportedWhole(Release release) {
-    assertLoadedWhole(List.of("import"), List.of(release.sample("ship.jsonl")));
+  void exportIsImportedWhole(Release release) throws IOException {
+    assertLoadedWhole(release, List.of("import"), List.of(release.sample("ship.jsonl")));
   }
 
-  private static void assertLoadedWhole(List<String> command, List<Path> samples) {
-    try (TestDatabase target = TestDatabase.start()) {
+  /** A promotion calls the addresses that the backup names, so it takes its turn too. */
+  private static void assertLoadedWhole(Release release, List<String> command, List<Path> samples)
+      throws IOException {
+    try (FileChannel _ = awaitTurn();
+        TestDatabase target = TestDatabase.start()) {
       keelson(command, "--cluster=" + target.addresses().getFirst(), samples).succeeds();
-      assertWholeAndWritable(Keelson.of(target.connect()));
+      assertWholeAndWritable(release, Keelson.of(target.connect()));
     }
   }
 
-  private static void assertHistory(Keelson db) {
+  private static void assertHistory(Release release, Keelson db) {
     History history = db.raw().history();
     assertThat(history.oldest()).isZero();
-    assertThat(history.commitsAfter(0).limit(8))
+    List<String> log = new ArrayList<>(Collections.nCopies(5, "ann: "));
+    if (release.hasValves()) {
+      log.addAll(List.of("ann: Fit the valves", "ann: Correct the first valve"));
+    }
+    log.addAll(List.of("bob: ", "bob: Gauge at 1", "bob: Gauge at 2"));
+    long last = log.size();
+    assertThat(history.commitsAfter(0).limit(last))
         .extracting(commit -> commit.author() + ": " + commit.message())
-        .containsExactly(
-            "ann: ",
-            "ann: ",
-            "ann: ",
-            "ann: ",
-            "ann: ",
-            "bob: ",
-            "bob: Gauge at 1",
-            "bob: Gauge at 2");
-    long gauge = history.commit(8).written().getFirst();
+        .containsExactlyElementsOf(log);
+    long gauge = history.commit(last).written().getFirst();
     assertThat(db.raw().<byte[]>read(view -> view.get(gauge))).containsExactly(2);
-    assertThat(history.versions(gauge).map(History.Revision::number)).containsExactly(8L, 7L, 6L);
+    assertThat(history.versions(gauge).map(History.Revision::number))
+        .containsExactly(last, last - 1, last - 2);
 
-    // The checkpoint holds the first two commits, and the log the rest.
     List<Ref<Pipe>> pipes = pipes(db);
     for (int number = 0; number < SampleShip.PIPES; number++) {
       Ref<Pipe> ref = pipes.get(number);
@@ -215,19 +268,29 @@ class ReleaseSamplesTest {
   }
 
   /** New objects must not take the place of old ones, deleted or not. */
-  private static void assertWholeAndWritable(Keelson db) {
+  private static void assertWholeAndWritable(Release release, Keelson db) {
     db.write(
         tx -> {
-          assertWhole(tx);
+          assertWhole(release, tx);
           for (Ref<Pipe> near : tx.get(tx.root(SampleShip.DECK)).pipes()) {
             tx.create(new Pipe("new", 0, Optional.empty()), near);
           }
         });
-    db.write(ReleaseSamplesTest::assertWhole);
+    db.write(tx -> assertWhole(release, tx));
   }
 
-  private static void assertWhole(ObjectView view) {
-    assertThat(view.raw().roots()).containsOnlyKeys("deck", "survey", SampleShip.DRAWING);
+  private static void assertWhole(Release release, ObjectView view) {
+    List<String> roots = new ArrayList<>(List.of("deck", "survey", SampleShip.DRAWING));
+    if (release.hasValves()) {
+      roots.add("valves");
+      assertThat(view.root(SampleValves.BY_FRAME).entries(view))
+          .extracting(valve -> Map.entry(valve.getKey(), view.get(valve.getValue())))
+          .containsExactlyElementsOf(
+              IntStream.range(0, SampleValves.VALVES)
+                  .mapToObj(frame -> Map.entry(frame, SampleValves.valve(frame)))
+                  .toList());
+    }
+    assertThat(view.raw().roots()).containsOnlyKeys(roots);
     assertThat(view.get(view.root(SampleShip.SURVEY))).isEqualTo(SampleShip.survey());
     assertThat(view.raw().get(view.raw().root(SampleShip.DRAWING).orElseThrow()))
         .isEqualTo(SampleShip.drawing());
@@ -260,10 +323,15 @@ class ReleaseSamplesTest {
   }
 
   /** The folders name their nodes' ports, so test runs on one machine take turns by a file lock. */
-  private void runCluster(Consumer<ClientOptions> test) throws IOException {
+  private static FileChannel awaitTurn() throws IOException {
     Path turn = Path.of(System.getProperty("java.io.tmpdir"), "keelson-release-samples.lock");
-    try (FileChannel channel = FileChannel.open(turn, CREATE, WRITE);
-        var _ = channel.lock()) {
+    FileChannel channel = FileChannel.open(turn, CREATE, WRITE);
+    var _ = channel.lock(); // Closing the channel releases it.
+    return channel;
+  }
+
+  private void runCluster(Consumer<ClientOptions> test) throws IOException {
+    try (FileChannel _ = awaitTurn()) {
       List<NodeConfig> configs =
           List.of("node-1", "node-2", "node-3").stream()
               .map(node -> folder.resolve(node).resolve("keelson.toml"))
