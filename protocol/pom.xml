@@ -12,4 +12,14 @@
   <properties>
     <maven.compiler.release>${workstation.release}</maven.compiler.release>
   </properties>
+
+  <build>
+    <resources>
+      <resource>
+        <!-- Fills in the release. -->
+        <directory>src/main/resources</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -50,7 +50,8 @@ import picocli.CommandLine.ScopeType;
       ExportCommand.class,
       SalvageCommand.class,
     },
-    footer = "%nIn a checkout also: demo, bench, torture, simulate, build, test, format, package.")
+    footer =
+        "%nIn a checkout also: demo, bench, torture, simulate, build, test, format, pin, package.")
 public final class Main {
   @Option(
       names = {"-h", "--help"},

@@ -806,7 +806,7 @@ class RestoreTest {
     keelson("restore", backup(old), target.at()).succeeds();
     old.stop();
     byte[] preamble = Wire.preamble().clone();
-    preamble[preamble.length - 1]--;
+    preamble[Wire.MAGIC_BYTES - 1]--;
     Credentials node = Credentials.load(old.folder.config(1).credentials());
     try (ServerSocket older = node.context().getServerSocketFactory().createServerSocket()) {
       older.bind(Addresses.resolve(old.addresses.getFirst()));

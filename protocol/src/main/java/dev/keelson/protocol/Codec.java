@@ -1,6 +1,8 @@
 package dev.keelson.protocol;
 
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The binary form of a message type, derived from its declaration so that no message has encoding
@@ -10,24 +12,52 @@ public final class Codec<T> {
   private final Class<T> type;
   private final Codecs.Form form;
 
-  private Codec(Class<T> type) {
+  /** The last version that changed the layout. */
+  private final FormatVersion changedIn;
+
+  private final Map<FormatVersion, Codec<T>> earlier = new ConcurrentHashMap<>();
+
+  private Codec(Class<T> type, FormatVersion version) {
+    Codecs derivation = new Codecs(version);
     this.type = type;
-    this.form = Codecs.of(type).as(Object.class);
+    this.form = derivation.of(type).as(Object.class);
+    this.changedIn = derivation.changedIn();
   }
 
-  /** The codec of a public record, or of a sealed interface of tagged records. Keep it. */
+  /**
+   * The codec of a public record, or of a sealed interface of tagged records, in the newest
+   * version. Keep it.
+   */
   public static <T> Codec<T> of(Class<T> type) {
-    return new Codec<>(type);
+    return new Codec<>(type, FormatVersion.NEWEST);
+  }
+
+  /** The codec of an earlier version, without what came {@link Since}. The first call is slow. */
+  public Codec<T> at(FormatVersion version) {
+    if (version.includes(changedIn)) {
+      return this;
+    }
+    Codec<T> known = earlier.get(version);
+    return known != null ? known : earlier.computeIfAbsent(version, v -> new Codec<>(type, v));
   }
 
   public void write(T value, Output out) {
     form.write(value, out);
   }
 
-  /** Writes a frame: four bytes of length, big-endian, then the value. */
+  /**
+   * Writes a frame: four bytes of length, big-endian, then the value.
+   *
+   * @throws NotInVersionException with nothing written
+   */
   public void writeFrame(T value, Output out) {
     int start = out.reserveInt();
-    write(value, out);
+    try {
+      write(value, out);
+    } catch (NotInVersionException e) {
+      out.truncate(start);
+      throw e;
+    }
     out.setInt(start, out.size() - start - Integer.BYTES);
   }
 

@@ -6,8 +6,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Builds encoders and decoders from types. A record is its components in order; a sealed type is a
  * {@link Tag} byte and its case; numbers and enum ordinals are varints; lists, strings and arrays
  * start with their length; {@code long[]} holds zigzag differences, which makes sorted ids short; a
- * nullable value starts with a presence byte.
+ * nullable value starts with a presence byte. What came {@link Since} a later version than the one
+ * asked for takes no bytes.
  */
 final class Codecs {
   /**
@@ -60,8 +63,14 @@ final class Codecs {
     }
   }
 
-  /** The cases of a sealed type. */
+  /** The cases of a sealed type that a version has. */
   record Cases(String name, Map<Class<?>, Integer> tags, @Nullable Form[] byTag) {}
+
+  /** A component that a version lacks, with its newest form, and its default in that form. */
+  record Absent(String name, Since since, Form form, byte[] fallback) {}
+
+  /** More than any default takes. */
+  private static final int DEFAULT_BYTES = 1024;
 
   /** A small record, the header of an array in it, and its place in a list. */
   private static final int ELEMENT_HEAP_BYTES = 64;
@@ -80,14 +89,27 @@ final class Codecs {
           long[].class, of("longs", "Longs", long[].class),
           ObjectSet.class, of("objects", "Objects", ObjectSet.class));
 
-  private Codecs() {}
+  private final FormatVersion version;
+  private FormatVersion changedIn = FormatVersion.V0_1;
 
-  static Form of(Class<?> type) {
+  Codecs(FormatVersion version) {
+    this.version = version;
+  }
+
+  /** The last version that brought a part of the forms built so far. */
+  FormatVersion changedIn() {
+    return changedIn;
+  }
+
+  Form of(Class<?> type) {
     Form basic = BASIC.get(type);
     if (basic != null) {
       return basic;
     } else if (type.isEnum()) {
-      Object[] constants = requireNonNull(type.getEnumConstants());
+      Object[] constants =
+          Arrays.stream(requireNonNull(type.getEnumConstants()))
+              .takeWhile(constant -> has(declarationOf((Enum<?>) constant)))
+              .toArray();
       return of(Arrays.toString(constants), "Enum", Object.class, Object[].class, constants);
     } else if (type.isRecord()) {
       return ofRecord(type);
@@ -97,7 +119,53 @@ final class Codecs {
     throw new IllegalArgumentException("No encoding for " + type);
   }
 
-  private static Form of(AnnotatedType type) {
+  private boolean has(AnnotatedElement declaration) {
+    Since since = declaration.getAnnotation(Since.class);
+    if (since == null) {
+      return true;
+    } else if (!version.includes(since.value())) {
+      return false;
+    }
+    changedIn = changedIn.orLater(since.value());
+    return true;
+  }
+
+  private static Field declarationOf(Enum<?> constant) {
+    try {
+      return constant.getDeclaringClass().getField(constant.name());
+    } catch (NoSuchFieldException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static NotInVersionException lacking(String name, AnnotatedElement declaration) {
+    Since since = declaration.getAnnotation(Since.class);
+    return new NotInVersionException(name, since == null ? FormatVersion.NEWEST : since.value());
+  }
+
+  private static Form ofAbsent(RecordComponent component) {
+    String name = component.getDeclaringRecord().getSimpleName() + "." + component.getName();
+    Since since = requireNonNull(component.getAnnotation(Since.class));
+    Form form = new Codecs(FormatVersion.NEWEST).of(component.getAnnotatedType()).as(Object.class);
+    Output fallback = new Output();
+    if (component.getType() == long.class) {
+      writeLong(since.orElse(), fallback);
+    } else if (component.getType() == int.class) {
+      writeInt(Math.toIntExact(since.orElse()), fallback);
+    } else if (since.orElse() != 0) {
+      throw new IllegalArgumentException(name + " is not a number, so it takes no orElse");
+    } else {
+      try {
+        form.write(form.read(new Input(new byte[DEFAULT_BYTES], 0, DEFAULT_BYTES)), fallback);
+      } catch (RuntimeException e) {
+        throw new IllegalArgumentException(name + " has no default. Make it nullable", e);
+      }
+    }
+    Absent absent = new Absent(name, since, form, fallback.toArray());
+    return of("", "Absent", Object.class, Absent.class, absent);
+  }
+
+  private Form of(AnnotatedType type) {
     if (type instanceof AnnotatedParameterizedType list
         && ((ParameterizedType) list.getType()).getRawType() == List.class) {
       Form element = of(list.getAnnotatedActualTypeArguments()[0]).as(Object.class);
@@ -134,10 +202,10 @@ final class Codecs {
     return new Form(layout, open.writer.bindTo(part), open.reader.bindTo(part));
   }
 
-  private static Form ofSealed(Class<?> type) {
+  private Form ofSealed(Class<?> type) {
     TreeMap<Integer, String> layouts = new TreeMap<>();
     Cases cases = new Cases(type.getSimpleName(), new IdentityHashMap<>(), new Form[256]);
-    for (Class<?> leaf : leaves(type).distinct().toList()) {
+    for (Class<?> leaf : leaves(type).distinct().filter(this::has).toList()) {
       int tag = requireNonNull(leaf.getAnnotation(Tag.class), leaf + " has no tag").value();
       Form form = of(leaf);
       if (layouts.put(tag, form.layout) != null) {
@@ -155,14 +223,17 @@ final class Codecs {
         : Stream.of(type);
   }
 
-  private static Form ofRecord(Class<?> type) {
+  private Form ofRecord(Class<?> type) {
     RecordComponent[] components = type.getRecordComponents();
     Form[] forms =
         Arrays.stream(components)
-            .map(c -> of(c.getAnnotatedType()).as(c.getType()))
+            .map(c -> (has(c) ? of(c.getAnnotatedType()) : ofAbsent(c)).as(c.getType()))
             .toArray(Form[]::new);
     String layout =
-        Arrays.stream(forms).map(Form::layout).collect(Collectors.joining(" ", "(", ")"));
+        Arrays.stream(forms)
+            .map(Form::layout)
+            .filter(part -> !part.isEmpty())
+            .collect(Collectors.joining(" ", "(", ")"));
     // The record's module may export it to this one alone.
     Codecs.class.getModule().addReads(type.getModule());
     MethodHandles.Lookup lookup = MethodHandles.lookup();
@@ -254,7 +325,11 @@ final class Codecs {
 
   @SuppressWarnings("EnumOrdinal") // The order of constants is part of the pinned layout.
   static void writeEnum(Object[] constants, Object value, Output out) {
-    out.writeVarLong(((Enum<?>) value).ordinal());
+    Enum<?> constant = (Enum<?>) value;
+    if (constant.ordinal() >= constants.length) {
+      throw lacking(constant.name(), declarationOf(constant));
+    }
+    out.writeVarLong(constant.ordinal());
   }
 
   static Object readEnum(Object[] constants, Input in) {
@@ -270,6 +345,24 @@ final class Codecs {
 
   static @Nullable Object readNullable(Form form, Input in) {
     return readBoolean(in) ? form.read(in) : null;
+  }
+
+  static void writeAbsent(Absent absent, @Nullable Object value, Output out) {
+    if (absent.since.droppable()) {
+      return;
+    }
+    int start = out.size();
+    absent.form.write(value, out);
+    boolean isDefault =
+        Arrays.equals(out.array(), start, out.size(), absent.fallback, 0, absent.fallback.length);
+    out.truncate(start);
+    if (!isDefault) {
+      throw new NotInVersionException(absent.name, absent.since.value());
+    }
+  }
+
+  static @Nullable Object readAbsent(Absent absent, Input in) {
+    return absent.form.read(new Input(absent.fallback, 0, absent.fallback.length));
   }
 
   static void writeList(Form element, List<?> list, Output out) {
@@ -290,7 +383,11 @@ final class Codecs {
   }
 
   static void writeCase(Cases cases, Object value, Output out) {
-    int tag = requireNonNull(cases.tags.get(value.getClass()));
+    Integer known = cases.tags.get(value.getClass());
+    if (known == null) {
+      throw lacking(value.getClass().getSimpleName(), value.getClass());
+    }
+    int tag = known;
     out.writeByte(tag);
     requireNonNull(cases.byTag[tag]).write(value, out);
   }

@@ -1,10 +1,17 @@
 package dev.keelson.protocol;
 
-/** The first frame on a connection, which says who is calling. */
+/**
+ * The first frame on a connection, which says who is calling. It is sent before a version is agreed
+ * on, so it can never change.
+ */
 public sealed interface Hello {
   /** A workstation or a tool. A certificate's name overrides this one. */
   @Tag(1)
-  record Client(String name) implements Hello {}
+  record Client(String name, ReleaseNumber release) implements Hello {
+    public Client(String name) {
+      this(name, ReleaseNumber.CURRENT);
+    }
+  }
 
   /**
    * Another node, which is answered with the called node's own hello. From then on it only sends.

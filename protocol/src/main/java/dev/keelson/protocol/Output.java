@@ -34,6 +34,11 @@ public final class Output {
     }
   }
 
+  /** Drops what was written past this size. */
+  void truncate(int to) {
+    size = to;
+  }
+
   public byte[] toArray() {
     return Arrays.copyOf(bytes, size);
   }

@@ -274,6 +274,13 @@ public sealed interface Request {
   @Tag(73)
   record CommitPiece(List<Write> writes) implements Request {}
 
+  /**
+   * Stands in for a call, or for the rest of one, that the connection's version cannot carry. It is
+   * refused in the order of the other answers.
+   */
+  @Tag(74)
+  record Unsupported(String why) implements Request {}
+
   /** Asks what a backup or a restore needs of the ledger. Answered {@link Reply.Described}. */
   @Tag(28)
   record Describe() implements Request {}

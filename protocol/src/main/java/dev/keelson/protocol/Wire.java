@@ -1,37 +1,73 @@
 package dev.keelson.protocol;
 
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.Arrays;
 
 /**
- * How a connection goes. Each side sends {@link #preamble}. The caller then sends a {@link Hello}
- * frame. A client goes on with {@link Call} frames and gets {@link Answer} frames.
+ * How a connection goes. Each side sends a {@link #preamble}, which ends with its {@link Offer} of
+ * versions. The caller sends a {@link Hello} frame right after its own. From then on both speak the
+ * newest version that both offered. A client goes on with {@link Call} frames and gets {@link
+ * Answer} frames. Up to the hello, nothing ever changes.
  */
 public final class Wire {
-  /** The version of every message between clients and nodes, and among nodes. */
-  public static final byte VERSION = 6;
+  /** The magic's last byte. Up to 0.4.0 it was the one version spoken, and no offer followed. */
+  private static final byte WITH_OFFER = 7;
 
-  public static final int PREAMBLE_BYTES = 8;
+  private static final byte[] MAGIC = {'K', 'E', 'E', 'L', 'S', 'O', 'N', WITH_OFFER};
+
+  public static final int MAGIC_BYTES = MAGIC.length;
+  public static final int PREAMBLE_BYTES = MAGIC_BYTES + Offer.BYTES;
   public static final Codec<Hello> HELLO = Codec.of(Hello.class);
   public static final Codec<Call> CALL = Codec.of(Call.class);
   public static final Codec<Answer> ANSWER = Codec.of(Answer.class);
 
-  private Wire() {}
-
-  public static byte[] preamble() {
-    return new byte[] {'K', 'E', 'E', 'L', 'S', 'O', 'N', VERSION};
-  }
-
   /** How the refusal of a Keelson of another version begins. */
   public static final String OTHER_VERSION = "the other side speaks protocol version ";
 
-  /** Throws {@link MalformedException}, saying why, unless the other side speaks this version. */
-  public static void checkPreamble(byte[] received) {
-    int mismatch = Arrays.mismatch(received, preamble());
-    if (mismatch == PREAMBLE_BYTES - 1 && received.length == PREAMBLE_BYTES) {
+  private Wire() {}
+
+  /** With all the versions of this build. */
+  public static byte[] preamble() {
+    return preamble(Offer.ALL);
+  }
+
+  public static byte[] preamble(Offer offer) {
+    Output out = new Output();
+    out.append(MAGIC, 0, MAGIC_BYTES);
+    offer.write(out);
+    return out.toArray();
+  }
+
+  /**
+   * Reads a node's preamble, and returns the version in which this client speaks with it.
+   *
+   * @throws MalformedException saying why, if there is none
+   */
+  public static FormatVersion readNodesPreamble(InputStream in) throws IOException {
+    checkMagic(readFully(in, MAGIC_BYTES));
+    return Offer.ALL.clientVersionWith(Offer.of(readFully(in, Offer.BYTES)));
+  }
+
+  /** Throws {@link MalformedException}, saying why, unless an offer follows these bytes. */
+  public static void checkMagic(byte[] received) {
+    int mismatch = Arrays.mismatch(received, MAGIC);
+    if (mismatch == MAGIC_BYTES - 1 && received[mismatch] < WITH_OFFER) {
       throw new MalformedException(
-          OTHER_VERSION + received[mismatch] + " and this side " + VERSION);
+          ("%s%d, so it runs Keelson 0.4.0 or earlier, which cannot work with %s. Stop all such"
+                  + " nodes, start them with the new release, and then upgrade the workstations")
+              .formatted(OTHER_VERSION, received[mismatch], ReleaseNumber.CURRENT));
     } else if (mismatch >= 0) {
       throw new MalformedException("the other side is not Keelson, or only one side uses TLS");
     }
+  }
+
+  private static byte[] readFully(InputStream in, int count) throws IOException {
+    byte[] bytes = in.readNBytes(count);
+    if (bytes.length < count) {
+      throw new EOFException("it closed the connection");
+    }
+    return bytes;
   }
 }

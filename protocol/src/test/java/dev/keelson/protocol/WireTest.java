@@ -76,9 +76,11 @@ class WireTest {
 
   @Test
   void anotherVersionIsNamed() {
-    byte[] preamble = Wire.preamble();
-    preamble[Wire.PREAMBLE_BYTES - 1] = 9;
-    assertThatThrownBy(() -> Wire.checkPreamble(preamble)).hasMessageContaining("version 9");
+    byte[] magic = Arrays.copyOf(Wire.preamble(), Wire.MAGIC_BYTES);
+    magic[Wire.MAGIC_BYTES - 1] = 6;
+    assertThatThrownBy(() -> Wire.checkMagic(magic))
+        .hasMessageContainingAll(
+            "version 6", "0.4.0 or earlier", "start them with the new release");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.keelson.server.core;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.ledger.Feed;
@@ -83,12 +84,14 @@ final class Checkpointer {
     savedRevocations = feed.ledger().revoked().size();
     context.count(Counter.CHECKPOINTS);
     Supplier<LogSnapshot> log = raft.capture();
+    FormatVersion version = feed.ledger().version();
     Shards.Cut cut = shards.cut();
     context
         .host()
         .checkpoint(
             new Checkpoint(
-                () -> new NodeImage(log.get(), cut.image()).encodeWith(cut.history().get()),
+                () ->
+                    new NodeImage(log.get(), cut.image()).encodeWith(cut.history().get(), version),
                 cut.dropped(),
                 cut.contents()),
             stored -> {

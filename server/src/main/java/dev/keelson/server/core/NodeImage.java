@@ -1,31 +1,38 @@
 package dev.keelson.server.core;
 
-import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Input;
 import dev.keelson.protocol.Output;
+import dev.keelson.protocol.Since;
+import dev.keelson.protocol.StoredCodec;
 import dev.keelson.server.shard.HistoryImage;
 import dev.keelson.server.shard.ShardsImage;
 import dev.keelson.server.wire.LogSnapshot;
+import java.util.List;
 
 /** What a checkpoint holds beside the objects. The data folder's format version covers it. */
 public record NodeImage(LogSnapshot log, ShardsImage shards) {
-  public static final Codec<NodeImage> CODEC = Codec.of(NodeImage.class);
-
-  /** A checkpoint's state is this image and then, since data folder format 4, the history's. */
-  byte[] encodeWith(HistoryImage history) {
-    Output out = new Output();
-    CODEC.write(this, out);
-    HistoryImage.CODEC.write(history, out);
-    return out.toArray();
+  /** A checkpoint's state. */
+  public record WithHistory(NodeImage node, @Since(FormatVersion.V0_2) HistoryImage history) {
+    public static final StoredCodec<WithHistory> CODEC =
+        StoredCodec.of(WithHistory.class, FormatVersion.V0_4);
   }
 
-  /** A checkpoint's state. */
-  record WithHistory(NodeImage node, HistoryImage history) {}
+  byte[] encodeWith(HistoryImage history, FormatVersion version) {
+    return WithHistory.CODEC.encode(new WithHistory(this, history), version, new Output());
+  }
 
   static WithHistory decode(byte[] state) {
-    Input in = Input.ofOwn(state, 0, state.length);
-    NodeImage node = CODEC.read(in);
-    return new WithHistory(
-        node, in.remaining() == 0 ? HistoryImage.EMPTY : HistoryImage.decode(in));
+    if (!StoredCodec.isMarked(state, 0, state.length)) {
+      // Each format without a mark only added to the end of the one before.
+      for (FormatVersion version : List.of(FormatVersion.V0_1, FormatVersion.V0_2)) {
+        Input in = Input.ofOwn(state, 0, state.length);
+        WithHistory start = WithHistory.CODEC.at(version).read(in);
+        if (in.remaining() == 0) {
+          return start;
+        }
+      }
+    }
+    return WithHistory.CODEC.decode(state);
   }
 }

@@ -2,6 +2,7 @@ package dev.keelson.server.host;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
+import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.server.flow.Credits;
 import dev.keelson.server.wire.Principal;
 
@@ -18,6 +19,11 @@ public interface ClientLink {
   }
 
   Principal principal();
+
+  /** The release of the client's library. */
+  default ReleaseNumber release() {
+    return ReleaseNumber.CURRENT;
+  }
 
   /** Queues an answer. A client that lets too many bytes pile up is disconnected. */
   void send(Answer answer);

@@ -1,5 +1,6 @@
 package dev.keelson.server.host;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.WalRecord;
@@ -74,6 +75,12 @@ public interface Host {
 
   /** Keeps the note durably, if the host has a place for it. This is rare, and may wait. */
   default void keep(VoterNote note) {}
+
+  /**
+   * Says that the cluster version has risen, if it has. From now on the host may store and speak
+   * its formats, and older releases refuse the folder.
+   */
+  default void useVersion(FormatVersion cluster) {}
 
   /** Whether nodes are known by their certificates. */
   default boolean usesTls() {

@@ -1,6 +1,8 @@
 package dev.keelson.server.ledger;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Output;
+import dev.keelson.protocol.Since;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.replication.StateMachine;
@@ -26,7 +28,10 @@ public final class Feed extends LedgerView implements StateMachine {
   public static final FeedCodec CODEC = new FeedCodec();
 
   /** The state in a snapshot of the log. */
-  public record Image(Ledger.Image ledger, List<Unsettled> unsettled, long voterChanges) {}
+  public record Image(
+      Ledger.Image ledger,
+      List<Unsettled> unsettled,
+      @Since(FormatVersion.V0_4) long voterChanges) {}
 
   /** An encoded batch with the commit numbers after one and up to another, on these shards. */
   public record Unsettled(long afterNumber, long throughNumber, long[] shards, byte[] batch) {
@@ -121,7 +126,8 @@ public final class Feed extends LedgerView implements StateMachine {
     byte[] kept =
         lasting.size() == batch.commands().size()
             ? data
-            : Batch.CODEC.encode(new Batch(batch.timeMillis(), lasting), scratch);
+            : Batch.CODEC.encode(
+                new Batch(batch.timeMillis(), lasting), ledger().version(), scratch);
     // Before the batch is applied, since a replica that it places here replays its decisions.
     if (through > before) {
       unsettled.add(new Unsettled(before, through, shards.stream().asLongStream().toArray(), kept));

@@ -1,112 +1,37 @@
 package dev.keelson.server.ledger;
 
-import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Output;
-import dev.keelson.server.wire.Command;
-import dev.keelson.server.wire.Topology;
+import dev.keelson.protocol.StoredCodec;
 import java.util.Arrays;
-import java.util.List;
 
-/**
- * The bytes of a {@link Feed.Image} in a snapshot of the log. A node's disk may still hold those
- * that data folder formats 3 and 4 wrote.
- */
+/** The bytes of a {@link Feed.Image} in a snapshot of the log. */
 public final class FeedCodec {
-  // Zero as overlong varints. Format 3 has no mark: it began with a varint, and wrote none
-  // overlong.
-  private static final byte[] MARK = {(byte) 0x80, (byte) 0x80, 0};
+  // Formats 4 and 5 had marks of their own, and format 3 had none.
   private static final byte[] MARK_4 = {(byte) 0x80, 0};
+  private static final byte[] MARK_5 = {(byte) 0x80, (byte) 0x80, 0};
 
-  private static final Codec<Feed.Image> CODEC = Codec.of(Feed.Image.class);
-  private static final Codec<Format3> FORMAT_3 = Codec.of(Format3.class);
-  private static final Codec<Format4> FORMAT_4 = Codec.of(Format4.class);
-
-  /** The image as format 4 stored it. */
-  public record Format4(
-      long identity,
-      long timeMillis,
-      long commitNumber,
-      List<Ledger.Epoch> epochs,
-      Topology topology,
-      List<Ledger.ShardNotes> shards,
-      List<Clients.Image> clients,
-      List<Locks.Image> locks,
-      List<String> revoked,
-      Claims.Image claims,
-      long restoredAt,
-      List<Command.Defer> deferred,
-      List<Feed.Unsettled> unsettled) {
-    private Feed.Image upgraded() {
-      return new Feed.Image(
-          new Ledger.Image(
-              identity,
-              timeMillis,
-              commitNumber,
-              epochs,
-              topology,
-              shards,
-              clients,
-              locks,
-              revoked,
-              claims,
-              restoredAt,
-              deferred,
-              Times.Image.NONE,
-              List.of()),
-          unsettled,
-          0);
-    }
-  }
-
-  /** The image as format 3 stored it. */
-  public record Format3(
-      long identity,
-      long timeMillis,
-      long commitNumber,
-      List<Ledger.Epoch> epochs,
-      Topology topology,
-      List<Ledger.ShardNotes> shards,
-      List<Clients.Image> clients,
-      List<Locks.Image> locks,
-      List<String> revoked,
-      List<Feed.Unsettled> unsettled) {
-    private Feed.Image upgraded() {
-      return new Format4(
-              identity,
-              timeMillis,
-              commitNumber,
-              epochs,
-              topology,
-              shards,
-              clients,
-              locks,
-              revoked,
-              Claims.Image.NONE,
-              0,
-              List.of(),
-              unsettled)
-          .upgraded();
-    }
-  }
+  private static final StoredCodec<Feed.Image> CODEC =
+      StoredCodec.of(Feed.Image.class, FormatVersion.V0_1);
 
   FeedCodec() {}
 
+  /** In the version that its ledger is at. */
   public byte[] encode(Feed.Image image) {
-    Output out = new Output();
-    for (byte part : MARK) {
-      out.writeByte(part);
-    }
-    CODEC.write(image, out);
-    return out.toArray();
+    return CODEC.encode(image, image.ledger().version(), new Output());
   }
 
   public Feed.Image decode(byte[] state) {
-    if (startsWith(state, MARK)) {
-      return CODEC.decodeOwn(state, MARK.length, state.length - MARK.length);
+    if (startsWith(state, MARK_5)) {
+      return decodeAfter(MARK_5, FormatVersion.V0_4, state);
     } else if (startsWith(state, MARK_4)) {
-      return FORMAT_4.decodeOwn(state, MARK_4.length, state.length - MARK_4.length).upgraded();
+      return decodeAfter(MARK_4, FormatVersion.V0_2, state);
     }
-    return FORMAT_3.decodeOwn(state, 0, state.length).upgraded();
+    return CODEC.decode(state);
+  }
+
+  private static Feed.Image decodeAfter(byte[] mark, FormatVersion version, byte[] state) {
+    return CODEC.at(version).decodeOwn(state, mark.length, state.length - mark.length);
   }
 
   private static boolean startsWith(byte[] state, byte[] mark) {

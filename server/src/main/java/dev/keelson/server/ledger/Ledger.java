@@ -1,9 +1,11 @@
 package dev.keelson.server.ledger;
 
 import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Since;
 import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.Command;
@@ -63,11 +65,16 @@ public final class Ledger {
       List<Clients.Image> clients,
       List<Locks.Image> locks,
       List<String> revoked,
-      Claims.Image claims,
-      long restoredAt,
-      List<Command.Defer> deferred,
-      Times.Image times,
-      List<Command.Silent> silent) {
+      @Since(FormatVersion.V0_2) Claims.Image claims,
+      @Since(FormatVersion.V0_2) long restoredAt,
+      @Since(FormatVersion.V0_2) List<Command.Defer> deferred,
+      @Since(FormatVersion.V0_4) Times.Image times,
+      @Since(FormatVersion.V0_4) List<Command.Silent> silent,
+      @Since(FormatVersion.V0_5) Releases releases) {
+
+    public FormatVersion version() {
+      return releases.version();
+    }
 
     /** A database in which nothing has happened yet. */
     public static Image founded(long identity, Topology topology) {
@@ -85,7 +92,8 @@ public final class Ledger {
           0,
           List.of(),
           Times.Image.NONE,
-          List.of());
+          List.of(),
+          identity == 0 ? Releases.NONE : Releases.FOUNDING);
     }
   }
 
@@ -99,6 +107,7 @@ public final class Ledger {
 
   private final Map<Integer, Command.Silent> silent = new TreeMap<>();
 
+  private Releases releases;
   private Times times;
   private Clients clients;
   private Locks locks;
@@ -125,6 +134,7 @@ public final class Ledger {
     revoked = new TreeSet<>(image.revoked);
     restoring = revoked.remove(EVERYONE);
     restoredAt = image.restoredAt;
+    releases = image.releases;
     times = new Times(image.times);
     image.silent.forEach(note -> silent.put(note.node(), note));
     unpromoted = revoked.remove(UNPROMOTED);
@@ -177,7 +187,8 @@ public final class Ledger {
         restoredAt,
         waiting,
         times.image(),
-        List.copyOf(silent.values()));
+        List.copyOf(silent.values()),
+        releases);
   }
 
   private List<String> revokedAndMarks() {
@@ -196,6 +207,18 @@ public final class Ledger {
 
   public long identity() {
     return identity;
+  }
+
+  /**
+   * The cluster version. A command, a message or a rule that came with a later one must not be used
+   * yet, since some nodes may run an older release.
+   */
+  public FormatVersion version() {
+    return releases.version();
+  }
+
+  public Releases releases() {
+    return releases;
   }
 
   public long timeMillis() {

@@ -1,5 +1,6 @@
 package dev.keelson.server.node;
 
+import dev.keelson.protocol.NewerFormatException;
 import dev.keelson.server.core.Genesis;
 import dev.keelson.server.core.NodeCore;
 import dev.keelson.server.host.Agent;
@@ -185,7 +186,7 @@ public final class Node implements AutoCloseable {
   private void halt(Throwable failure) {
     if (stop(Optional.of(failure)) && started.isDone()) {
       Throwable cause = unwrap(failure);
-      if (cause instanceof UnusableFolderException) {
+      if (cause instanceof UnusableFolderException || cause instanceof NewerFormatException) {
         LOG.error("Node {} halts: {}", config.node(), cause.getMessage());
       } else {
         LOG.error("Node {} halts rather than risk a wrong answer", config.node(), cause);
@@ -232,7 +233,9 @@ public final class Node implements AutoCloseable {
   private static StartupException cannotStart(NodeConfig config, Throwable failure) {
     Throwable cause = unwrap(failure);
     // The message of a FileSystemException is often only a path.
-    boolean readable = cause instanceof IOException && !(cause instanceof FileSystemException);
+    boolean readable =
+        cause instanceof NewerFormatException
+            || (cause instanceof IOException && !(cause instanceof FileSystemException));
     String why = readable ? cause.getMessage() : cause.toString();
     return new StartupException("Node " + config.node() + " cannot start: " + why, cause);
   }

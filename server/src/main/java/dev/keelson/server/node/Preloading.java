@@ -21,7 +21,7 @@ final class Preloading {
     inBackground(Tls::preload);
     inBackground(Transport::handlers);
     inBackground(NodeConfig::preload);
-    inBackground(() -> List.of(WalRecord.CODEC, NodeImage.CODEC, Batch.CODEC));
+    inBackground(() -> List.of(WalRecord.CODEC, NodeImage.WithHistory.CODEC, Batch.CODEC));
     inBackground(() -> List.of(Wire.CALL, PeerMessage.CODEC));
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.server.node;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Agent;
@@ -134,6 +135,12 @@ final class RealHost implements Host, Closeable {
     if (noteFile != null) {
       noteFile.write(note);
     }
+  }
+
+  @Override
+  public void useVersion(FormatVersion cluster) {
+    disk.useVersion(cluster);
+    network.useVersion(cluster);
   }
 
   @Override

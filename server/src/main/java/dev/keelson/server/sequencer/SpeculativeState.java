@@ -271,7 +271,8 @@ final class SpeculativeState {
       log(new Command.Timestamp(stamps.millis()));
     }
     if (open) {
-      raft.propose(term, Batch.CODEC.encode(new Batch(ledger.timeMillis(), commands), scratch));
+      Batch entry = new Batch(ledger.timeMillis(), commands);
+      raft.propose(term, Batch.CODEC.encode(entry, ledger.version(), scratch));
     }
     proposed.add(new Proposed(batch++, raft.lastIndex(), ledger.commitNumber(), waiters));
     waiters = new ArrayList<>();

@@ -1,7 +1,8 @@
 package dev.keelson.server.shard;
 
 import dev.keelson.protocol.Codec;
-import dev.keelson.protocol.Input;
+import dev.keelson.protocol.FormatVersion;
+import dev.keelson.protocol.Since;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.shard.past.HistoryFile;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
@@ -23,33 +24,10 @@ public record HistoryImage(
     long commitNumber,
     List<SpanImage> spans,
     List<ShardImage> shards,
-    List<PinHold> pins) {
+    @Since(FormatVersion.V0_4) List<PinHold> pins) {
   public static final Codec<HistoryImage> CODEC = Codec.of(HistoryImage.class);
   public static final HistoryImage EMPTY =
       new HistoryImage(0, 0, 0, List.of(), List.of(), List.of());
-
-  /** Data folder format 4 had no pins. The rest is the same. */
-  public record Format4(
-      long generation,
-      long cutMillis,
-      long commitNumber,
-      List<SpanImage> spans,
-      List<ShardImage> shards) {}
-
-  /** Reads either format, from the rest of a checkpoint's state. */
-  public static HistoryImage decode(Input in) {
-    Format4 old = Codec.of(Format4.class).read(in);
-    return new HistoryImage(
-        old.generation,
-        old.cutMillis,
-        old.commitNumber,
-        old.spans,
-        old.shards,
-        in.remaining() == 0 ? List.of() : Codec.of(StoredPins.class).decode(in).holds);
-  }
-
-  /** What follows format 4's fields. */
-  public record StoredPins(List<PinHold> holds) {}
 
   HistoryImage withPins(List<PinHold> held) {
     return new HistoryImage(generation, cutMillis, commitNumber, spans, shards, held);

@@ -1,6 +1,7 @@
 package dev.keelson.server.wire;
 
-import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.FormatVersion;
+import dev.keelson.protocol.StoredCodec;
 import java.util.List;
 
 /**
@@ -9,5 +10,5 @@ import java.util.List;
  * @param timeMillis the log's own clock, which leaders advance and which stands still without one
  */
 public record Batch(long timeMillis, List<Command> commands) {
-  public static final Codec<Batch> CODEC = Codec.of(Batch.class);
+  public static final StoredCodec<Batch> CODEC = StoredCodec.of(Batch.class, FormatVersion.V0_4);
 }

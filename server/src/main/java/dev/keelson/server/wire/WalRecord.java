@@ -1,12 +1,13 @@
 package dev.keelson.server.wire;
 
-import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.FormatVersion;
+import dev.keelson.protocol.StoredCodec;
 import dev.keelson.protocol.Tag;
 import java.util.List;
 
 /** A record of a node's one write-ahead log, which its shards and its sequencer replica share. */
 public sealed interface WalRecord {
-  Codec<WalRecord> CODEC = Codec.of(WalRecord.class);
+  StoredCodec<WalRecord> CODEC = StoredCodec.of(WalRecord.class, FormatVersion.V0_4);
 
   /** The node has seen this term, and so will not vote in it again. */
   @Tag(1)

@@ -3,6 +3,7 @@ package dev.keelson.server.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Write;
@@ -13,6 +14,7 @@ import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.shard.HistoryImage;
 import dev.keelson.server.shard.ShardsImage;
 import dev.keelson.server.shard.ShardsImage.ReplicaImage;
 import dev.keelson.server.wire.Batch;
@@ -290,7 +292,7 @@ class SalvageTest {
               new ShardsImage(
                   List.of(new ReplicaImage(shard, checkpoint, wholeThrough, readableFrom)),
                   List.of()));
-      return new Recovered(NodeImage.CODEC.encode(image), this, log);
+      return new Recovered(image.encodeWith(HistoryImage.EMPTY, FormatVersion.NEWEST), this, log);
     }
 
     @Override

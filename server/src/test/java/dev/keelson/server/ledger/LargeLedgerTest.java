@@ -3,6 +3,7 @@ package dev.keelson.server.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Output;
@@ -19,32 +20,17 @@ class LargeLedgerTest {
   private static final int LAST_LANE = Limits.LANES - 1;
 
   private final Ledger ledger =
-      new Ledger(Ledger.Image.founded(77, new Topology(List.of(), List.of(), 0)));
+      new Ledger(Ledger.Image.founded(0, new Topology(List.of(), List.of(), 0)));
 
   @Test
   void imageIsReadWhateverItHolds() {
     addHolders(4200);
-    Ledger.Image image = ledger.image();
     Output released = new Output();
     released.writeByte(0x80);
     released.writeByte(0);
-    Codec.of(FeedCodec.Format4.class)
-        .write(
-            new FeedCodec.Format4(
-                77,
-                0,
-                0,
-                image.epochs(),
-                image.topology(),
-                List.of(),
-                image.clients(),
-                image.locks(),
-                List.of(),
-                image.claims(),
-                0,
-                List.of(),
-                List.of()),
-            released);
+    Codec.of(Feed.Image.class)
+        .at(FormatVersion.V0_2)
+        .write(new Feed.Image(ledger.image(), List.of(), 0), released);
     byte[] present = Feed.CODEC.encode(new Feed.Image(ledger.image(), List.of(), 0));
 
     for (byte[] state : List.of(released.toArray(), present)) {

@@ -8,6 +8,7 @@ import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Offer;
 import dev.keelson.protocol.Pieces;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
@@ -107,13 +108,12 @@ class ClientConnectionsTest {
 
   @Test
   void aBadGreetingNeverReachesTheLogic() throws IOException {
-    byte[] newer = Wire.preamble();
-    newer[Wire.PREAMBLE_BYTES - 1]++;
+    byte[] newer = Wire.preamble(new Offer(new Offer.Range(98, 99), Offer.ALL.peer()));
     try (Caller otherVersion = new Caller(node);
         Caller hugeHello = new Caller(node);
         Caller longName = new Caller(node)) {
       otherVersion.write(newer).expectPreamble();
-      otherVersion.expectEnd();
+      otherVersion.write(Caller.frame(Wire.HELLO, new Hello.Client("later"))).expectEnd();
       hugeHello.write(Wire.preamble()).expectPreamble();
       hugeHello.write(Caller.length(1 << 20)).expectEnd();
       longName.greet(new Hello.Client("n".repeat(Limits.NAME_CHARS + 1))).expectEnd();

@@ -2,12 +2,16 @@ package dev.keelson.client.internal.platform;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
+import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.NotInVersionException;
 import dev.keelson.protocol.Output;
 import dev.keelson.protocol.Pieces;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Wire;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -84,9 +88,14 @@ final class SocketLink implements Platform.Link {
   /** Belongs to whoever is writing. */
   private final Output encoded = new Output();
 
+  /** Of the agreed version, from when the reader's thread has finished the greeting. */
+  private Codec<Call> calls = Wire.CALL;
+
+  private Codec<Answer> answers = Wire.ANSWER;
+
   private final Queue<Call> waiting = new ConcurrentLinkedQueue<>();
 
-  /** Whether somebody is writing. The reader's thread is, until it has sent the greeting. */
+  /** Whether somebody is writing. The reader's thread is, until a version is agreed on. */
   private final AtomicBoolean writing = new AtomicBoolean(true);
 
   private volatile OutputStream out = OutputStream.nullOutputStream();
@@ -145,7 +154,12 @@ final class SocketLink implements Platform.Link {
 
   private void writeWaiting() {
     while (encoded.size() <= CHUNK_BYTES && waiting.poll() instanceof Call call) {
-      Wire.CALL.writeFrame(call, encoded);
+      try {
+        calls.writeFrame(call, encoded);
+      } catch (NotInVersionException e) {
+        Request standIn = new Request.Unsupported(String.valueOf(e.getMessage()));
+        calls.writeFrame(new Call(call.id(), standIn), encoded);
+      }
     }
     // An interrupt would close the socket under everyone else. A virtual thread that met a full
     // socket would give up its carrier, and nobody could write until it had another.
@@ -253,22 +267,26 @@ final class SocketLink implements Platform.Link {
       encoded.writeByte(next);
     }
     Wire.HELLO.writeFrame(hello, encoded);
-    out = stream;
-    write();
-    byte[] preamble = new byte[Wire.PREAMBLE_BYTES];
+    FormatVersion version;
     try {
-      in.readFully(preamble);
+      stream.write(encoded.array(), 0, encoded.size());
+      version = Wire.readNodesPreamble(in);
+    } catch (MalformedException e) {
+      throw security == null ? new Stranger(e) : new Denied(String.valueOf(e.getMessage()));
     } catch (IOException e) {
       // A node with TLS just hangs up on a client without, which looks like a node that died.
       throw security == null
           ? new IOException("it hung up at once. If it uses TLS, the client needs credentials", e)
           : e;
     }
-    try {
-      Wire.checkPreamble(preamble);
-    } catch (MalformedException e) {
-      throw security == null ? new Stranger(e) : new Denied(String.valueOf(e.getMessage()));
-    }
+    calls = Wire.CALL.at(version);
+    answers = Wire.ANSWER.at(version);
+    bytesSent = encoded.size();
+    encoded.clear();
+    out = stream;
+    listener.onProgress();
+    writing.set(false);
+    writers.execute(this::flush);
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the reader's thread gets here.
@@ -284,7 +302,7 @@ final class SocketLink implements Platform.Link {
     in.readFully(frame, 0, length);
     arriving = false;
     bytesReceived += Integer.BYTES + length;
-    return Wire.ANSWER.decode(frame, 0, length);
+    return answers.decode(frame, 0, length);
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // One writer at a time.

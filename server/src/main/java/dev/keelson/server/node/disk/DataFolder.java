@@ -4,6 +4,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.keelson.protocol.FormatVersion;
+import dev.keelson.protocol.ReleaseNumber;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -32,10 +34,10 @@ final class DataFolder implements Closeable {
     void furnish(DataFolder folder) throws IOException;
   }
 
-  static final int FORMAT = 5;
+  private static final int NEWEST_FORMAT = FormatVersion.NEWEST.folderFormat();
 
   /** The first release's format. Files of this and every later one are read as they are. */
-  private static final int OLDEST_FORMAT = 3;
+  private static final int OLDEST_FORMAT = FormatVersion.V0_1.folderFormat();
 
   private static final Pattern VERSION =
       Pattern.compile("keelson data folder, format (\\d{1,9})\n");
@@ -49,6 +51,7 @@ final class DataFolder implements Closeable {
   private final int node;
   private @Nullable FileChannel lock;
   private volatile long database;
+  private volatile FormatVersion version = FormatVersion.OLDEST_WRITTEN;
 
   private DataFolder(Path path, int node, long database) {
     this.path = path;
@@ -120,10 +123,23 @@ final class DataFolder implements Closeable {
     return database;
   }
 
+  /** The newest version whose formats may be written here. */
+  FormatVersion version() {
+    return version;
+  }
+
+  /** Older releases must refuse the folder before it holds anything that they cannot read. */
+  synchronized void raiseTo(FormatVersion cluster) throws IOException {
+    if (!version.includes(cluster)) {
+      DurableFiles.replace(markerIn(path), marker(database, cluster));
+      version = cluster;
+    }
+  }
+
   /** Ties the folder to a database for good. */
-  void belongTo(long identity) throws IOException {
+  synchronized void belongTo(long identity) throws IOException {
     if (database == 0) {
-      DurableFiles.replace(markerIn(path), marker(identity));
+      DurableFiles.replace(markerIn(path), marker(identity, version));
       database = identity;
     } else if (database != identity) {
       throw new UnusableFolderException(
@@ -161,7 +177,7 @@ final class DataFolder implements Closeable {
       checkMarker();
       return;
     }
-    Files.write(draft, marker(database));
+    Files.write(draft, marker(database, version));
     DurableFiles.syncFolderOf(draft);
     emptyOut(log());
     emptyOut(store());
@@ -200,12 +216,20 @@ final class DataFolder implements Closeable {
 
   /** The format that a marker names, which must be one that this version reads. */
   private int formatIn(String marker) throws IOException {
-    Matcher version = VERSION.matcher(marker);
-    int format = version.lookingAt() ? Integer.parseInt(version.group(1)) : FORMAT;
-    if (format < OLDEST_FORMAT || format > FORMAT) {
+    Matcher named = VERSION.matcher(marker);
+    int format = named.lookingAt() ? Integer.parseInt(named.group(1)) : OLDEST_FORMAT;
+    if (format < OLDEST_FORMAT || format > NEWEST_FORMAT) {
       throw new UnusableFolderException(
-          "%s has format %s, and this version of Keelson reads only formats %d to %d"
-              .formatted(path, format, OLDEST_FORMAT, FORMAT));
+          "%s has format %s, and Keelson %s reads only formats %d to %d.%s"
+              .formatted(
+                  path,
+                  format,
+                  ReleaseNumber.CURRENT,
+                  OLDEST_FORMAT,
+                  NEWEST_FORMAT,
+                  format < OLDEST_FORMAT
+                      ? ""
+                      : " A node cannot go back once the upgrade is finished: run the newer release"));
     }
     return format;
   }
@@ -213,8 +237,9 @@ final class DataFolder implements Closeable {
   private void checkMarker() throws IOException {
     String text = Files.readString(markerIn(path), StandardCharsets.ISO_8859_1);
     int format = formatIn(text);
-    Matcher version = VERSION.matcher(text);
-    Matcher owner = OWNER.matcher(version.lookingAt() ? text.substring(version.end()) : "");
+    version = version.orLater(FormatVersion.ofFolderFormat(format));
+    Matcher named = VERSION.matcher(text);
+    Matcher owner = OWNER.matcher(named.lookingAt() ? text.substring(named.end()) : "");
     if (!owner.matches()) {
       throw UnusableFolderException.damaged(markerIn(path), "it does not name its node");
     } else if (Long.parseLong(owner.group(1)) != node) {
@@ -226,15 +251,14 @@ final class DataFolder implements Closeable {
     if (expected != 0) {
       belongTo(expected);
     }
-    if (format < FORMAT) {
-      // Older releases must refuse the folder before it holds anything that they cannot read.
-      DurableFiles.replace(markerIn(path), marker(database));
+    if (format < version.folderFormat()) {
+      DurableFiles.replace(markerIn(path), marker(database, version));
     }
   }
 
-  private byte[] marker(long identity) {
+  private byte[] marker(long identity, FormatVersion written) {
     return "keelson data folder, format %s\nnode %s\ndatabase %016x\n"
-        .formatted(FORMAT, node, identity)
+        .formatted(written.folderFormat(), node, identity)
         .getBytes(StandardCharsets.ISO_8859_1);
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.server.node.disk;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.DamagedBlockException;
@@ -79,6 +80,7 @@ public final class Disk implements Closeable {
   private volatile DiskSpace verdict = DiskSpace.ENOUGH;
   private volatile List<Measure> storeGauges = List.of();
   private volatile long joinedDatabase;
+  private volatile FormatVersion clusterVersion = FormatVersion.OLDEST_WRITTEN;
 
   /** How much had been logged when the last stored checkpoint began. */
   private volatile long storedLogBytes;
@@ -103,6 +105,7 @@ public final class Disk implements Closeable {
     ballast = new Ballast(folder.path());
     recoveredLog = new RecoveredLog(folder.log(), store.last().cut());
     log = new WriteAheadLog(folder.log(), recoveredLog, settings.layout(), onDurable, halt);
+    useVersion(folder.version());
     space = review();
     checkpointing = new Worker("keelson-checkpoint", this::storeCheckpoints, halt);
     merging = new Worker("keelson-merge", this::merge, halt);
@@ -162,6 +165,15 @@ public final class Disk implements Closeable {
 
   public long append(WalRecord record) {
     return log.append(record);
+  }
+
+  /**
+   * The log's records name their version, so they change at once. The folder's marker follows in a
+   * moment, and all other formats wait for that.
+   */
+  public void useVersion(FormatVersion cluster) {
+    clusterVersion = clusterVersion.orLater(cluster);
+    log.useVersion(clusterVersion);
   }
 
   public long logBacklogBytes() {
@@ -369,6 +381,7 @@ public final class Disk implements Closeable {
       if (joinedDatabase != 0) {
         FullDisk.outlast("the folder's marker", () -> folder.belongTo(joinedDatabase));
       }
+      FullDisk.outlast("the folder's marker", () -> folder.raiseTo(clusterVersion));
     }
   }
 }

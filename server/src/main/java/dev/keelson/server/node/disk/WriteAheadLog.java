@@ -1,5 +1,6 @@
 package dev.keelson.server.node.disk;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Output;
 import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.WalRecord;
@@ -56,6 +57,7 @@ final class WriteAheadLog implements Closeable {
   private long appendedWeight;
   private long groupedWeight;
   private volatile boolean isOnlyCopy = true;
+  private volatile FormatVersion version = FormatVersion.OLDEST_WRITTEN;
 
   // Written by the log's thread.
   private volatile long durableWeight;
@@ -87,7 +89,8 @@ final class WriteAheadLog implements Closeable {
   static void create(Path folder, Layout layout, List<WalRecord> records) throws IOException {
     Segment first = SegmentSupply.begin(folder, layout.segmentBytes());
     Output batch = new Output();
-    records.forEach(record -> WalRecord.CODEC.writeFrame(record, batch));
+    records.forEach(
+        record -> WalRecord.CODEC.writeFrame(record, FormatVersion.OLDEST_WRITTEN, batch));
     try (SegmentWriter writer = new SegmentWriter(first, LogPosition.START)) {
       writer.write(batch.array(), batch.size());
     } catch (InterruptedException e) {
@@ -138,6 +141,11 @@ final class WriteAheadLog implements Closeable {
     this.isOnlyCopy = isOnlyCopy;
   }
 
+  /** The version in which records are written from now on. */
+  void useVersion(FormatVersion version) {
+    this.version = version;
+  }
+
   void discardBefore(LogPosition cut) throws IOException {
     supply.discardBefore(cut.segment());
   }
@@ -183,7 +191,7 @@ final class WriteAheadLog implements Closeable {
   private Group encodeSubmitted(Output batch) throws InterruptedException {
     while (true) {
       Group group = submitted.take();
-      group.records().forEach(record -> WalRecord.CODEC.writeFrame(record, batch));
+      group.records().forEach(record -> WalRecord.CODEC.writeFrame(record, version, batch));
       if (group.cut() != null || batch.size() >= BATCH_BYTES || submitted.isEmpty()) {
         return group;
       }

@@ -1,11 +1,15 @@
 package dev.keelson.server.node.net;
 
+import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.Offer;
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.node.loop.AgentRunner;
+import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Principal;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -29,7 +33,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -45,15 +48,21 @@ final class Acceptor implements AutoCloseable {
   /** Takes accepted connections. */
   interface Inside {
     /** On an acceptor thread. */
-    Greeting.Arrival addClient(Channel channel, Principal principal);
+    Greeting.Arrival addClient(Channel channel, ClientTerms terms);
 
     /**
      * On an acceptor thread. The task answers the caller, on the thread that then has the channel.
      */
-    Greeting.Arrival addPeer(Channel channel, Hello.Peer hello, Runnable answer);
+    Greeting.Arrival addPeer(
+        Channel channel, Hello.Peer hello, Codec<PeerMessage> codec, Runnable answer);
 
     /** On an acceptor thread. */
     void serveHttp(Channel channel, Principal principal);
+  }
+
+  /** Takes a connection that this node has made, with the other's hello and the agreed codec. */
+  interface Connected {
+    Connection open(Channel channel, Hello.Peer answer, Codec<PeerMessage> codec);
   }
 
   private static final int ACCEPT_BACKLOG = 8192;
@@ -68,6 +77,7 @@ final class Acceptor implements AutoCloseable {
   private final EventLoopGroup threads;
   private final long run = new SecureRandom().nextLong();
   private volatile long database;
+  private volatile FormatVersion clusterVersion = FormatVersion.OLDEST_WRITTEN;
 
   Acceptor(
       Network.Settings settings, AgentRunner core, Complaints complaints, ConnectionLimit limit) {
@@ -115,7 +125,7 @@ final class Acceptor implements AutoCloseable {
       String address,
       boolean bulk,
       int failures,
-      BiFunction<Channel, Hello.Peer, Connection> onConnected,
+      Connected onConnected,
       Consumer<String> onFailed) {
     Dialing greeting = new Dialing(node, bulk, onConnected);
     Consumer<String> onClosed =
@@ -142,7 +152,7 @@ final class Acceptor implements AutoCloseable {
     Greeting greeting =
         new Calling(own) {
           @Override
-          @Nullable Arrival onHello(Channel channel, Hello hello) throws IOException {
+          @Nullable Arrival onHello(Channel channel, Offer theirs, Hello hello) throws IOException {
             checkCertified(channel, own.node());
             if (hello instanceof Hello.Namesake other) {
               answer.complete(Optional.of(other));
@@ -152,6 +162,10 @@ final class Acceptor implements AutoCloseable {
         };
     lookUpAndConnect(address, failures, greeting, _ -> answer.complete(Optional.empty()));
     return answer;
+  }
+
+  void useVersion(FormatVersion cluster) {
+    clusterVersion = cluster;
   }
 
   boolean isClosed() {
@@ -252,6 +266,7 @@ final class Acceptor implements AutoCloseable {
     private static final Pattern HTTP = Pattern.compile("[A-Z]{3,7} .*", Pattern.DOTALL);
 
     private final Inside inside;
+    private final Offer offer = Offer.ofNodeAt(clusterVersion);
 
     Answering(Inside inside) {
       super(complaints, CALLER_PATIENCE);
@@ -259,21 +274,25 @@ final class Acceptor implements AutoCloseable {
     }
 
     @Override
-    boolean onPreamble(ChannelHandlerContext context, ByteBuf received) throws IOException {
-      String start = received.toString(0, Wire.PREAMBLE_BYTES, StandardCharsets.ISO_8859_1);
+    boolean onMagic(ChannelHandlerContext context, ByteBuf received) throws IOException {
+      String start = received.toString(0, Wire.MAGIC_BYTES, StandardCharsets.ISO_8859_1);
       if (HTTP.matcher(start).matches()) {
         inside.serveHttp(context.channel(), principalOf(context.channel(), ""));
         Tls.onExpiry(context.channel(), why -> complaints.close(context.channel(), why));
         context.pipeline().remove(this);
         context.fireChannelRead(received);
         return false;
+      } else if (start.equals(OldCaller.MAGIC)) {
+        context.pipeline().replace(this, null, new OldCaller(complaints, CALLER_PATIENCE));
+        context.fireChannelRead(received);
+        return false;
       }
-      send(context.channel(), Wire.preamble());
+      send(context.channel(), Wire.preamble(offer));
       return true;
     }
 
     @Override
-    @Nullable Arrival onHello(Channel channel, Hello hello) throws IOException {
+    @Nullable Arrival onHello(Channel channel, Offer theirs, Hello hello) throws IOException {
       return switch (hello) {
         case Hello.Namesake other -> {
           checkCertified(channel, other.node());
@@ -287,8 +306,16 @@ final class Acceptor implements AutoCloseable {
         }
         case Hello.Client client -> {
           Principal principal = principalOf(channel, client.name());
+          FormatVersion version = offer.clientVersionWith(theirs);
           limit.onGreeted(channel);
-          yield inside.addClient(channel, principal);
+          yield inside.addClient(
+              channel,
+              new ClientTerms(
+                  principal,
+                  client.release(),
+                  Wire.CALL.at(version),
+                  Wire.ANSWER.at(version),
+                  () -> !Offer.ofNodeAt(clusterVersion).equals(offer)));
         }
         case Hello.Peer peer -> {
           checkCertified(channel, peer.node());
@@ -297,8 +324,9 @@ final class Acceptor implements AutoCloseable {
           } else if (!Addresses.isValid(peer.address())) {
             throw new MalformedException("the caller's address is not host:port");
           }
+          Codec<PeerMessage> codec = PeerMessage.CODEC.at(offer.peerVersionWith(theirs));
           limit.onGreeted(channel);
-          yield inside.addPeer(channel, peer, () -> send(channel, ownHello(peer.bulk())));
+          yield inside.addPeer(channel, peer, codec, () -> send(channel, ownHello(peer.bulk())));
         }
       };
     }
@@ -320,35 +348,36 @@ final class Acceptor implements AutoCloseable {
     }
 
     @Override
-    boolean onPreamble(ChannelHandlerContext context, ByteBuf received) {
+    boolean onMagic(ChannelHandlerContext context, ByteBuf received) {
       return true;
     }
   }
 
   private final class Dialing extends Calling {
     private final int node;
-    private final BiFunction<Channel, Hello.Peer, Connection> onConnected;
+    private final Connected onConnected;
 
     /** Of the core's thread. */
     boolean connected;
 
-    Dialing(int node, boolean bulk, BiFunction<Channel, Hello.Peer, Connection> onConnected) {
+    Dialing(int node, boolean bulk, Connected onConnected) {
       super(ownHello(bulk));
       this.node = node;
       this.onConnected = onConnected;
     }
 
     @Override
-    Arrival onHello(Channel channel, Hello hello) throws IOException {
+    Arrival onHello(Channel channel, Offer theirs, Hello hello) throws IOException {
       checkCertified(channel, node);
       if (!(hello instanceof Hello.Peer peer) || peer.node() != node) {
         throw new MalformedException("node " + node + " should be there, but found " + hello);
       }
+      Codec<PeerMessage> codec = PeerMessage.CODEC.at(Offer.ALL.peerVersionWith(theirs));
       return new Arrival(
           core,
           () -> {
             connected = true;
-            return onConnected.apply(channel, peer);
+            return onConnected.open(channel, peer, codec);
           });
     }
   }

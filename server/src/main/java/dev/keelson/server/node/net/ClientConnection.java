@@ -4,10 +4,11 @@ import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Input;
 import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.NotInVersionException;
+import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TooLargeException;
-import dev.keelson.protocol.Wire;
 import dev.keelson.server.flow.Credits.Claim;
 import dev.keelson.server.host.ClientLink;
 import dev.keelson.server.host.GatewayLogic;
@@ -30,7 +31,7 @@ final class ClientConnection extends Connection implements ClientLink {
   private record Unsent(long endOffset, Claim credit) {}
 
   private final Clients clients;
-  private final Principal principal;
+  private final ClientTerms terms;
   private final Intake intake;
   private final ArrayDeque<Unsent> unsent = new ArrayDeque<>(1);
 
@@ -54,10 +55,10 @@ final class ClientConnection extends Connection implements ClientLink {
   private long movedAtSweep;
   private int slowSweeps;
 
-  ClientConnection(Channel channel, Traffic traffic, Clients clients, Principal principal) {
+  ClientConnection(Channel channel, Traffic traffic, Clients clients, ClientTerms terms) {
     super(channel, traffic);
     this.clients = clients;
-    this.principal = principal;
+    this.terms = terms;
     intake = new Intake(clients.calls());
   }
 
@@ -82,7 +83,12 @@ final class ClientConnection extends Connection implements ClientLink {
 
   @Override
   public Principal principal() {
-    return principal;
+    return terms.principal();
+  }
+
+  @Override
+  public ReleaseNumber release() {
+    return terms.release();
   }
 
   @Override
@@ -91,7 +97,12 @@ final class ClientConnection extends Connection implements ClientLink {
       return;
     }
     releaseCredit(answer.id());
-    send(Wire.ANSWER, answer);
+    try {
+      send(terms.answers(), answer);
+    } catch (NotInVersionException e) {
+      // Its changes cannot be skipped, so the session must end (I5).
+      turnAway(Reply.Reason.UNAVAILABLE, "the client is too old for an answer: " + e.getMessage());
+    }
     clients.boundBacklog(this);
   }
 
@@ -153,7 +164,7 @@ final class ClientConnection extends Connection implements ClientLink {
     } else {
       Input in = new Input(bytes, 0, length, allowance);
       try {
-        deliver(Wire.CALL.decode(in), in.heapBytes());
+        deliver(terms.calls().decode(in), in.heapBytes());
       } catch (TooLargeException e) {
         refuse(id, e.neededBytes());
       }
@@ -207,7 +218,10 @@ final class ClientConnection extends Connection implements ClientLink {
 
   private void deliver(Call call, long decodedBytes) {
     long heapBytes = decodedBytes + Intake.OVERHEAD_BYTES;
-    if (commit != null && !(call.request() instanceof Request.CommitPiece)) {
+    if (call.request() instanceof Request.Unsupported(String why)) {
+      refuseUnsupported(call.id(), why);
+      return;
+    } else if (commit != null && !(call.request() instanceof Request.CommitPiece)) {
       throw new MalformedException("a commit lacks some of its pieces");
     }
     switch (call.request()) {
@@ -250,6 +264,19 @@ final class ClientConnection extends Connection implements ClientLink {
   private void passOn(Call call) {
     intake.holdUntilAnswered(call.id());
     tell(listener -> listener.onCall(call));
+  }
+
+  private void refuseUnsupported(long call, String why) {
+    commit = null;
+    refusedCall = call;
+    intake.dropPieces();
+    if (terms.offerHasRisen().getAsBoolean()) {
+      send(new Answer(call, null, new Reply.Refused(Reply.Reason.UNAVAILABLE, why)));
+      turnAway(Reply.Reason.UNAVAILABLE, "the client connects again, for a newer protocol");
+    } else {
+      String advice = why + " on every node, and then `keelson upgrade finish`";
+      send(new Answer(call, null, new Reply.Refused(Reply.Reason.INVALID, advice)));
+    }
   }
 
   private void refuse(long call, long neededBytes) {

@@ -4,7 +4,6 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.server.flow.Credits;
 import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.limits.NetworkLimits;
-import dev.keelson.server.wire.Principal;
 import io.netty.channel.Channel;
 import java.util.Collections;
 import java.util.Comparator;
@@ -41,10 +40,10 @@ final class Clients {
   }
 
   /** Counts a client that is on its way here. Any thread may call this. */
-  Greeting.Arrival expect(Channel channel, Principal principal) {
+  Greeting.Arrival expect(Channel channel, ClientTerms terms) {
     assigned.incrementAndGet();
     channel.closeFuture().addListener(_ -> assigned.decrementAndGet());
-    return new Greeting.Arrival(traffic.runner, () -> add(channel, principal));
+    return new Greeting.Arrival(traffic.runner, () -> add(channel, terms));
   }
 
   /** The clients that are here or on their way. Any thread may call this. */
@@ -56,9 +55,9 @@ final class Clients {
     return traffic;
   }
 
-  private Connection add(Channel channel, Principal principal) {
+  private Connection add(Channel channel, ClientTerms terms) {
     Transport.breakAfterSilence(channel, NetworkLimits.CLIENT_SILENCE_SECONDS);
-    ClientConnection client = new ClientConnection(channel, traffic, this, principal);
+    ClientConnection client = new ClientConnection(channel, traffic, this, terms);
     connections.add(client);
     traffic.runner.post(() -> client.introduceTo(logic));
     if (connections.size() > maxClients) {

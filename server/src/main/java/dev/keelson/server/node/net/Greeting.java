@@ -2,6 +2,7 @@ package dev.keelson.server.node.net;
 
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.Offer;
 import dev.keelson.protocol.Output;
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.node.loop.AgentRunner;
@@ -36,7 +37,8 @@ abstract class Greeting extends ChannelInboundHandlerAdapter {
   private final Duration patience;
   private final ByteBuf received = Unpooled.buffer(64);
   private @Nullable Future<?> deadline;
-  private boolean heardPreamble;
+  private @Nullable Offer theirs;
+  private boolean heardMagic;
   private boolean heardHello;
 
   Greeting(Complaints complaints, Duration patience) {
@@ -45,10 +47,10 @@ abstract class Greeting extends ChannelInboundHandlerAdapter {
   }
 
   /** The other side's first bytes are here. Returns false if they were given to another handler. */
-  abstract boolean onPreamble(ChannelHandlerContext context, ByteBuf received) throws IOException;
+  abstract boolean onMagic(ChannelHandlerContext context, ByteBuf received) throws IOException;
 
   /** Throws to refuse the other side. Returns null if the hellos are all that is to be said. */
-  abstract @Nullable Arrival onHello(Channel channel, Hello hello) throws IOException;
+  abstract @Nullable Arrival onHello(Channel channel, Offer theirs, Hello hello) throws IOException;
 
   static void send(Channel channel, byte[] bytes) {
     var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(bytes));
@@ -79,15 +81,18 @@ abstract class Greeting extends ChannelInboundHandlerAdapter {
     if (!context.channel().isOpen()) {
       return;
     }
-    if (!heardPreamble && received.readableBytes() >= Wire.PREAMBLE_BYTES) {
-      if (!onPreamble(context, received)) {
+    if (!heardMagic && received.readableBytes() >= Wire.MAGIC_BYTES) {
+      if (!onMagic(context, received)) {
         return;
       }
-      Wire.checkPreamble(ByteBufUtil.getBytes(received.readSlice(Wire.PREAMBLE_BYTES)));
-      heardPreamble = true;
+      Wire.checkMagic(ByteBufUtil.getBytes(received, 0, Wire.MAGIC_BYTES));
+      heardMagic = true;
     }
-    if (heardPreamble && !heardHello && received.readableBytes() >= Integer.BYTES) {
-      readHello(context.channel());
+    if (theirs == null && received.readableBytes() >= Wire.PREAMBLE_BYTES) {
+      theirs = Offer.of(ByteBufUtil.getBytes(received.readSlice(Wire.PREAMBLE_BYTES)));
+    }
+    if (theirs != null && !heardHello && received.readableBytes() >= Integer.BYTES) {
+      readHello(context.channel(), theirs);
     }
   }
 
@@ -103,7 +108,7 @@ abstract class Greeting extends ChannelInboundHandlerAdapter {
     complaints.close(context.channel(), cause);
   }
 
-  private void readHello(Channel channel) throws IOException {
+  private void readHello(Channel channel, Offer offer) throws IOException {
     int length = received.getInt(received.readerIndex());
     if (length < 0 || length > MAX_HELLO_BYTES) {
       throw new MalformedException("a hello cannot be " + length + " bytes long");
@@ -111,7 +116,7 @@ abstract class Greeting extends ChannelInboundHandlerAdapter {
       return;
     }
     byte[] frame = ByteBufUtil.getBytes(received.skipBytes(Integer.BYTES).readSlice(length));
-    Arrival arrival = onHello(channel, Wire.HELLO.decode(frame));
+    Arrival arrival = onHello(channel, offer, Wire.HELLO.decode(frame));
     heardHello = true;
     if (arrival == null) {
       channel.config().setAutoRead(false);

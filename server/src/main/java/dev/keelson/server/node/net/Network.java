@@ -1,5 +1,7 @@
 package dev.keelson.server.node.net;
 
+import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.GatewayLogic;
@@ -68,14 +70,15 @@ public final class Network implements AutoCloseable {
     acceptor.listen(
         new Acceptor.Inside() {
           @Override
-          public Greeting.Arrival addClient(Channel channel, Principal principal) {
+          public Greeting.Arrival addClient(Channel channel, ClientTerms terms) {
             return Collections.min(gateways, Comparator.comparingInt(Clients::assigned))
-                .expect(channel, principal);
+                .expect(channel, terms);
           }
 
           @Override
-          public Greeting.Arrival addPeer(Channel channel, Hello.Peer hello, Runnable answer) {
-            return peers.expect(channel, hello, answer);
+          public Greeting.Arrival addPeer(
+              Channel channel, Hello.Peer hello, Codec<PeerMessage> codec, Runnable answer) {
+            return peers.expect(channel, hello, codec, answer);
           }
 
           @Override
@@ -105,6 +108,11 @@ public final class Network implements AutoCloseable {
     } else {
       peers.send(to, message);
     }
+  }
+
+  /** From now on, clients are offered the protocol of this cluster version. */
+  public void useVersion(FormatVersion cluster) {
+    acceptor.useVersion(cluster);
   }
 
   public void locate(int peer, String address) {

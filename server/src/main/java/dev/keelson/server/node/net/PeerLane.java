@@ -1,12 +1,19 @@
 package dev.keelson.server.node.net;
 
+import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.NotInVersionException;
 import dev.keelson.protocol.Output;
 import dev.keelson.server.limits.NetworkLimits;
 import dev.keelson.server.wire.PeerMessage;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One of the two send-only connections to another node. It is dialed when there is something to
@@ -18,6 +25,7 @@ final class PeerLane {
     void dial(PeerLane lane);
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(PeerLane.class);
   private static final long REDIAL_NANOS = 100_000_000;
 
   final int node;
@@ -25,8 +33,16 @@ final class PeerLane {
   private final Traffic traffic;
   private final Dialer dialer;
   private final Runnable onDown;
+
+  /** Frames in the newest version, for the connection that is being made. */
   private final Output waiting = new Output();
+
+  private Codec<PeerMessage> codec = PeerMessage.CODEC;
   private @Nullable Connection connection;
+
+  /** The kinds of message that have been logged as too new for this connection. */
+  private final Set<Class<?>> unsendable = new HashSet<>();
+
   private boolean dialing;
   private int failures;
   private long lastDialNanos = System.nanoTime() - REDIAL_NANOS;
@@ -50,7 +66,7 @@ final class PeerLane {
       return false;
     }
     if (connection != null) {
-      connection.send(PeerMessage.CODEC, message);
+      sendOn(connection, message);
     } else {
       PeerMessage.CODEC.writeFrame(message, waiting);
       dialSoon();
@@ -58,9 +74,18 @@ final class PeerLane {
     return true;
   }
 
-  Connection onConnected(Channel channel) {
+  Connection onConnected(Channel channel, Codec<PeerMessage> agreed) {
     Connection opened = new Outbound(channel);
-    opened.send(waiting);
+    codec = agreed;
+    unsendable.clear();
+    if (agreed.equals(PeerMessage.CODEC)) {
+      opened.send(waiting);
+    } else {
+      new Frames(
+              new byte[0],
+              (bytes, length) -> sendOn(opened, PeerMessage.CODEC.decode(bytes, 0, length)))
+          .read(Unpooled.wrappedBuffer(waiting.array(), 0, waiting.size()));
+    }
     endAttempt();
     connection = opened;
     return opened;
@@ -83,6 +108,17 @@ final class PeerLane {
   void disconnect() {
     if (connection != null) {
       connection.end();
+    }
+  }
+
+  /** A message that the other node is too old for is lost, as any may be, but not silently. */
+  private void sendOn(Connection open, PeerMessage message) {
+    try {
+      open.send(codec, message);
+    } catch (NotInVersionException e) {
+      if (unsendable.add(message.getClass())) {
+        LOG.error("Node {} runs too old a release for a message: {}", node, e.getMessage());
+      }
     }
   }
 

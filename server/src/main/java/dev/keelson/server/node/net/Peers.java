@@ -1,5 +1,6 @@
 package dev.keelson.server.node.net;
 
+import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Hello;
 import dev.keelson.server.host.NodeLogic;
 import dev.keelson.server.limits.NetworkLimits;
@@ -10,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,12 +53,13 @@ final class Peers {
   /**
    * Takes a caller that says it is a node, and answers it if it may be. Any thread may call this.
    */
-  Greeting.Arrival expect(Channel channel, Hello.Peer hello, Runnable answer) {
+  Greeting.Arrival expect(
+      Channel channel, Hello.Peer hello, Codec<PeerMessage> codec, Runnable answer) {
     return new Greeting.Arrival(
         inbox.traffic.runner,
         () -> {
           Transport.breakAfterSilence(channel, NetworkLimits.PEER_SILENCE_SECONDS);
-          Inbound link = new Inbound(channel, hello);
+          Inbound link = new Inbound(channel, hello, codec);
           inbox.add(() -> admit(link, answer), 0);
           return link;
         });
@@ -169,8 +170,8 @@ final class Peers {
     }
 
     void dial(PeerLane lane) {
-      BiFunction<Channel, Hello.Peer, Connection> onConnected =
-          (channel, answer) -> {
+      Acceptor.Connected onConnected =
+          (channel, answer, codec) -> {
             onAnsweredBy(answer.run());
             Transport.sendInBursts(channel);
             Transport.breakAfterSilence(channel, NetworkLimits.PEER_SILENCE_SECONDS);
@@ -178,7 +179,7 @@ final class Peers {
               LOG.info("Node {} can be reached", node);
             }
             unreachable = false;
-            return lane.onConnected(channel);
+            return lane.onConnected(channel, codec);
           };
       Consumer<String> onFailed =
           why -> {
@@ -200,17 +201,19 @@ final class Peers {
   /** The connection is the reader's, and whether it is heard is the core's to say. */
   private final class Inbound extends Connection {
     private final Hello.Peer hello;
+    private final Codec<PeerMessage> codec;
     private boolean isHeard;
     private long toldNanos = System.nanoTime() - PROGRESS_NANOS;
 
-    Inbound(Channel channel, Hello.Peer hello) {
+    Inbound(Channel channel, Hello.Peer hello, Codec<PeerMessage> codec) {
       super(channel, inbox.traffic);
       this.hello = hello;
+      this.codec = codec;
     }
 
     @Override
     public void onFrame(byte[] bytes, int length) {
-      PeerMessage message = PeerMessage.CODEC.decode(bytes, 0, length);
+      PeerMessage message = codec.decode(bytes, 0, length);
       inbox.add(() -> tell(core -> core.onMessage(hello.node(), message)), length);
     }
 

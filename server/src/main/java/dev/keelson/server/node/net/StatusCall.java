@@ -2,6 +2,7 @@ package dev.keelson.server.node.net;
 
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
@@ -43,13 +44,15 @@ public final class StatusCall {
   private static NodeStatus ask(Socket socket, int node) throws IOException {
     Output frames = new Output();
     Wire.HELLO.writeFrame(new Hello.Client(Credentials.Subject.ofNode(node).name()), frames);
-    Wire.CALL.writeFrame(new Call(1, new Request.Admin.Status()), frames);
     socket.getOutputStream().write(Wire.preamble());
     socket.getOutputStream().write(frames.toArray());
     DataInputStream in = new DataInputStream(socket.getInputStream());
-    Wire.checkPreamble(in.readNBytes(Wire.PREAMBLE_BYTES));
+    FormatVersion version = Wire.readNodesPreamble(in);
+    frames.clear();
+    Wire.CALL.at(version).writeFrame(new Call(1, new Request.Admin.Status()), frames);
+    socket.getOutputStream().write(frames.toArray());
     byte[] frame = in.readNBytes(Math.clamp(in.readInt(), 0, Limits.FRAME_BYTES));
-    return switch (Wire.ANSWER.decode(frame).reply()) {
+    return switch (Wire.ANSWER.at(version).decode(frame).reply()) {
       case Reply.Status reply -> reply.status();
       case Reply.Refused refused -> throw new IOException(refused.message());
       default -> throw new MalformedException("it did not answer with its status");

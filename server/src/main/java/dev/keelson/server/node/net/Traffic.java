@@ -25,6 +25,7 @@ final class Traffic {
 
   // The last message that was encoded, and where its frame lies.
   private @Nullable Object encoded;
+  private @Nullable Codec<?> encodedBy;
   private @Nullable Output encodedIn;
   private int encodedAt;
   private int encodedBytes;
@@ -37,12 +38,14 @@ final class Traffic {
   /** Adds a message's frame. One that is sent to several in a row is encoded once. */
   @SuppressWarnings("ReferenceEquality")
   <T> void encode(Codec<T> codec, T message, Output out) {
-    if (message == encoded && encodedIn != null) {
+    if (message == encoded && codec == encodedBy && encodedIn != null) {
       out.append(encodedIn.array(), encodedAt, encodedBytes);
     } else {
-      encodedAt = out.size();
+      int start = out.size();
       codec.writeFrame(message, out);
       encoded = message;
+      encodedBy = codec;
+      encodedAt = start;
       encodedIn = out;
       encodedBytes = out.size() - encodedAt;
     }

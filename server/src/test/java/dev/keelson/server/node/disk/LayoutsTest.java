@@ -6,11 +6,11 @@ import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.CommitRecord;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Hello;
-import dev.keelson.protocol.Wire;
+import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.server.core.NodeImage;
 import dev.keelson.server.ledger.Feed;
-import dev.keelson.server.ledger.FeedCodec;
 import dev.keelson.server.shard.HistoryImage;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.PeerMessage;
@@ -18,53 +18,95 @@ import dev.keelson.server.wire.WalRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToIntFunction;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Layouts follow from declarations, so an innocent edit can change one. Each version's are on file.
- * A batch and the feed's image are both sent and stored, so they belong to both versions.
+ * {@code ./keelson pin} rewrites the files of the version that is not released yet, and no others.
  */
 class LayoutsTest {
-  @Test
-  void messagesChangeOnlyWithTheProtocolVersion() throws IOException {
+  private static final Path PINS = Path.of("src/test/resources/layouts");
+
+  @ParameterizedTest
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"V0_1", "V0_2", "V0_4"})
+  void clientsMessages(FormatVersion version) throws IOException {
     assertPinned(
-        "protocol-" + Wire.VERSION,
-        Hello.class,
-        Call.class,
-        Answer.class,
-        PeerMessage.class,
-        Batch.class,
-        Feed.Image.class);
+        "client-protocol",
+        FormatVersion::clientProtocol,
+        version,
+        at(version, Call.class, Answer.class) + fixed(Hello.class, CommitRecord.class));
   }
 
-  @Test
-  void storedRecordsChangeOnlyWithTheDataFoldersFormat() throws IOException {
+  @ParameterizedTest
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"V0_1", "V0_2", "V0_4"})
+  void peersMessages(FormatVersion version) throws IOException {
     assertPinned(
-        "data-folder-" + DataFolder.FORMAT,
-        WalRecord.class,
-        CheckpointRecord.class,
-        CheckpointRecord.Directory.class,
-        CheckpointRecord.Format3.class,
-        FeedCodec.Format3.class,
-        FeedCodec.Format4.class,
-        NodeImage.class,
-        HistoryImage.class,
-        CommitRecord.class,
-        Batch.class,
-        Feed.Image.class);
+        "peer-protocol",
+        FormatVersion::peerProtocol,
+        version,
+        at(version, PeerMessage.class) + fixed(Hello.class, HistoryImage.Stretch.class));
   }
 
-  private static void assertPinned(String version, Class<?>... types) throws IOException {
+  /** The log's records of formats 3 and 4 are read as format 5's, which only has more cases. */
+  @ParameterizedTest
+  @EnumSource
+  void storedRecords(FormatVersion version) throws IOException {
+    String layouts = at(version, Feed.Image.class, NodeImage.WithHistory.class);
+    if (version.includes(FormatVersion.V0_4)) {
+      layouts += at(version, WalRecord.class, Batch.class) + fixed(CheckpointRecord.Format3.class);
+    }
+    if (version.includes(FormatVersion.OLDEST_WRITTEN)) {
+      layouts +=
+          fixed(CheckpointRecord.class, CheckpointRecord.Directory.class, CommitRecord.class);
+    }
+    assertPinned("data-folder", FormatVersion::folderFormat, version, layouts);
+  }
+
+  /** Of types that are written in one layout whatever the version, so that Since is no help. */
+  private static String fixed(Class<?>... types) {
+    return at(FormatVersion.NEWEST, types);
+  }
+
+  private static String at(FormatVersion version, Class<?>... types) {
     StringBuilder layouts = new StringBuilder();
     for (Class<?> type : types) {
-      String casePerLine = Codec.of(type).layout().replaceAll(", (?=\\d+=)", ",\n  ");
+      String casePerLine = Codec.of(type).at(version).layout().replaceAll(", (?=\\d+=)", ",\n  ");
       layouts.append(type.getName().substring(type.getPackageName().length() + 1));
       layouts.append("\n  ").append(casePerLine).append('\n');
     }
-    Path found = Files.writeString(Path.of("target", version + ".txt"), layouts);
-    Path pinned = Path.of("src/test/resources/layouts").resolve(found.getFileName());
+    return layouts.toString();
+  }
+
+  private static void assertPinned(
+      String kind, ToIntFunction<FormatVersion> number, FormatVersion version, String layouts)
+      throws IOException {
+    Path pinned = PINS.resolve(kind + "-" + number.applyAsInt(version) + ".txt");
+    List<FormatVersion> sharing =
+        Arrays.stream(FormatVersion.values())
+            .filter(other -> number.applyAsInt(other) == number.applyAsInt(version))
+            .toList();
+    boolean released = sharing.stream().anyMatch(LayoutsTest::isReleased);
+    if (!released && Boolean.getBoolean("keelson.pin")) {
+      Files.writeString(pinned, layouts);
+    }
     assertThat(pinned)
-        .as("If a layout must change, raise its version and copy %s beside %s", found, pinned)
-        .hasSameTextualContentAs(found);
+        .as(
+            released
+                ? "This layout is released. Mark what is new with @Since, as CONTRIBUTING.md says"
+                : "If the change is meant, run `./keelson pin`")
+        .hasContent(layouts);
+  }
+
+  /** A version counts as released once the build's own number has moved past it. */
+  private static boolean isReleased(FormatVersion version) {
+    return ReleaseNumber.parse(version.release()).isBefore(ReleaseNumber.CURRENT);
   }
 }

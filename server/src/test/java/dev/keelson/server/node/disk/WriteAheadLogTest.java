@@ -107,7 +107,7 @@ class WriteAheadLogTest {
   @Test
   void anyFlippedByteBeforeTheLastBatchIsDamage() throws Exception {
     LogPosition start = write(1);
-    LogPosition end = write(55); // A batch that needs no padding.
+    LogPosition end = write(53); // A batch that needs no padding.
     write(1);
     log.close();
     byte[] good = Files.readAllBytes(Segment.fileOf(folder, 1));
@@ -123,7 +123,7 @@ class WriteAheadLogTest {
   @Test
   void anyFlippedByteInTheLastConfirmedBatchIsDamage() throws Exception {
     LogPosition start = write(1);
-    LogPosition end = write(55); // A batch that needs no padding.
+    LogPosition end = write(53); // A batch that needs no padding.
     log.close();
     byte[] good = Files.readAllBytes(Segment.fileOf(folder, 1));
     for (int at = start.offset(); at < end.offset(); at++) {
@@ -138,7 +138,7 @@ class WriteAheadLogTest {
   void aLogThatIsCutShortAnywhereIsDamage() throws Exception {
     write(3000);
     LogPosition between = write(3000);
-    LogPosition end = write(55);
+    LogPosition end = write(53);
     log.close();
     for (int length : List.of(end.offset() - 1, between.offset(), 8192, Segment.FIRST_OFFSET)) {
       try (RandomAccessFile file = new RandomAccessFile(Segment.fileOf(folder, 1).toFile(), "rw")) {
@@ -160,7 +160,7 @@ class WriteAheadLogTest {
   /** The node acts on what it recovers, whether or not that was confirmed before. */
   @Test
   void aLogWithoutASoundMarkOpensAndIsMarkedAgain() throws Exception {
-    LogPosition end = write(55);
+    LogPosition end = write(53);
     for (byte[] mark : List.of(new byte[0], new byte[24], "x".repeat(99).getBytes(US_ASCII))) {
       log.close();
       Files.write(LogMark.fileIn(folder), mark);

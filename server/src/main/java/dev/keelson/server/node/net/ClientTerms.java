@@ -1,0 +1,20 @@
+package dev.keelson.server.node.net;
+
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Call;
+import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.ReleaseNumber;
+import dev.keelson.server.wire.Principal;
+import java.util.function.BooleanSupplier;
+
+/**
+ * What a client's greeting has settled.
+ *
+ * @param offerHasRisen whether the node would now offer a newer version than it did then
+ */
+record ClientTerms(
+    Principal principal,
+    ReleaseNumber release,
+    Codec<Call> calls,
+    Codec<Answer> answers,
+    BooleanSupplier offerHasRisen) {}
