@@ -285,8 +285,12 @@ public final class Client implements Database {
     refiller.awaitPresent(
         session.platform.nanoTime() + Math.min(timeoutNanos, CLOSE_PATIENCE_NANOS));
     session.close();
-    if (cacheFile != null) {
-      cacheFile.close();
+    try {
+      if (cacheFile != null) {
+        cacheFile.close();
+      }
+    } finally {
+      session.runInOrder(() -> session.cache().clear());
     }
   }
 

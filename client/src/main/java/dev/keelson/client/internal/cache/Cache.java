@@ -394,12 +394,23 @@ public final class Cache {
     trim();
   }
 
-  /** Empties this cache, which may be pointed at for long, and returns another in its place. */
+  /**
+   * Leaves all values to the collector, since timers and the application may point at the cache for
+   * long. No session may be open: a view that has a page at hand can go on reading it.
+   */
+  public void clear() {
+    unloaded.end();
+    pages.clear();
+    eviction = new Eviction();
+    oldCopies = newOldCopies();
+    pool.clear();
+    toVerify.clear();
+  }
+
+  /** Empties this cache, and returns another in its place. */
   public Cache replace() {
     isVoid = true;
-    unloaded.end();
-    while (evict()) {}
-    oldCopies.shrinkTo(0);
+    clear();
     Cache next = new Cache(budget);
     next.watched.putAll(watched);
     if (picture.isKept()) {

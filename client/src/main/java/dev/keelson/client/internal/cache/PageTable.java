@@ -16,8 +16,9 @@ final class PageTable {
   private static final VarHandle CELL = MethodHandles.arrayElementVarHandle(Page[].class);
 
   private static final int MIN_LOADED_PAGES = 4;
+  private static final int MIN_CELLS = 64;
 
-  private volatile @Nullable Page[] cells = new Page[64];
+  private volatile @Nullable Page[] cells = new Page[MIN_CELLS];
   private int size;
 
   @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from dropping the loads.
@@ -109,6 +110,11 @@ final class PageTable {
     pages.forEach(page -> insert(fresh, page));
     cells = fresh;
     size = pages.size();
+  }
+
+  void clear() {
+    cells = new Page[MIN_CELLS];
+    size = 0;
   }
 
   int size() {

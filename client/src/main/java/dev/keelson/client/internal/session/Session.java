@@ -289,9 +289,8 @@ public final class Session {
   }
 
   private void enqueue(Exchange exchange) {
-    if (closed) {
-      throw closedException();
-    } else if (!started) {
+    checkNotClosed();
+    if (!started) {
       scheduleTick(0);
       platform.supervise(this::reviveTicks);
       started = true;
@@ -401,6 +400,12 @@ public final class Session {
       post(leases.heartbeat(new long[0], platform::randomLong), null);
     }
     flush();
+  }
+
+  public void checkNotClosed() {
+    if (closed) {
+      throw closedException();
+    }
   }
 
   static IllegalStateException closedException() {

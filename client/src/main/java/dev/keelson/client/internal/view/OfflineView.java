@@ -67,6 +67,7 @@ public final class OfflineView extends BaseView {
   }
 
   private void find(long id, Need need) {
+    session.checkNotClosed();
     page = cache.page(Ids.page(id));
     long number = page == null ? latest : Math.min(latest, page.verified());
     Copy copy = number < earliest ? null : cache.find(id, number);
